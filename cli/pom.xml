@@ -1,0 +1,36 @@
+<?xml version="1.0" ?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.gridfold</groupId>
+    <artifactId>gridfold</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>gridfold-cli</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.gridfold</groupId>
+      <artifactId>gridfold-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridfold</groupId>
+      <artifactId>gridfold-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridfold</groupId>
+      <artifactId>gridfold-sim</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridfold</groupId>
+      <artifactId>gridfold-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridfold</groupId>
+      <artifactId>gridfold-chaos</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

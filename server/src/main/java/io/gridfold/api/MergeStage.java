@@ -1,0 +1,7 @@
+package io.gridfold.api;
+
+/** The two stages of merging. */
+public enum MergeStage {
+  SLICE,
+  FOLD
+}

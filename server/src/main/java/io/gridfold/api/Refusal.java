@@ -1,0 +1,27 @@
+package io.gridfold.api;
+
+/** Why a request got no answer. The message names the cause, for the client to read. */
+public final class Refusal extends RuntimeException {
+  /** What the client may conclude. */
+  public enum Reason {
+    /** No such dataset or node. */
+    NOT_FOUND,
+    /** The request cannot be met, such as one dataset too many. Nothing was stored. */
+    INVALID,
+    /** Overloaded or out of disk. Nothing was stored. */
+    OVERLOADED,
+    /** No majority or no whole answer in time. A write counts whole or not at all. */
+    UNAVAILABLE
+  }
+
+  private final Reason reason;
+
+  public Refusal(Reason reason, String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  public Reason reason() {
+    return reason;
+  }
+}

@@ -1,0 +1,69 @@
+package io.gridfold.api;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Totals;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cluster, as seen through one node. Any thread may call, and no call blocks. Each future ends
+ * within 5 seconds, usually on the node's main loop, so what follows it must move to another
+ * thread. A future fails only with a {@link Refusal}. Cancelling a query's future stops its work.
+ */
+public interface Service {
+  /**
+   * An answer at one cut.
+   *
+   * @param totals one for each {@link Buckets} asked
+   * @param nodes how many nodes took part
+   */
+  record Answer(long cut, List<Totals> totals, int nodes) {}
+
+  /**
+   * A dataset.
+   *
+   * @param retentionMillis 0 keeps everything
+   * @param horizonMillis readings before this time have been dropped
+   */
+  record DatasetInfo(String name, long retentionMillis, long horizonMillis) {}
+
+  /** The datasets at one cut. */
+  record Catalog(long cut, List<DatasetInfo> datasets) {}
+
+  /** Stores one or more rows atomically, creating the dataset if needed, and gives their cut. */
+  CompletableFuture<Long> write(String dataset, Rows rows);
+
+  /** Answers at a fresh cut. A box across the antimeridian is two parts. */
+  CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts);
+
+  /** Opens the readings in some disjoint boxes, at a fresh cut. */
+  CompletableFuture<Export> export(String dataset, List<Box> boxes);
+
+  /** Opens every reading of every dataset, at one fresh cut. */
+  CompletableFuture<Export> exportAll();
+
+  CompletableFuture<Catalog> datasets();
+
+  /** Sets how long a dataset keeps readings, 0 for ever, and gives the cut that did it. */
+  CompletableFuture<Long> setRetention(String dataset, long retentionMillis);
+
+  /** Deletes a dataset, and gives the cut that did it. */
+  CompletableFuture<Long> delete(String dataset);
+
+  /** Starts to empty a node. Its health in {@link #status} is "drained" once it may be stopped. */
+  CompletableFuture<Long> drain(String node);
+
+  /** What this node knows of the cluster. It works without a majority too. */
+  CompletableFuture<ClusterStatus> status();
+
+  /** Whether this node has caught up and has lately reached a majority. */
+  boolean isReady();
+
+  /**
+   * For drills: stops this node's merge workers, or its folding of rows into cells, for a while.
+   */
+  void pauseMerging(MergeStage stage, Duration duration);
+}

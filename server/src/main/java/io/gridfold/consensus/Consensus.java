@@ -1,0 +1,58 @@
+package io.gridfold.consensus;
+
+import io.gridfold.env.NodeId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part in the ledger's Raft group. Every node has one, which lies dormant unless the
+ * node is a member. Any thread may call it; the work and all callbacks are on the consensus loop.
+ */
+public interface Consensus {
+  /** The replicated state. */
+  interface Machine {
+    /** Takes each committed command, in order, from the last restored snapshot on. */
+    void apply(byte[] command);
+
+    byte[] snapshot();
+
+    void restore(byte[] snapshot);
+
+    /**
+     * Tells of each change in the leader or the committed voters. This node is named as the leader
+     * only once it has applied every command of earlier terms.
+     */
+    void onGroup(@Nullable NodeId leader, List<NodeId> voters);
+  }
+
+  /**
+   * How a member behaves.
+   *
+   * @param founders the first members; empty on a node that joins later
+   * @param snapshotEvery commands between snapshots
+   * @param absent members that an operator has declared lost, and that a start does not wait for
+   */
+  record Options(
+      NodeId self,
+      List<NodeId> founders,
+      long electionTimeoutNanos,
+      int snapshotEvery,
+      List<NodeId> absent) {}
+
+  /** Takes a message from a peer's consensus. */
+  void receive(NodeId from, ConsensusMessage message);
+
+  /**
+   * Appends a command if this node leads. The future gives true once this node has applied it, and
+   * false as soon as that is in doubt; the command may then still commit, once.
+   */
+  CompletableFuture<Boolean> propose(byte[] command);
+
+  /**
+   * On the leader, moves the group toward these voters, one safe step at a time, each newcomer as a
+   * learner first. Repeat it until {@link Machine#onGroup} shows them. A leader that is not among
+   * them hands over first.
+   */
+  void seat(List<NodeId> voters);
+}

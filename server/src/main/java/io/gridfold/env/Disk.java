@@ -1,0 +1,58 @@
+package io.gridfold.env;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A node's folder. Paths are relative, with {@code /} between their parts. Calls block, so they
+ * never run on the main loop; any other thread may make them.
+ *
+ * <p>Written bytes survive a power loss only after {@link Output#sync}, and a created, renamed or
+ * deleted name only after {@link #syncFolder}. Running out of room throws {@link
+ * DiskFullException}, which callers survive. Reading what is not there throws {@link
+ * DamagedFileException}. Any other failure, a failed sync included, is an {@link
+ * java.io.UncheckedIOException} that nobody catches, so it stops the node.
+ */
+public interface Disk {
+  /** A file that is being written from its start. One thread uses it at a time. */
+  interface Output extends AutoCloseable {
+    /**
+     * Appends all the remaining bytes. After a {@link DiskFullException}, any part may be there.
+     */
+    void append(ByteBuffer bytes);
+
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** Creates a new file, and its folders, in place of any other of that name. */
+  Output create(String path);
+
+  /** Reads exactly this range. */
+  byte[] read(String path, long offset, int length);
+
+  /**
+   * Maps a finished file, read-only, holding no descriptor. The mapping outlives the file's name,
+   * and ends when nothing refers to it.
+   */
+  MemorySegment map(String path);
+
+  long size(String path);
+
+  /** The sorted names of the files and folders in a folder; none if it does not exist. */
+  List<String> list(String folder);
+
+  /** Renames a file atomically, replacing the target. */
+  void rename(String from, String to);
+
+  /** Deletes a file, or a folder with all that it holds, if it exists. */
+  void delete(String path);
+
+  /** Makes the names in this folder, and the path to it, durable. The root is {@code ""}. */
+  void syncFolder(String folder);
+
+  long freeBytes();
+}

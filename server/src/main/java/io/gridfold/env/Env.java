@@ -1,0 +1,31 @@
+package io.gridfold.env;
+
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node's whole outside world. An exception that escapes a task on any of these executors stops
+ * the node. Pools may run tasks in any order and at once.
+ *
+ * @param loop owns all protocol state, and never blocks
+ * @param consensusLoop owns the Raft member, and blocks on its log
+ * @param foreground short work that a client waits for: slicing, applying cuts, small queries
+ * @param heavy long work that a client waits for: large queries and exports
+ * @param background work that nobody waits for: folding, sealing, compacting and scrubbing
+ * @param io short blocking calls to the disk
+ * @param random for the main loop only; other threads take a seed from it
+ * @param wallClock for retention and display only; no promise depends on it
+ */
+public record Env(
+    Loop loop,
+    Loop consensusLoop,
+    Executor foreground,
+    Executor heavy,
+    Executor background,
+    Executor io,
+    Network network,
+    Disk disk,
+    RandomGenerator random,
+    InstantSource wallClock,
+    Meters meters) {}

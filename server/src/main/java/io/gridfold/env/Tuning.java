@@ -1,0 +1,89 @@
+package io.gridfold.env;
+
+/**
+ * The thresholds and time-outs of a node. None affects what an answer is.
+ *
+ * @param memoryBytes the heap, from which queues and unsealed rows take their shares
+ * @param electionNanos silence after which the ledger elects another leader
+ * @param downNanos silence after which a node gets no new work
+ * @param giveUpNanos silence after which a node's data is copied elsewhere
+ * @param checkpointNanos the longest that a tile keeps rows only in memory and the buffer
+ * @param retileNanos the least time between two tilings of a dataset
+ * @param snapshotEvery ledger entries between snapshots
+ * @param tileRowsPerSecond the write rate that a new tile is sized for
+ * @param tileMaxRows a tile with more rows than this is closed
+ * @param prefixRowsPerSecond the write rate that a prefix is sized for
+ * @param bufferBytes the most that a node's share of the intake buffer may hold
+ * @param logFileBytes the size of one file of the intake buffer
+ * @param reserveBytes writes are refused when a disk has less room than this
+ * @param pageBytes the size of one message of an export or a copy
+ * @param copyBytesPerSecond the pace at which a node copies tiles in
+ * @param fanOut clusters with more nodes than this use relays
+ */
+public record Tuning(
+    long memoryBytes,
+    long electionNanos,
+    long downNanos,
+    long giveUpNanos,
+    long checkpointNanos,
+    long retileNanos,
+    int snapshotEvery,
+    int tileRowsPerSecond,
+    long tileMaxRows,
+    int prefixRowsPerSecond,
+    long bufferBytes,
+    long logFileBytes,
+    long reserveBytes,
+    int pageBytes,
+    long copyBytesPerSecond,
+    int fanOut) {
+  public static final long MILLIS = 1_000_000;
+  public static final long SECONDS = 1_000 * MILLIS;
+
+  /** How long a client's request may take. It leaves room to reply within 5 seconds. */
+  public static final long REQUEST_NANOS = 4_500 * MILLIS;
+
+  /** How long the read path waits for one peer before it tries another. */
+  public static final long HEDGE_NANOS = 30 * MILLIS;
+
+  public static Tuning standard(long memoryBytes) {
+    return new Tuning(
+        memoryBytes,
+        300 * MILLIS,
+        3 * SECONDS,
+        60 * SECONDS,
+        30 * SECONDS,
+        10 * SECONDS,
+        5_000,
+        40_000,
+        128_000_000,
+        200_000,
+        4L << 30,
+        64 << 20,
+        256 << 20,
+        1 << 20,
+        200 << 20,
+        36);
+  }
+
+  /** So small that a few hundred rows and a few seconds exercise every mechanism. */
+  public static Tuning tiny() {
+    return new Tuning(
+        1 << 20,
+        300 * MILLIS,
+        SECONDS,
+        3 * SECONDS,
+        500 * MILLIS,
+        SECONDS,
+        20,
+        20,
+        150,
+        40,
+        1 << 20,
+        2048,
+        4096,
+        512,
+        1 << 20,
+        4);
+  }
+}

@@ -1,0 +1,40 @@
+package io.gridfold.env;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * Turns records into bytes and back: a format version, then CBOR with named fields. Unknown fields
+ * are skipped and absent ones are zero, so a field can be added without a new version.
+ */
+public final class Wire {
+  private static final byte FORMAT_VERSION = 1;
+  private static final CBORMapper MAPPER =
+      CBORMapper.builder()
+          .changeDefaultVisibility(visible -> visible.withIsGetterVisibility(Visibility.NONE))
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  private Wire() {}
+
+  public static byte[] encode(Object value) {
+    var bytes =
+        new tools.jackson.core.util.ByteArrayBuilder(
+            value instanceof Message message ? message.bulkBytes() + 512 : 512);
+    bytes.append(FORMAT_VERSION);
+    MAPPER.writeValue(bytes, value);
+    return bytes.toByteArray();
+  }
+
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "expected format version "
+              + FORMAT_VERSION
+              + " but got "
+              + (bytes.length == 0 ? "no bytes" : bytes[0]));
+    }
+    return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
+  }
+}

@@ -1,0 +1,54 @@
+package io.gridfold.reading;
+
+/** A region of place and time. Every range includes its start and excludes its end. */
+public record Box(
+    int lonFromE7,
+    int lonUntilE7,
+    int latFromE7,
+    int latUntilE7,
+    long fromMillis,
+    long untilMillis) {
+  /** The end of a time range that has none. */
+  public static final long FOREVER = Long.MAX_VALUE;
+
+  /** Holds every possible reading. */
+  public static final Box ALL =
+      new Box(-1_800_000_000, 1_800_000_001, -900_000_000, 900_000_001, 0, FOREVER);
+
+  public boolean isEmpty() {
+    return lonFromE7 >= lonUntilE7 || latFromE7 >= latUntilE7 || fromMillis >= untilMillis;
+  }
+
+  public boolean contains(int lonE7, int latE7, long timeMillis) {
+    return lonE7 >= lonFromE7
+        && lonE7 < lonUntilE7
+        && latE7 >= latFromE7
+        && latE7 < latUntilE7
+        && timeMillis >= fromMillis
+        && timeMillis < untilMillis;
+  }
+
+  public boolean contains(Box other) {
+    return intersect(other).equals(other);
+  }
+
+  public boolean overlaps(Box other) {
+    return !intersect(other).isEmpty();
+  }
+
+  /** The part in both, which may be empty. */
+  public Box intersect(Box other) {
+    return new Box(
+        Math.max(lonFromE7, other.lonFromE7),
+        Math.min(lonUntilE7, other.lonUntilE7),
+        Math.max(latFromE7, other.latFromE7),
+        Math.min(latUntilE7, other.latUntilE7),
+        Math.max(fromMillis, other.fromMillis),
+        Math.min(untilMillis, other.untilMillis));
+  }
+
+  /** The same place over another time range. */
+  public Box during(long newFromMillis, long newUntilMillis) {
+    return new Box(lonFromE7, lonUntilE7, latFromE7, latUntilE7, newFromMillis, newUntilMillis);
+  }
+}

@@ -1,0 +1,53 @@
+package io.gridfold.reading;
+
+/**
+ * A box divided along its three axes: the one shape of question that tiles answer. A plain
+ * aggregate has one bucket, a series divides time, and a heat map divides place. On each axis,
+ * interval {@code i} is {@code edges[i] <= x < edges[i + 1]}; equal edges make an empty interval.
+ */
+public record Buckets(int[] lonEdgesE7, int[] latEdgesE7, long[] timeEdgesMillis) {
+  public Buckets {
+    if (lonEdgesE7.length < 2 || latEdgesE7.length < 2 || timeEdgesMillis.length < 2) {
+      throw new IllegalArgumentException("each axis needs 2 edges or more");
+    }
+  }
+
+  /** The whole box as one bucket. */
+  public static Buckets of(Box box) {
+    return new Buckets(
+        new int[] {box.lonFromE7(), box.lonUntilE7()},
+        new int[] {box.latFromE7(), box.latUntilE7()},
+        new long[] {box.fromMillis(), box.untilMillis()});
+  }
+
+  public int columns() {
+    return lonEdgesE7.length - 1;
+  }
+
+  public int rows() {
+    return latEdgesE7.length - 1;
+  }
+
+  public int spans() {
+    return timeEdgesMillis.length - 1;
+  }
+
+  public int count() {
+    return columns() * rows() * spans();
+  }
+
+  /** A bucket's number in {@link Totals}. */
+  public int index(int column, int row, int span) {
+    return (span * rows() + row) * columns() + column;
+  }
+
+  public Box bounds() {
+    return new Box(
+        lonEdgesE7[0],
+        lonEdgesE7[columns()],
+        latEdgesE7[0],
+        latEdgesE7[rows()],
+        timeEdgesMillis[0],
+        timeEdgesMillis[spans()]);
+  }
+}

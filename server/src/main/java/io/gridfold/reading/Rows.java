@@ -1,0 +1,34 @@
+package io.gridfold.reading;
+
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Readings in columns. The arrays may be longer than {@code size}, and nobody changes them.
+ *
+ * @param sensorOffsets row {@code i}'s sensor is the UTF-8 text in {@code sensorBytes} from {@code
+ *     sensorOffsets[i]} up to {@code sensorOffsets[i + 1]}; the first offset is 0
+ */
+public record Rows(
+    int size,
+    long[] timeMillis,
+    int[] latE7,
+    int[] lonE7,
+    long[] valueE6,
+    int[] sensorOffsets,
+    byte[] sensorBytes) {
+  public static final int MAX_SENSOR_BYTES = 64;
+  public static final Rows NONE = new RowsBuilder(0).build();
+
+  public int sensorLength(int row) {
+    return sensorOffsets[row + 1] - sensorOffsets[row];
+  }
+
+  public String sensor(int row) {
+    return new String(sensorBytes, sensorOffsets[row], sensorLength(row), StandardCharsets.UTF_8);
+  }
+
+  /** About how much memory the rows take. */
+  public int heapBytes() {
+    return 28 * size + sensorOffsets[size];
+  }
+}

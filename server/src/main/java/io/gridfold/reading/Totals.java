@@ -1,0 +1,133 @@
+package io.gridfold.reading;
+
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
+/**
+ * The count, sum, minimum and maximum of each of some buckets, and the work that they took. Sums
+ * are 128 bits wide, so partials add up exactly in any order. One thread uses it at a time.
+ */
+public final class Totals {
+  private static final int COUNT = 0;
+  private static final int SUM_HIGH = 1;
+  private static final int SUM_LOW = 2;
+  private static final int MIN = 3;
+  private static final int MAX = 4;
+  private static final int FIELDS = 5;
+  private static final int WORK_FIELDS = 3;
+
+  private final long[] slots;
+  private long cellsSummarized;
+  private long rowsScanned;
+  private long rowsBuffered;
+
+  public Totals(int buckets) {
+    slots = new long[buckets * FIELDS];
+  }
+
+  public int buckets() {
+    return slots.length / FIELDS;
+  }
+
+  /** Adds one reading. */
+  public void add(int bucket, long valueE6) {
+    add(bucket, 1, valueE6 >> 63, valueE6, valueE6, valueE6);
+  }
+
+  /** Adds a summary whose sum is the two's complement number {@code sumHigh:sumLow}. */
+  public void add(int bucket, long count, long sumHigh, long sumLow, long minE6, long maxE6) {
+    if (count == 0) {
+      return;
+    }
+    int at = bucket * FIELDS;
+    boolean first = slots[at + COUNT] == 0;
+    slots[at + COUNT] += count;
+    long low = slots[at + SUM_LOW] + sumLow;
+    slots[at + SUM_HIGH] += sumHigh + (Long.compareUnsigned(low, sumLow) < 0 ? 1 : 0);
+    slots[at + SUM_LOW] = low;
+    slots[at + MIN] = first ? minE6 : Math.min(slots[at + MIN], minE6);
+    slots[at + MAX] = first ? maxE6 : Math.max(slots[at + MAX], maxE6);
+  }
+
+  /** Adds one bucket of other totals, which may be these. */
+  public void add(int bucket, Totals other, int otherBucket) {
+    addFields(bucket, other.slots, otherBucket * FIELDS);
+  }
+
+  private void addFields(int bucket, long[] from, int at) {
+    add(
+        bucket,
+        from[at + COUNT],
+        from[at + SUM_HIGH],
+        from[at + SUM_LOW],
+        from[at + MIN],
+        from[at + MAX]);
+  }
+
+  public void addWork(long cells, long scanned, long buffered) {
+    cellsSummarized += cells;
+    rowsScanned += scanned;
+    rowsBuffered += buffered;
+  }
+
+  /** The work and the buckets that are not empty, for {@link #addPacked}. */
+  public long[] pack() {
+    int used = 0;
+    for (int bucket = 0; bucket < buckets(); bucket++) {
+      used += count(bucket) == 0 ? 0 : 1;
+    }
+    long[] packed = new long[WORK_FIELDS + used * (1 + FIELDS)];
+    packed[0] = cellsSummarized;
+    packed[1] = rowsScanned;
+    packed[2] = rowsBuffered;
+    for (int bucket = 0, at = WORK_FIELDS; at < packed.length; bucket++) {
+      if (count(bucket) != 0) {
+        packed[at] = bucket;
+        System.arraycopy(slots, bucket * FIELDS, packed, at + 1, FIELDS);
+        at += 1 + FIELDS;
+      }
+    }
+    return packed;
+  }
+
+  public void addPacked(long[] packed) {
+    addWork(packed[0], packed[1], packed[2]);
+    for (int at = WORK_FIELDS; at < packed.length; at += 1 + FIELDS) {
+      addFields((int) packed[at], packed, at + 1);
+    }
+  }
+
+  public long count(int bucket) {
+    return slots[bucket * FIELDS + COUNT];
+  }
+
+  public BigInteger sumE6(int bucket) {
+    long high = slots[bucket * FIELDS + SUM_HIGH];
+    long low = slots[bucket * FIELDS + SUM_LOW];
+    return high == low >> 63
+        ? BigInteger.valueOf(low)
+        : new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array());
+  }
+
+  /** Meaningless for an empty bucket, as is {@link #maxE6}. */
+  public long minE6(int bucket) {
+    return slots[bucket * FIELDS + MIN];
+  }
+
+  public long maxE6(int bucket) {
+    return slots[bucket * FIELDS + MAX];
+  }
+
+  public long cellsSummarized() {
+    return cellsSummarized;
+  }
+
+  public long rowsScanned() {
+    return rowsScanned;
+  }
+
+  /** The scanned rows that were not yet in cells. */
+  public long rowsBuffered() {
+    return rowsBuffered;
+  }
+}

@@ -1,0 +1,32 @@
+package io.gridfold.store;
+
+import io.gridfold.env.DamagedFileException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a node's tile stores, which share its caches and executors. Calls that take a folder block
+ * on the disk. Each is given {@code onDamage}, to call from any thread when background work finds a
+ * damaged file.
+ */
+public interface Stores {
+  /** An empty store at cut 0. Whatever the folder held is deleted. */
+  TileStore create(String folder, Consumer<DamagedFileException> onDamage);
+
+  /**
+   * The store at the folder's last checkpoint, or null if there is none. Throws {@link
+   * DamagedFileException} if a file is missing or damaged. Files that the manifest does not name
+   * are deleted.
+   */
+  @Nullable TileStore open(String folder, Consumer<DamagedFileException> onDamage);
+
+  /**
+   * Verifies a peer's checkpoint, whose files have been copied into an otherwise empty folder and
+   * synced, makes it this folder's own, and opens it. Throws {@link DamagedFileException} if not
+   * whole.
+   */
+  TileStore install(String folder, byte[] manifest, Consumer<DamagedFileException> onDamage);
+
+  /** For drills: while paused, new rows stay in the tails. */
+  void pauseFolding(boolean paused);
+}

@@ -1,0 +1,51 @@
+package io.gridfold.store;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tile replica's set of readings. One thread at a time calls {@link #add}. Any thread may call
+ * the rest, which never block. The store folds, seals and compacts by itself, in the background.
+ */
+public interface TileStore {
+  /**
+   * A store's size.
+   *
+   * @param memoryBytes memory that a checkpoint would free
+   * @param unfoldedRows rows that are not yet in cells
+   */
+  record Size(long rows, long sealedRows, long sealedBytes, long memoryBytes, long unfoldedRows) {}
+
+  /**
+   * Adds a cut's rows, dropping those already held, and returns the version that results. Cuts
+   * never go down, and may repeat. Throws {@link io.gridfold.env.DamagedFileException} if it meets
+   * damage.
+   */
+  TileVersion add(long cut, List<Rows> rows);
+
+  /** The newest version: the same readings as the last one added, perhaps better arranged. */
+  TileVersion current();
+
+  /**
+   * Makes everything added so far durable. Fails with {@link io.gridfold.env.DiskFullException},
+   * after which the store goes on and may be asked again. Ask for one at a time.
+   */
+  CompletableFuture<Checkpoint> checkpoint();
+
+  /** The newest durable state, or null if there has been none. Only a checkpoint moves its cut. */
+  @Nullable Checkpoint durable();
+
+  /** Says that no later call asks for readings outside this box, so their room may be reclaimed. */
+  void retain(Box box);
+
+  /** Checks about this many more bytes of the files, in the background, round and round. */
+  void scrub(long bytes);
+
+  Size size();
+
+  /** Stops background work. Once the future ends, the store touches its folder no more. */
+  CompletableFuture<Void> close();
+}
