@@ -1,0 +1,219 @@
+package io.gridfold.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/** A {@link Disk} on a real folder. It holds no mutable state, so any thread may call it. */
+public final class FileDisk implements Disk {
+  /**
+   * The JDK copies a heap buffer through a direct one of the same size, which each thread then
+   * keeps. Moving this much at a time bounds that memory.
+   */
+  private static final int STEP_BYTES = 256 << 10;
+
+  private final Path root;
+
+  /** Creates the folder if it does not exist. */
+  public FileDisk(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+    writing("", () -> Files.createDirectories(this.root));
+  }
+
+  @Override
+  public Output create(String path) {
+    Path file = root.resolve(path);
+    return writing(
+        path,
+        () -> {
+          Files.createDirectories(file.getParent());
+          // Truncating instead would change what a mapping of the old file shows.
+          Files.deleteIfExists(file);
+          return new FileOutput(path, FileChannel.open(file, CREATE_NEW, WRITE));
+        });
+  }
+
+  @Override
+  public byte[] read(String path, long offset, int length) {
+    return reading(
+        path,
+        () -> {
+          try (FileChannel file = FileChannel.open(root.resolve(path))) {
+            if (offset < 0 || length < 0 || length > file.size() - offset) {
+              throw tooShort(path, offset, length);
+            }
+            byte[] bytes = new byte[length];
+            for (int done = 0; done < length; ) {
+              var step = ByteBuffer.wrap(bytes, done, Math.min(STEP_BYTES, length - done));
+              int count = file.read(step, offset + done);
+              if (count < 0) {
+                throw tooShort(path, offset, length);
+              }
+              done += count;
+            }
+            return bytes;
+          }
+        });
+  }
+
+  @Override
+  public MemorySegment map(String path) {
+    return reading(
+        path,
+        () -> {
+          try (FileChannel file = FileChannel.open(root.resolve(path))) {
+            return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
+          }
+        });
+  }
+
+  @Override
+  public long size(String path) {
+    return reading(path, () -> Files.size(root.resolve(path)));
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    try (var entries = Files.list(root.resolve(folder))) {
+      return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    } catch (IOException e) {
+      throw failed(folder, e);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    Path target = root.resolve(to);
+    writing(
+        from,
+        () -> {
+          Files.createDirectories(target.getParent());
+          return Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
+        });
+  }
+
+  @Override
+  public void delete(String path) {
+    Path doomed = root.resolve(path);
+    if (Files.isDirectory(doomed, LinkOption.NOFOLLOW_LINKS)) {
+      list(path).forEach(name -> delete(doomed.resolve(name).toString()));
+    }
+    writing(path, () -> Files.deleteIfExists(doomed));
+  }
+
+  @Override
+  public void syncFolder(String folder) {
+    Path top = root.getParent() == null ? root : root.getParent();
+    for (Path at = root.resolve(folder); at != null && at.startsWith(top); at = at.getParent()) {
+      // The root's own name lives in its parent, which a service account may not be able to read.
+      if (at.equals(top) && !Files.isReadable(top)) {
+        return;
+      }
+      try (FileChannel names = FileChannel.open(at)) {
+        names.force(true);
+      } catch (NoSuchFileException deleted) {
+        // Syncing the folders above it makes its absence durable.
+      } catch (IOException e) {
+        throw failed(folder, e);
+      }
+    }
+  }
+
+  @Override
+  public long freeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  private interface Call<T> {
+    T call() throws IOException;
+  }
+
+  private <T> T reading(String path, Call<T> call) {
+    try {
+      return call.call();
+    } catch (NoSuchFileException e) {
+      throw new DamagedFileException(path, "it does not exist");
+    } catch (IOException e) {
+      throw failed(path, e);
+    }
+  }
+
+  private <T> T writing(String path, Call<T> call) {
+    return reading(
+        path,
+        () -> {
+          try {
+            return call.call();
+          } catch (IOException e) {
+            // Java gives no errno. The launcher's locale keeps these texts in English.
+            String cause = String.valueOf(e.getMessage());
+            if (cause.endsWith("No space left on device") || cause.endsWith("quota exceeded")) {
+              throw new DiskFullException(path);
+            }
+            throw e;
+          }
+        });
+  }
+
+  private static DamagedFileException tooShort(String path, long offset, int length) {
+    return new DamagedFileException(path, "it lacks " + length + " bytes at offset " + offset);
+  }
+
+  private UncheckedIOException failed(String path, IOException cause) {
+    return new UncheckedIOException("the disk failed at " + root.resolve(path), cause);
+  }
+
+  private final class FileOutput implements Output {
+    private final String path;
+    private final FileChannel file;
+
+    FileOutput(String path, FileChannel file) {
+      this.path = path;
+      this.file = file;
+    }
+
+    @Override
+    public void append(ByteBuffer bytes) {
+      while (bytes.hasRemaining()) {
+        ByteBuffer step = bytes.slice(bytes.position(), Math.min(STEP_BYTES, bytes.remaining()));
+        bytes.position(bytes.position() + writing(path, () -> file.write(step)));
+      }
+    }
+
+    @Override
+    public void sync() {
+      try {
+        file.force(false);
+      } catch (IOException e) {
+        // Even for lack of room: the kernel has dropped the pages, and a second try would pass.
+        throw failed(path, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        file.close();
+      } catch (IOException e) {
+        throw failed(path, e);
+      }
+    }
+  }
+}
