@@ -1,0 +1,155 @@
+package io.gridfold.sim.world;
+
+import io.gridfold.env.Env;
+import io.gridfold.env.NodeId;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's name, disk and wall clock, and its process if one runs. The world owns it. */
+public final class Host {
+  final World world;
+  final int index;
+  private final NodeId id;
+  private final SimDisk disk;
+  private final Traffic traffic = new Traffic();
+  private Runnable onStop = () -> {};
+  private long starts;
+
+  @Nullable SimProcess process;
+  @Nullable List<NodeId> configuredPeers;
+  long wallSkewMillis;
+  double clockRate = 1;
+  double stallChance;
+  long stallNanos = 1;
+
+  Host(World world, int index, String name) {
+    this.world = world;
+    this.index = index;
+    this.id = new NodeId(name);
+    this.disk = new SimDisk(world, name);
+  }
+
+  public NodeId id() {
+    return id;
+  }
+
+  /** The {@code host:port} that reaches this host. */
+  public String address() {
+    return id + ":7000";
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  /** From the next start, only these peers' addresses are known at first. By default all are. */
+  public void configurePeers(Collection<NodeId> peers) {
+    configuredPeers = List.copyOf(peers);
+  }
+
+  /** Starts a process, and runs its {@code main} at once, on none of its executors. */
+  public void start(Consumer<Env> main) {
+    if (process != null) {
+      throw new IllegalStateException(id + " is already running");
+    }
+    world.trace(() -> "START " + id);
+    starts++;
+    var started = new SimProcess(this);
+    process = started;
+    started.run(() -> main.accept(started.env()));
+  }
+
+  /** How many processes have been started, so also a name for the newest. */
+  public long starts() {
+    return starts;
+  }
+
+  /** Whether a process exists, paused or not. */
+  public boolean isUp() {
+    return process != null;
+  }
+
+  public boolean isPaused() {
+    return process != null && process.isPaused();
+  }
+
+  /** Is told, in an event of its own, each time a process ends for any reason. */
+  public void onStop(Runnable listener) {
+    onStop = listener;
+  }
+
+  /** Like kill -9: the process ends, and unsynced writes stay in the page cache. */
+  public void crash() {
+    if (process != null) {
+      world.trace(() -> "CRASH " + id);
+      process = null;
+      world.after(0, onStop);
+    }
+  }
+
+  /** Ends the process if there is one, and loses or tears what was not synced. */
+  public void losePower() {
+    crash();
+    disk.losePower();
+  }
+
+  /**
+   * Ends the process in the middle of a task, just before its nth disk call or send from now. The
+   * call throws an error. What the task does after that reaches neither disk nor network.
+   */
+  public void crashAtStep(int steps, boolean losePower) {
+    if (process != null) {
+      process.arm(steps, false, losePower ? this::losePower : this::crash);
+    }
+  }
+
+  /** Like {@link #crashAtStep}, counting only disk calls. */
+  public void crashAtDiskCall(int calls, boolean losePower) {
+    if (process != null) {
+      process.arm(calls, true, losePower ? this::losePower : this::crash);
+    }
+  }
+
+  /** Like SIGSTOP: tasks, timers and messages wait, and the clocks go on. */
+  public void pause() {
+    if (process != null) {
+      world.trace(() -> "PAUSE " + id);
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    if (process != null && process.isPaused()) {
+      world.trace(() -> "RESUME " + id);
+      process.resume();
+    }
+  }
+
+  /** Makes the wall clock jump to this far ahead of the true time. */
+  public void skewWallClock(long millis) {
+    world.trace(() -> "SKEW " + id + " by " + millis + " ms");
+    wallSkewMillis = millis;
+  }
+
+  /** From the next start, the monotonic clock runs at this multiple of the true rate. */
+  public void setClockRate(double rate) {
+    clockRate = rate;
+  }
+
+  /** Holds each task back, with this chance, by up to this long; on loops by a tenth of it. */
+  public void setStalls(double chance, long maxNanos) {
+    stallChance = chance;
+    stallNanos = Math.max(1, maxNanos);
+  }
+
+  @Override
+  public String toString() {
+    return id.name();
+  }
+}

@@ -1,0 +1,120 @@
+package io.gridfold.sim.world;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** One process's calls to its host's disk, before any of which it may crash. The world owns it. */
+final class ProcessDisk implements Disk {
+  private final SimProcess process;
+  private final SimDisk disk;
+
+  ProcessDisk(SimProcess process) {
+    this.process = process;
+    disk = process.host.disk();
+  }
+
+  private Names step() {
+    if (process.loop.isInTask()) {
+      process.world.fail(new AssertionError("the main loop of " + process.host + " used the disk"));
+    }
+    process.step(true);
+    return disk.names;
+  }
+
+  private SimFile existing(String path) {
+    SimFile file = step().visible.get(path);
+    if (file == null) {
+      throw new DamagedFileException(path, "it is missing");
+    }
+    return file;
+  }
+
+  @Override
+  public Output create(String path) {
+    var file = new SimFile();
+    Names names = step();
+    if (disk.freeBytes() == 0) {
+      throw new DiskFullException(path);
+    }
+    names.link(null, path, file);
+    return new Output() {
+      private boolean closed;
+
+      @Override
+      public void append(ByteBuffer bytes) {
+        stepWhileOpen();
+        file.append(bytes, (int) Math.min(bytes.remaining(), disk.freeBytes()));
+        if (bytes.hasRemaining()) {
+          throw new DiskFullException(path);
+        }
+      }
+
+      @Override
+      public void sync() {
+        stepWhileOpen();
+        disk.sync(file);
+      }
+
+      @Override
+      public void close() {
+        closed = true;
+      }
+
+      private void stepWhileOpen() {
+        step();
+        if (closed) {
+          throw new IllegalStateException(path + " is closed");
+        }
+      }
+    };
+  }
+
+  @Override
+  public byte[] read(String path, long offset, int length) {
+    SimFile file = existing(path);
+    if (offset + length > file.length()) {
+      throw new DamagedFileException(path, "it ends at byte " + file.length());
+    }
+    return file.read((int) offset, length);
+  }
+
+  @Override
+  public MemorySegment map(String path) {
+    return existing(path).map();
+  }
+
+  @Override
+  public long size(String path) {
+    return existing(path).length();
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    return step().list(folder);
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    disk.names.link(from, to, existing(from));
+  }
+
+  @Override
+  public void delete(String path) {
+    step().delete(path);
+  }
+
+  @Override
+  public void syncFolder(String folder) {
+    step().sync(folder);
+  }
+
+  @Override
+  public long freeBytes() {
+    step();
+    return disk.freeBytes();
+  }
+}

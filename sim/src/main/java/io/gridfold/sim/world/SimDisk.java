@@ -1,0 +1,124 @@
+package io.gridfold.sim.world;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A host's disk, which outlives its processes, and what can befall it. The world owns it. */
+public final class SimDisk {
+  private static final long ROOMY_BYTES = 1L << 40;
+
+  /** The files at one moment. */
+  public static final class Image {
+    private final SortedMap<String, SimFile> files = new TreeMap<>();
+  }
+
+  private static final class FailedSync extends IOException {}
+
+  final Names names = new Names();
+  private final World world;
+  private final String host;
+  private long capacityBytes = ROOMY_BYTES;
+  private boolean failsNextSync;
+  private long failedSyncs;
+
+  SimDisk(World world, String host) {
+    this.world = world;
+    this.host = host;
+  }
+
+  public Image snapshot() {
+    var image = new Image();
+    names.visible.forEach((path, file) -> image.files.put(path, file.durableCopy()));
+    return image;
+  }
+
+  /** Puts an old image back. Do it while no process runs. */
+  public void rollBack(Image image) {
+    world.trace(() -> "ROLL BACK " + host);
+    names.reset(image.files);
+  }
+
+  /** Empties the disk. Do it while no process runs. */
+  public void wipe() {
+    world.trace(() -> "WIPE " + host);
+    names.reset(new TreeMap<>());
+  }
+
+  /** Every file's path, sorted. */
+  public List<String> paths() {
+    return List.copyOf(names.visible.keySet());
+  }
+
+  /** A file's length, or 0 if there is none. */
+  public long sizeBytes(String path) {
+    SimFile file = names.visible.get(path);
+    return file == null ? 0 : file.length();
+  }
+
+  /** Flips a random bit of the file, if it has any. */
+  public void flipBit(String path) {
+    SimFile file = names.visible.get(path);
+    if (file != null && file.length() > 0) {
+      world.trace(() -> "FLIP a bit of " + path + " on " + host);
+      file.flipBit(world.random());
+    }
+  }
+
+  public void loseFile(String path) {
+    world.trace(() -> "LOSE " + path + " on " + host);
+    names.lose(path);
+  }
+
+  /** Shrinks the disk until this much is free. */
+  public void fill(long freeBytes) {
+    world.trace(() -> "FILL " + host + " up to " + freeBytes + " bytes free");
+    capacityBytes = usedBytes() + freeBytes;
+  }
+
+  public void makeRoom() {
+    world.trace(() -> "ROOM on " + host);
+    capacityBytes = ROOMY_BYTES;
+  }
+
+  /** While set, the next sync of a file fails, and may lose what it was to make durable. */
+  public void setFailNextSync(boolean fails) {
+    failsNextSync = fails;
+  }
+
+  public long failedSyncs() {
+    return failedSyncs;
+  }
+
+  public long usedBytes() {
+    return names.visible.values().stream().mapToLong(SimFile::length).sum();
+  }
+
+  long freeBytes() {
+    return capacityBytes == ROOMY_BYTES ? ROOMY_BYTES : Math.max(0, capacityBytes - usedBytes());
+  }
+
+  void sync(SimFile file) {
+    if (failsNextSync) {
+      world.trace(() -> "FAILED SYNC on " + host);
+      failsNextSync = false;
+      failedSyncs++;
+      file.tear(world.random());
+      throw new UncheckedIOException(new FailedSync());
+    }
+    file.sync();
+  }
+
+  void losePower() {
+    world.trace(() -> "POWER LOSS on " + host);
+    names.losePower(world.random());
+    names.visible.values().forEach(file -> file.tear(world.random()));
+  }
+
+  static boolean isInjected(@Nullable Throwable thrown) {
+    return thrown != null && (thrown instanceof FailedSync || isInjected(thrown.getCause()));
+  }
+}

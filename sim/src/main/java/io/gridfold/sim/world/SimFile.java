@@ -1,0 +1,77 @@
+package io.gridfold.sim.world;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A file's bytes, apart from its name, and how many of them are durable. The world owns it. */
+final class SimFile {
+  private byte[] bytes = new byte[0];
+  private int length;
+  private int syncedLength;
+  private @Nullable MemorySegment mapping;
+
+  int length() {
+    return length;
+  }
+
+  void append(ByteBuffer source, int count) {
+    if (length + count > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(length + count, 2 * length));
+    }
+    source.get(bytes, length, count);
+    length += count;
+    mapping = null;
+  }
+
+  void sync() {
+    syncedLength = length;
+  }
+
+  byte[] read(int offset, int count) {
+    return Arrays.copyOfRange(bytes, offset, offset + count);
+  }
+
+  /** Off the heap, because a real mapping is, and alignment rules differ between the two. */
+  MemorySegment map() {
+    if (mapping == null) {
+      mapping = Arena.ofAuto().allocate(length, Long.BYTES);
+      mapping.copyFrom(MemorySegment.ofArray(bytes).asSlice(0, length));
+    }
+    return mapping.asReadOnly();
+  }
+
+  /** Keeps none, some or all of the unsynced bytes, perhaps with a hole of zeros among them. */
+  void tear(RandomGenerator random) {
+    if (syncedLength < length) {
+      length =
+          switch (random.nextInt(4)) {
+            case 0 -> length;
+            case 1 -> random.nextInt(syncedLength, length);
+            default -> syncedLength;
+          };
+      if (syncedLength < length && random.nextInt(3) == 0) {
+        int holeStart = random.nextInt(syncedLength, length);
+        Arrays.fill(bytes, holeStart, random.nextInt(holeStart, length) + 1, (byte) 0);
+      }
+      syncedLength = length;
+      mapping = null;
+    }
+  }
+
+  /** Mappings that exist keep their cached pages, and every later read sees the flip. */
+  void flipBit(RandomGenerator random) {
+    bytes[random.nextInt(length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    mapping = null;
+  }
+
+  SimFile durableCopy() {
+    var copy = new SimFile();
+    copy.append(ByteBuffer.wrap(bytes), length);
+    copy.sync();
+    return copy;
+  }
+}

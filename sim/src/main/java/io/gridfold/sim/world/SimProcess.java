@@ -1,0 +1,141 @@
+package io.gridfold.sim.world;
+
+import io.gridfold.env.Env;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+
+/** One run of a host's program, from its start to its crash. The world owns it. */
+final class SimProcess {
+  private static final long MICROS = 1_000;
+
+  /** Unwinds a task whose process has ended. */
+  private static final class Killed extends Error {
+    Killed() {
+      super("the process was killed", null, false, false);
+    }
+  }
+
+  final Host host;
+  final World world;
+  final SimLoop loop;
+  final SimNetwork.Port port;
+  private final List<Runnable> heldByPause = new ArrayList<>();
+  private final long clockStartNanos;
+  private final double clockRate;
+  private boolean paused;
+  private int stepsToCrash;
+  private boolean countsDiskOnly;
+  private Runnable crash = () -> {};
+
+  SimProcess(Host host) {
+    this.host = host;
+    world = host.world;
+    clockRate = host.clockRate;
+    clockStartNanos = world.random().nextLong(1L << 50);
+    loop = new SimLoop(this);
+    port = world.network().open(this);
+  }
+
+  Env env() {
+    return new Env(
+        loop,
+        new SimLoop(this),
+        pool(100 * MICROS),
+        pool(1_000 * MICROS),
+        pool(5_000 * MICROS),
+        pool(1_500 * MICROS),
+        port,
+        new ProcessDisk(this),
+        new SplittableRandom(world.random().nextLong()),
+        () -> Instant.ofEpochMilli(world.nowMillis() + host.wallSkewMillis),
+        world.meters());
+  }
+
+  private Executor pool(long usualNanos) {
+    return task -> submit(delayNanos(usualNanos, host.stallNanos), () -> run(task));
+  }
+
+  long delayNanos(long usualNanos, long stallNanos) {
+    return 1
+        + world.random().nextLong(world.chance(host.stallChance) ? stallNanos + 1 : usualNanos);
+  }
+
+  /** Runs the action after the delay and after any pause, unless the process has ended. */
+  void submit(long delayNanos, Runnable action) {
+    if (isAlive()) {
+      world.after(
+          delayNanos,
+          () -> {
+            if (paused) {
+              heldByPause.add(action);
+            } else if (isAlive()) {
+              action.run();
+            }
+          });
+    }
+  }
+
+  /** Runs the program's code. Only an injected failure may escape it, and that stops the node. */
+  void run(Runnable task) {
+    Host outer = world.active;
+    world.active = host;
+    try {
+      task.run();
+    } catch (RuntimeException | Error thrown) {
+      if (isAlive() && SimDisk.isInjected(thrown)) {
+        host.crash();
+      } else if (isAlive()) {
+        world.fail(new AssertionError("a task on " + host + " threw " + thrown, thrown));
+      }
+    } finally {
+      world.active = outer;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isAlive() {
+    return host.process == this;
+  }
+
+  void arm(int steps, boolean diskOnly, Runnable how) {
+    stepsToCrash = steps;
+    countsDiskOnly = diskOnly;
+    crash = how;
+  }
+
+  /** Comes before each effect on the outside, and lets none through once the process has ended. */
+  void step(boolean onDisk) {
+    if (isAlive() && stepsToCrash > 0 && (onDisk || !countsDiskOnly) && --stepsToCrash == 0) {
+      crash.run();
+    }
+    if (!isAlive()) {
+      throw new Killed();
+    }
+  }
+
+  long nanoTime() {
+    return clockStartNanos + (long) (world.nowNanos() * clockRate);
+  }
+
+  /** The true time in which this process's clock advances by at least so much. */
+  long trueNanos(long nanos) {
+    return (long) (Math.clamp(nanos, 0, 1L << 60) / clockRate) + 3;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    heldByPause.forEach(action -> submit(world.random().nextLong(100 * MICROS), action));
+    heldByPause.clear();
+  }
+}
