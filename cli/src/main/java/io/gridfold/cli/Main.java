@@ -1,0 +1,75 @@
+package io.gridfold.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+
+/** The entry point. It loads only the command that is named, so a node pays for no other tool. */
+@Command(
+    name = "gridfold",
+    mixinStandardHelpOptions = true,
+    description = "A distributed store for sensor readings, with exact box and time aggregates.")
+public final class Main {
+  private Main() {}
+
+  // A constructor reference would load its class at once.
+  private static Map<String, Supplier<Object>> commands() {
+    var commands = new LinkedHashMap<String, Supplier<Object>>();
+    return commands;
+  }
+
+  public static void main(String[] args) {
+    var line = new CommandLine(new Main());
+    line.getCommandSpec().version("gridfold " + Main.class.getPackage().getImplementationVersion());
+    var commands = commands();
+    if (args.length > 0 && commands.containsKey(args[0])) {
+      commands.keySet().removeIf(name -> !name.equals(args[0]));
+    }
+    commands.forEach((name, command) -> line.addSubcommand(name, withHelp(command.get())));
+    line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((wrong, _) -> explainUsage(wrong))
+        .setExecutionExceptionHandler((failure, failed, _) -> explainFailure(failure, failed));
+    System.exit(line.execute(args.length == 0 ? new String[] {"--help"} : args));
+  }
+
+  private static CommandLine withHelp(Object command) {
+    var line = new CommandLine(command);
+    var spec = line.getCommandSpec();
+    if (spec.findOption("--help") == null) {
+      spec.addOption(
+          CommandLine.Model.OptionSpec.builder("--help")
+              .usageHelp(true)
+              .description("Show this help.")
+              .build());
+    }
+    return line;
+  }
+
+  private static int explainUsage(ParameterException wrong) {
+    CommandLine line = wrong.getCommandLine();
+    String name = line.getCommandSpec().qualifiedName();
+    line.getErr().println(name + ": " + wrong.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(wrong, line.getErr());
+    line.getErr().println("See '" + name + " --help'.");
+    return ExitCode.USAGE;
+  }
+
+  /** A failure with a message is the user's to mend. One without is a bug, and gets its trace. */
+  private static int explainFailure(Exception failure, CommandLine line) {
+    Throwable cause = failure instanceof UncheckedIOException io ? io.getCause() : failure;
+    if (cause == null || cause.getMessage() == null || cause instanceof NullPointerException) {
+      failure.printStackTrace(line.getErr());
+    } else {
+      // The message of a file system's exception is often only the path.
+      String text = cause instanceof FileSystemException ? cause.toString() : cause.getMessage();
+      line.getErr().println(line.getCommandSpec().qualifiedName() + ": " + text);
+    }
+    return ExitCode.SOFTWARE;
+  }
+}
