@@ -1,0 +1,62 @@
+package io.gridfold.http;
+
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.Arrays;
+
+/**
+ * Collects a request's body on the event loop. Memory is leased as the bytes arrive, so a client
+ * gains nothing by declaring a length and sending little.
+ */
+final class Body {
+  /** What is done with the whole body, which is the array's first {@code length} bytes. */
+  interface Receiver {
+    void accept(byte[] bytes, int length);
+  }
+
+  private final MemoryBudget.Lease lease;
+  private final int limitBytes;
+  private final long declaredBytes;
+  private final Receiver receiver;
+  private byte[] bytes = new byte[0];
+  private int length;
+
+  /** Refuses at once a body that is declared too large for the limit or for the free memory. */
+  Body(Exchange exchange, int limitBytes, Receiver receiver) {
+    this.lease = exchange.lease;
+    this.limitBytes = limitBytes;
+    this.receiver = receiver;
+    declaredBytes = HttpUtil.getContentLength(exchange.request, -1L);
+    if (declaredBytes > limitBytes) {
+      throw tooLarge(limitBytes);
+    }
+    lease.expect(2 * Math.max(0, declaredBytes));
+  }
+
+  static HttpError tooLarge(int limitBytes) {
+    return new HttpError(
+        HttpError.Code.TOO_LARGE,
+        "the body is larger than the limit of " + limitBytes + " bytes; send it in parts");
+  }
+
+  void add(HttpContent content) {
+    int more = content.content().readableBytes();
+    if (more > limitBytes - length) {
+      throw tooLarge(limitBytes);
+    }
+    if (length + more > bytes.length) {
+      int capacity =
+          (int) Math.min(4L * (length + more), declaredBytes < 0 ? limitBytes : declaredBytes);
+      lease.resize(capacity);
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+    content.content().readBytes(bytes, length, more);
+    length += more;
+    if (content instanceof LastHttpContent) {
+      byte[] whole = bytes;
+      bytes = new byte[0];
+      receiver.accept(whole, length);
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package io.gridfold.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection, owned by its event loop. It serves one request at a time, so pipelined
+ * ones are answered in order, and it drops a client that is too slow.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from closing a channel.
+final class Connection extends ChannelInboundHandlerAdapter {
+  enum Event {
+    SHUTDOWN
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int PARKED_MESSAGE_BYTES = 1024;
+
+  /** Connections past the limit that are still told why. Later ones are just closed. */
+  private static final int COURTESY_CONNECTIONS = 256;
+
+  private final Channel channel;
+  private final Shared shared;
+  private final Router router;
+  private final long openedNanos = System.nanoTime();
+  private final ArrayDeque<HttpObject> parked = new ArrayDeque<>(1);
+  private final MemoryBudget.Lease parkedLease;
+  private @Nullable Exchange current;
+  private boolean betweenRequests = true;
+  private boolean overLimit;
+  private boolean resuming;
+  private boolean closing;
+  private long deadlineNanos;
+
+  Connection(Channel channel, Shared shared, Router router) {
+    this.channel = channel;
+    this.shared = shared;
+    this.router = router;
+    parkedLease = shared.memory.new Lease();
+  }
+
+  void install() {
+    int excess = shared.connections.incrementAndGet() - shared.limits.connections();
+    overLimit = excess > 0;
+    long periodNanos = shared.limits.patience().toNanos() / 10;
+    allow(overLimit ? Duration.ofNanos(periodNanos) : shared.limits.idle());
+    ScheduledFuture<?> timer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::checkDeadline, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    channel.closeFuture().addListener(_ -> closed(timer));
+    var config =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(HttpLimits.LINE_BYTES)
+            .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
+            .setMaxChunkSize(Integer.MAX_VALUE);
+    var decoder =
+        new HttpRequestDecoder(config) {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+            if (betweenRequests) {
+              betweenRequests = false;
+              allow(shared.limits.patience());
+            }
+            super.channelRead(context, bytes);
+          }
+        };
+    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+    if (excess > COURTESY_CONNECTIONS) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closing) {
+      ReferenceCountUtil.release(message);
+    } else if (parked.isEmpty() && wantsInput()) {
+      handle((HttpObject) message);
+    } else {
+      // Reading stays on until now so that a client's leaving is noticed.
+      channel.config().setAutoRead(false);
+      parked.add((HttpObject) message);
+      parkedLease.grow(PARKED_MESSAGE_BYTES);
+    }
+  }
+
+  private boolean wantsInput() {
+    return current == null || !current.isRead();
+  }
+
+  private void handle(HttpObject message) {
+    try {
+      if (message instanceof HttpRequest request) {
+        betweenRequests = false;
+        current = new Exchange(this, channel, shared, request);
+      }
+      Exchange exchange = Objects.requireNonNull(current);
+      if (message.decoderResult().isFailure()) {
+        exchange.abandon(malformed(message.decoderResult().cause()));
+      } else if (overLimit) {
+        exchange.abandon(
+            HttpError.overloaded(
+                "this node has its limit of " + shared.limits.connections() + " connections"));
+      } else if (message instanceof HttpContent content) {
+        exchange.receive(content);
+      } else {
+        allow(shared.limits.patience());
+        exchange.attempt(() -> router.route(exchange));
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private static HttpError malformed(Throwable cause) {
+    return switch (cause) {
+      case TooLongHttpLineException _ ->
+          new HttpError(
+              HttpError.Code.URL_TOO_LONG,
+              "the request line is longer than " + HttpLimits.LINE_BYTES + " bytes");
+      case TooLongHttpHeaderException _ ->
+          new HttpError(
+              HttpError.Code.HEADERS_TOO_LARGE,
+              "the headers are longer than " + HttpLimits.HEADER_BYTES + " bytes");
+      default ->
+          HttpError.badRequest(
+              "not valid HTTP/1.1: " + HttpError.quote(String.valueOf(cause.getMessage())));
+    };
+  }
+
+  /** The current request has been read and answered. */
+  void finished(boolean keepAlive) {
+    current = null;
+    if (!keepAlive) {
+      linger();
+      return;
+    }
+    betweenRequests = true;
+    allow(shared.limits.idle());
+    if (!resuming && !parked.isEmpty()) {
+      resume();
+    }
+  }
+
+  private void resume() {
+    resuming = true;
+    while (!closing && !parked.isEmpty() && wantsInput()) {
+      parkedLease.grow(-PARKED_MESSAGE_BYTES);
+      handle(parked.remove());
+    }
+    resuming = false;
+    if (parked.isEmpty()) {
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  /** Closing with input unread would reset the connection, and the reply could be lost. */
+  private void linger() {
+    closing = true;
+    betweenRequests = false;
+    allow(shared.limits.patience().dividedBy(5));
+    channel.config().setAutoRead(true);
+    var tls = channel.pipeline().get(io.netty.handler.ssl.SslHandler.class);
+    (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+        .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+  }
+
+  /** The client has this long for its next step. */
+  void allow(Duration time) {
+    deadlineNanos = System.nanoTime() - openedNanos + time.toNanos();
+  }
+
+  /** The next step is the node's. */
+  void clearDeadline() {
+    deadlineNanos = NEVER;
+  }
+
+  private void checkDeadline() {
+    if (System.nanoTime() - openedNanos < deadlineNanos) {
+      return;
+    }
+    if (!closing && !betweenRequests) {
+      shared.meters.slowClients.accept(1);
+    }
+    if (closing || betweenRequests || (current != null && current.hasReplied())) {
+      channel.close();
+      return;
+    }
+    if (current == null) {
+      var unread =
+          new io.netty.handler.codec.http.DefaultHttpRequest(
+              HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+      current = new Exchange(this, channel, shared, unread);
+    }
+    current.abandon(
+        new HttpError(
+            HttpError.Code.TIMEOUT,
+            "the request came too slowly: it may stall for "
+                + shared.limits.patience().toSeconds()
+                + " s, and must average "
+                + HttpLimits.MIN_BODY_BYTES_PER_SECOND
+                + " bytes a second"));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == Event.SHUTDOWN) {
+      if (current == null || current.isStreaming()) {
+        channel.close();
+      } else {
+        current.closeAfterReply();
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    channel.close();
+  }
+
+  private void closed(ScheduledFuture<?> timer) {
+    closing = true;
+    timer.cancel(false);
+    shared.connections.decrementAndGet();
+    parked.forEach(ReferenceCountUtil::release);
+    parked.clear();
+    parkedLease.resize(0);
+    if (current != null) {
+      current.end();
+    }
+  }
+}

@@ -1,0 +1,310 @@
+package io.gridfold.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its reply, owned by the connection's event loop. An endpoint chains its steps
+ * through {@link #readBody}, {@link #await} and {@link #compute}: a step that throws becomes the
+ * error reply, and none runs once the client has gone.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class Exchange {
+  private static final AsciiString NOSNIFF_NAME = AsciiString.cached("x-content-type-options");
+  private static final AsciiString NOSNIFF = AsciiString.cached("nosniff");
+
+  final HttpRequest request;
+  final Channel channel;
+  final MemoryBudget.Lease lease;
+  final HttpHeaders replyHeaders =
+      io.netty.handler.codec.http.DefaultHttpHeadersFactory.headersFactory()
+          .withValidation(false)
+          .newHeaders();
+  private final Connection connection;
+  private final Shared shared;
+  private final long startNanos = System.nanoTime();
+  private @Nullable Body body;
+  private @Nullable CompletableFuture<?> awaited;
+  private @Nullable Runnable cleanUp;
+  private @Nullable LongConsumer timer;
+  private long bodyBytes;
+  private boolean keepAlive;
+  private boolean read;
+  private boolean replied;
+  private boolean streaming;
+  private boolean written;
+  private boolean ended;
+
+  Exchange(Connection connection, Channel channel, Shared shared, HttpRequest request) {
+    this.connection = connection;
+    this.channel = channel;
+    this.shared = shared;
+    this.request = request;
+    lease = shared.memory.new Lease();
+    keepAlive = HttpUtil.isKeepAlive(request);
+  }
+
+  /** Collects the body and passes it on. Without this call, a body is discarded. */
+  void readBody(Body collector) {
+    body = collector;
+    if (HttpUtil.is100ContinueExpected(request)) {
+      request.headers().remove(HttpHeaderNames.EXPECT);
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** Goes on when a future ends. If the client goes first, a query's future is cancelled. */
+  <T> void await(CompletableFuture<T> future, Consumer<T> next) {
+    awaited = future;
+    future.whenCompleteAsync(
+        (result, failure) -> {
+          awaited = null;
+          if (ended) {
+            lease.resize(0);
+          } else if (failure != null) {
+            fail(failure);
+          } else {
+            attempt(() -> next.accept(result));
+          }
+        },
+        channel.eventLoop());
+  }
+
+  /** Parses or prints about so many bytes, on a thread that suits that size. */
+  <T> void compute(long bytes, Supplier<T> work, Consumer<T> next) {
+    Executor pool = shared.poolFor(bytes);
+    if (pool == null) {
+      next.accept(work.get());
+    } else {
+      await(CompletableFuture.supplyAsync(work, pool), next);
+    }
+  }
+
+  void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  /** Runs an action when the exchange ends, however it does. */
+  void onEnd(Runnable action) {
+    cleanUp = action;
+  }
+
+  /** Records the time that a successful reply took. */
+  void timeWith(LongConsumer nanos) {
+    timer = nanos;
+  }
+
+  void replyJson(byte[] json) {
+    reply(HttpResponseStatus.OK, Json.TYPE, json);
+  }
+
+  void reply(HttpResponseStatus status, CharSequence type, byte[] content) {
+    if (timer != null && status.code() == 200) {
+      timer.accept(System.nanoTime() - startNanos);
+    }
+    if (HttpUtil.is100ContinueExpected(request) && !read) {
+      // The client may or may not go on to send its body, so no request can follow.
+      stopReading();
+    }
+    describe(status, type);
+    replyHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+    ByteBuf bytes =
+        request.method().equals(HttpMethod.HEAD)
+            ? Unpooled.EMPTY_BUFFER
+            : Unpooled.wrappedBuffer(content);
+    sendLast(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            status,
+            bytes,
+            replyHeaders,
+            io.netty.handler.codec.http.EmptyHttpHeaders.INSTANCE));
+  }
+
+  /** Starts a chunked reply. A failure after this breaks the connection. */
+  void startStream(CharSequence type) {
+    streaming = true;
+    describe(HttpResponseStatus.OK, type);
+    replyHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    channel.writeAndFlush(
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, replyHeaders));
+  }
+
+  /** Sends part of a stream, and goes on when the socket has taken it. */
+  void stream(byte[] part, Runnable next) {
+    send(new DefaultHttpContent(Unpooled.wrappedBuffer(part)), next);
+  }
+
+  void endStream() {
+    sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  private void describe(HttpResponseStatus status, CharSequence type) {
+    replied = true;
+    body = null;
+    shared.meters.replied(status.code());
+    replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, type).set(NOSNIFF_NAME, NOSNIFF);
+    if (!replyHeaders.contains(HttpHeaderNames.CACHE_CONTROL)) {
+      replyHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    }
+    if (!keepAlive) {
+      replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!request.protocolVersion().isKeepAliveDefault()) {
+      replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+  }
+
+  private void sendLast(HttpObject message) {
+    send(
+        message,
+        () -> {
+          written = true;
+          if (awaited == null) {
+            lease.resize(0);
+          }
+          finishIfDone();
+        });
+  }
+
+  private void send(HttpObject message, Runnable next) {
+    if (read) {
+      connection.allow(shared.limits.replyPatience());
+    }
+    channel
+        .writeAndFlush(message)
+        .addListener(write -> {
+          if (!write.isSuccess()) {
+            channel.close();
+          } else if (!ended) {
+            if (read) {
+              connection.clearDeadline();
+            }
+            attempt(next);
+          }
+        });
+  }
+
+  private void fail(Throwable failure) {
+    HttpError error = HttpError.of(failure);
+    if (replied) {
+      channel.close();
+      return;
+    }
+    if (error.code == HttpError.Code.OVERLOADED || error.code == HttpError.Code.UNAVAILABLE) {
+      replyHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    }
+    reply(HttpResponseStatus.valueOf(error.code.status), Json.TYPE, error.toJson());
+  }
+
+  /** Refuses a request whose end cannot be found, and closes the connection. */
+  void abandon(HttpError error) {
+    stopReading();
+    if (written) {
+      finishIfDone();
+    } else if (awaited != null) {
+      channel.close();
+    } else {
+      fail(error);
+    }
+  }
+
+  private void stopReading() {
+    read = true;
+    keepAlive = false;
+  }
+
+  /**
+   * Takes a piece of the body. After a refusal the rest is read too, or the client could miss it.
+   */
+  void receive(HttpContent content) {
+    bodyBytes += content.content().readableBytes();
+    read = content instanceof LastHttpContent;
+    if (!read) {
+      Duration patience = shared.limits.patience();
+      long aheadNanos =
+          TimeUnit.SECONDS.toNanos(bodyBytes) / HttpLimits.MIN_BODY_BYTES_PER_SECOND
+              - (System.nanoTime() - startNanos);
+      connection.allow(patience.plusNanos(Math.min(0, aheadNanos)));
+    } else if (replied && !streaming) {
+      connection.allow(shared.limits.replyPatience());
+    } else {
+      connection.clearDeadline();
+    }
+    Body collector = body;
+    if (collector != null) {
+      attempt(() -> collector.add(content));
+    } else if (!read && bodyBytes > 4L * HttpLimits.BODY_BYTES) {
+      abandon(Body.tooLarge(HttpLimits.BODY_BYTES));
+    }
+    finishIfDone();
+  }
+
+  private void finishIfDone() {
+    if (read && written && !ended) {
+      end();
+      connection.finished(keepAlive);
+    }
+  }
+
+  /** Lets go of everything. Memory stays leased for as long as a write is still being stored. */
+  void end() {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    body = null;
+    if (awaited == null) {
+      lease.resize(0);
+    } else if (request.method().equals(HttpMethod.GET)) {
+      awaited.cancel(false);
+    }
+    if (cleanUp != null) {
+      cleanUp.run();
+    }
+  }
+
+  void closeAfterReply() {
+    keepAlive = false;
+  }
+
+  boolean isRead() {
+    return read;
+  }
+
+  boolean hasReplied() {
+    return replied;
+  }
+
+  boolean isStreaming() {
+    return streaming;
+  }
+}

@@ -1,0 +1,105 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Refusal;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A refusal as the client sees it: a status, a code and a message that names the cause. */
+final class HttpError extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpError.class);
+  private static final int QUOTED_CHARS = 80;
+
+  /** The error codes, which are these names in lower case. */
+  enum Code {
+    BAD_REQUEST(400),
+    BAD_ROW(400),
+    UNAUTHORIZED(401),
+    FORBIDDEN(403),
+    NOT_FOUND(404),
+    METHOD_NOT_ALLOWED(405),
+    TIMEOUT(408),
+    TOO_LARGE(413),
+    URL_TOO_LONG(414),
+    UNSUPPORTED_MEDIA_TYPE(415),
+    EXPECTATION_FAILED(417),
+    OVERLOADED(429),
+    HEADERS_TOO_LARGE(431),
+    INTERNAL(500),
+    UNAVAILABLE(503);
+
+    final int status;
+
+    Code(int status) {
+      this.status = status;
+    }
+  }
+
+  final Code code;
+  private final long line;
+
+  HttpError(Code code, String message) {
+    this(code, message, 0);
+  }
+
+  /** An error on one line of the body, counted from 1. */
+  HttpError(Code code, String message, long line) {
+    super(message, null, false, false);
+    this.code = code;
+    this.line = line;
+  }
+
+  static HttpError badRequest(String message) {
+    return new HttpError(Code.BAD_REQUEST, message);
+  }
+
+  static HttpError overloaded(String cause) {
+    return new HttpError(Code.OVERLOADED, cause + "; try again shortly");
+  }
+
+  /** Translates any failure. One that nobody expected is logged and becomes a 500. */
+  static HttpError of(Throwable failure) {
+    return switch (failure) {
+      case HttpError error -> error;
+      case CompletionException wrapper when wrapper.getCause() != null ->
+          of(Objects.requireNonNull(wrapper.getCause()));
+      case Refusal refusal ->
+          new HttpError(
+              switch (refusal.reason()) {
+                case NOT_FOUND -> Code.NOT_FOUND;
+                case INVALID -> Code.BAD_REQUEST;
+                case OVERLOADED -> Code.OVERLOADED;
+                case UNAVAILABLE -> Code.UNAVAILABLE;
+              },
+              String.valueOf(refusal.getMessage()));
+      case RejectedExecutionException _ -> overloaded("too many large requests are waiting");
+      default -> {
+        LOG.error("A request failed on a fault in this program; please report it", failure);
+        yield new HttpError(Code.INTERNAL, "the node failed on this request; its log says why");
+      }
+    };
+  }
+
+  /** A client's text, shortened for a message. */
+  static String quote(String text) {
+    boolean fits = text.codePointCount(0, text.length()) <= QUOTED_CHARS;
+    return "'"
+        + (fits ? text : text.substring(0, text.offsetByCodePoints(0, QUOTED_CHARS)) + "...")
+        + "'";
+  }
+
+  byte[] toJson() {
+    return Json.object(out -> {
+      out.writeObjectPropertyStart("error");
+      out.writeStringProperty("code", code.name().toLowerCase(Locale.ROOT));
+      out.writeStringProperty("message", getMessage());
+      if (line > 0) {
+        out.writeNumberProperty("line", line);
+      }
+      out.writeEndObject();
+    });
+  }
+}

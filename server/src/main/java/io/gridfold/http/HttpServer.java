@@ -1,0 +1,93 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Service;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.InstantSource;
+import java.util.concurrent.TimeUnit;
+
+/** A node's HTTP listener. Any thread but the event loops may start and close it. */
+public final class HttpServer implements AutoCloseable {
+  /** The service answers within 5 seconds, so requests in flight end within this. */
+  private static final int CLOSE_SECONDS = 6;
+
+  private final Shared shared;
+  private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final Channel listener;
+
+  /** Binds, and serves until closed. */
+  public static HttpServer start(HttpSettings settings, Service service) throws IOException {
+    return new HttpServer(
+        settings, service, HttpLimits.forMemory(settings.memoryBytes()), InstantSource.system());
+  }
+
+  HttpServer(HttpSettings settings, Service service, HttpLimits limits, InstantSource clock)
+      throws IOException {
+    var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
+    shared = new Shared(settings, limits);
+    var router =
+        new Router(
+            new Gate(settings.tokens(), address), Routes.of(settings, service, shared, clock));
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(settings.loops())
+            .channel(settings.channelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    clients.add(channel);
+                    SslContext tls = settings.tls();
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    new Connection(channel, shared, router).install();
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      shared.close();
+      throw new IOException(
+          "cannot serve HTTP on "
+              + settings.host()
+              + ":"
+              + settings.port()
+              + ": "
+              + bound.cause().getMessage(),
+          bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  long memoryInUseBytes() {
+    return shared.memory.usedBytes();
+  }
+
+  /** Stops listening, lets the requests in flight finish, and breaks the streams. */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    var closed = clients.newCloseFuture();
+    clients.forEach(client -> client.pipeline().fireUserEventTriggered(Connection.Event.SHUTDOWN));
+    closed.awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+    clients.close().awaitUninterruptibly();
+    shared.close();
+  }
+}

@@ -1,0 +1,62 @@
+package io.gridfold.http;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the heap that requests in flight hold. Any thread may lease from it. */
+final class MemoryBudget {
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  long usedBytes() {
+    return usedBytes.get();
+  }
+
+  /** One request's share. One thread uses it at a time. */
+  final class Lease {
+    private long bytes;
+
+    /** Refuses now if a share of this size would be refused, without taking it. */
+    void expect(long newBytes) {
+      check(newBytes, usedBytes.get() + newBytes - bytes);
+    }
+
+    /** Changes the share's size, or throws a 429 or 413. Shrinking always works. */
+    void resize(long newBytes) {
+      long growth = newBytes - bytes;
+      if (growth == 0) {
+        return;
+      }
+      long used;
+      do {
+        used = usedBytes.get();
+        if (growth > 0) {
+          check(newBytes, used + growth);
+        }
+      } while (!usedBytes.compareAndSet(used, used + growth));
+      bytes = newBytes;
+    }
+
+    void grow(long moreBytes) {
+      resize(bytes + moreBytes);
+    }
+  }
+
+  private void check(long shareBytes, long totalBytes) {
+    if (shareBytes > limitBytes) {
+      throw new HttpError(
+          HttpError.Code.TOO_LARGE,
+          "this request needs more than the "
+              + (limitBytes >> 20)
+              + " MiB that this node has for requests; send it in parts, or raise --memory");
+    }
+    // Large requests leave an eighth to the small ones, unless they need nearly all.
+    long reserveBytes = shareBytes > limitBytes / 64 ? limitBytes / 8 : 0;
+    if (totalBytes > Math.max(limitBytes - reserveBytes, shareBytes + limitBytes / 16)) {
+      throw HttpError.overloaded("the node's memory for requests in flight is full");
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.gridfold.http;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request's URL says.
+ *
+ * @param name the dataset or node in the path, or empty
+ */
+record Parameters(String name, Map<String, String> values) {
+  private static final Pattern DATASET = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
+
+  /** Refuses a parameter that is unknown or repeated: ignoring it would answer another question. */
+  static Parameters of(String rawName, QueryStringDecoder uri, @Nullable List<String> known) {
+    if (known == null) {
+      return new Parameters("", Map.of());
+    }
+    try {
+      var values = new HashMap<String, String>();
+      uri.parameters()
+          .forEach((key, given) -> {
+            if (!known.contains(key)) {
+              throw HttpError.badRequest(
+                  "unknown parameter "
+                      + HttpError.quote(key)
+                      + "; this path takes "
+                      + (known.isEmpty() ? "none" : String.join(", ", known)));
+            }
+            if (given.size() > 1) {
+              throw HttpError.badRequest("the parameter " + key + " is given more than once");
+            }
+            values.put(key, given.getFirst());
+          });
+      return new Parameters(QueryStringDecoder.decodeComponent(rawName), values);
+    } catch (IllegalArgumentException e) {
+      throw HttpError.badRequest("the URL has a broken % escape; a plain % is written %25");
+    }
+  }
+
+  String dataset() {
+    if (!DATASET.matcher(name).matches()) {
+      throw HttpError.badRequest(
+          "a dataset's name must match " + DATASET + ", but got " + HttpError.quote(name));
+    }
+    return name;
+  }
+
+  @Nullable String get(String key) {
+    return values.get(key);
+  }
+
+  String require(String key) {
+    String value = values.get(key);
+    if (value == null) {
+      throw HttpError.badRequest("the parameter " + key + " is missing");
+    }
+    return value;
+  }
+
+  /** One of some words, of which the first is the default. */
+  String oneOf(String key, String... words) {
+    String value = values.getOrDefault(key, words[0]);
+    if (!Arrays.asList(words).contains(value)) {
+      throw HttpError.badRequest(
+          key + " must be " + String.join(" or ", words) + ", but got " + HttpError.quote(value));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,73 @@
+package io.gridfold.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Finds a request's route, checks its rights and parameters, and calls its endpoint. Immutable. */
+final class Router {
+  private static final List<String> NAMED_PREFIXES = List.of("/v1/datasets/", "/v1/nodes/");
+
+  private final Gate gate;
+  private final Map<String, List<Route>> routesByPath;
+
+  Router(Gate gate, List<Route> routes) {
+    this.gate = gate;
+    routesByPath = routes.stream().collect(Collectors.groupingBy(Route::path));
+  }
+
+  void route(Exchange exchange) {
+    HttpRequest request = exchange.request;
+    if (request.headers().contains(HttpHeaderNames.EXPECT)
+        && !request.headers().contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
+      throw new HttpError(HttpError.Code.EXPECTATION_FAILED, "Expect may only be 100-continue");
+    }
+    var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
+    String path = uri.rawPath();
+    String name = "";
+    for (String prefix : NAMED_PREFIXES) {
+      if (path.startsWith(prefix) && path.length() > prefix.length()) {
+        int slash = path.indexOf('/', prefix.length());
+        int end = slash < 0 ? path.length() : slash;
+        name = path.substring(prefix.length(), end);
+        path = prefix + "{name}" + path.substring(end);
+      }
+    }
+    List<Route> routes = routesByPath.get(path);
+    if (routes == null) {
+      throw new HttpError(
+          HttpError.Code.NOT_FOUND,
+          "there is nothing at "
+              + HttpError.quote(uri.rawPath())
+              + "; /openapi.json lists the paths");
+    }
+    Route route = choose(routes, exchange);
+    Right right = route.right();
+    if (right != null) {
+      gate.check(exchange, right);
+    }
+    route.endpoint().serve(exchange, Parameters.of(name, uri, route.parameters()));
+  }
+
+  private static Route choose(List<Route> routes, Exchange exchange) {
+    HttpMethod method = exchange.request.method();
+    for (Route route : routes) {
+      // Probes and link checkers use HEAD on the paths that are open to all.
+      if (route.method().equals(method)
+          || (method.equals(HttpMethod.HEAD) && route.right() == null)) {
+        return route;
+      }
+    }
+    String allowed =
+        routes.stream().map(route -> route.method().name()).collect(Collectors.joining(", "));
+    exchange.replyHeaders.set(HttpHeaderNames.ALLOW, allowed);
+    throw new HttpError(
+        HttpError.Code.METHOD_NOT_ALLOWED,
+        "this path takes " + allowed + ", not " + HttpError.quote(method.name()));
+  }
+}

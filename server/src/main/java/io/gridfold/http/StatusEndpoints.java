@@ -1,0 +1,63 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Service;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import tools.jackson.core.JsonGenerator;
+
+/** The endpoints that tell how the node and the cluster are. */
+record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsText) {
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  /** Enough to keep the printing of a status or of the metrics off the event loop. */
+  private static final int REPORT_BYTES = 64 << 10;
+
+  void healthz(Exchange exchange) {
+    exchange.replyJson(Json.object(out -> out.writeStringProperty("status", "up")));
+  }
+
+  void readyz(Exchange exchange) {
+    if (!service.isReady()) {
+      throw new HttpError(
+          HttpError.Code.UNAVAILABLE, "this node is catching up or cannot reach a majority");
+    }
+    exchange.replyJson(Json.object(out -> out.writeStringProperty("status", "ready")));
+  }
+
+  void metrics(Exchange exchange) {
+    shared.meters.sample(shared);
+    exchange.compute(
+        REPORT_BYTES,
+        () -> metricsText.get().getBytes(StandardCharsets.UTF_8),
+        text -> exchange.reply(HttpResponseStatus.OK, PROMETHEUS_TEXT, text));
+  }
+
+  void status(Exchange exchange) {
+    exchange.await(
+        service.status(),
+        status -> {
+          long bytes = 400L * (status.nodes().size() + status.tiles().size());
+          exchange.lease.resize(bytes);
+          exchange.compute(bytes, () -> Json.MAPPER.writeValueAsBytes(status), exchange::replyJson);
+        });
+  }
+
+  void datasets(Exchange exchange) {
+    exchange.await(
+        service.datasets(), catalog -> exchange.replyJson(Json.object(out -> write(catalog, out))));
+  }
+
+  private static void write(Service.Catalog catalog, JsonGenerator out) {
+    out.writeNumberProperty("cut", catalog.cut());
+    out.writeArrayPropertyStart("datasets");
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
+      out.writeStartObject();
+      out.writeStringProperty("name", dataset.name());
+      out.writeNumberProperty("retention_ms", dataset.retentionMillis());
+      out.writeNumberProperty("horizon_ms", dataset.horizonMillis());
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+  }
+}
