@@ -1,0 +1,43 @@
+package io.gridfold.input;
+
+import io.gridfold.reading.Rows;
+import java.util.List;
+
+/**
+ * The backup stream's format. After {@link #MAGIC} and a version byte come frames: one catalog, any
+ * number of pages, and an end. A frame is a kind byte, a big-endian 32-bit length, that many bytes,
+ * and the CRC-32C of the stream so far, earlier checksums left out. So a frame that is changed,
+ * lost, repeated or moved is noticed, and a stream without its end is known to be a part.
+ */
+public final class Backup {
+  static final String MAGIC = "GRIDFOLD BACKUP\n";
+  static final byte FORMAT_VERSION = 1;
+
+  /** The cut, the number of datasets, and each one's name, retention and horizon. */
+  static final byte CATALOG = 'C';
+
+  /** A dataset's 32-bit place in the catalog, then rows as {@code RowsCodec} writes them. */
+  static final byte PAGE = 'P';
+
+  /** Empty. */
+  static final byte END = 'E';
+
+  static final int MAX_PAGE_ROWS = 65_536;
+  static final int MAX_FRAME_BYTES = 8 << 20;
+
+  /**
+   * A dataset.
+   *
+   * @param retentionMillis 0 keeps everything
+   * @param horizonMillis readings before this time had been dropped
+   */
+  public record Dataset(String name, long retentionMillis, long horizonMillis) {}
+
+  /** The cut that a backup holds, and its datasets. */
+  public record Catalog(long cut, List<Dataset> datasets) {}
+
+  /** Some readings of one dataset. */
+  public record Page(String dataset, Rows rows) {}
+
+  private Backup() {}
+}

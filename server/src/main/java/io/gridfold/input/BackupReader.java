@@ -1,0 +1,121 @@
+package io.gridfold.input;
+
+import io.gridfold.reading.RowsCodec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads a {@link Backup}, and throws {@link BadInputException} at any damage. The backup is whole
+ * only once {@link #next} has given nothing. One thread uses it.
+ */
+public final class BackupReader {
+  private record Frame(byte kind, byte[] body) {}
+
+  private final InputStream in;
+  private final CRC32C checksum = new CRC32C();
+  private final Backup.Catalog catalog;
+  private long position;
+
+  public BackupReader(InputStream in) throws IOException {
+    this.in = in;
+    byte[] magic = Backup.MAGIC.getBytes(StandardCharsets.UTF_8);
+    if (!Arrays.equals(magic, in.readNBytes(magic.length))) {
+      throw new BadInputException("this is not a Gridfold backup");
+    }
+    position = magic.length;
+    byte version = read(1)[0];
+    if (version != Backup.FORMAT_VERSION) {
+      throw new BadInputException(
+          "the backup has format version "
+              + version
+              + ", and this Gridfold reads version "
+              + Backup.FORMAT_VERSION);
+    }
+    Frame first = frame();
+    if (first.kind() != Backup.CATALOG) {
+      throw damaged("it does not start with a catalog");
+    }
+    try {
+      catalog = readCatalog(ByteBuffer.wrap(first.body()));
+    } catch (BufferUnderflowException e) {
+      throw damaged("its catalog ends early");
+    }
+  }
+
+  public Backup.Catalog catalog() {
+    return catalog;
+  }
+
+  /** The next page, or nothing at the end. */
+  public Optional<Backup.Page> next() throws IOException {
+    Frame frame = frame();
+    if (frame.kind() == Backup.END) {
+      if (in.read() >= 0) {
+        throw damaged("more follows its end");
+      }
+      return Optional.empty();
+    }
+    byte[] body = frame.body();
+    int place = body.length < 4 ? -1 : ByteBuffer.wrap(body).getInt();
+    if (frame.kind() != Backup.PAGE || place < 0 || place >= catalog.datasets().size()) {
+      throw damaged("a frame is not a page of any of its datasets");
+    }
+    try {
+      var rows = RowsCodec.decode(Arrays.copyOfRange(body, 4, body.length));
+      return Optional.of(new Backup.Page(catalog.datasets().get(place).name(), rows));
+    } catch (IllegalArgumentException e) {
+      throw damaged(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Backup.Catalog readCatalog(ByteBuffer body) {
+    long cut = body.getLong();
+    var datasets = new ArrayList<Backup.Dataset>();
+    for (int left = body.getInt(); left > 0; left--) {
+      byte[] name = new byte[Byte.toUnsignedInt(body.get())];
+      body.get(name);
+      datasets.add(
+          new Backup.Dataset(
+              new String(name, StandardCharsets.UTF_8), body.getLong(), body.getLong()));
+    }
+    return new Backup.Catalog(cut, List.copyOf(datasets));
+  }
+
+  private Frame frame() throws IOException {
+    byte[] head = read(5);
+    int length = ByteBuffer.wrap(head).getInt(1);
+    if (length < 0 || length > Backup.MAX_FRAME_BYTES) {
+      throw damaged("a frame claims " + length + " bytes");
+    }
+    byte[] body = read(length);
+    checksum.update(head);
+    checksum.update(body);
+    if (ByteBuffer.wrap(read(4)).getInt() != (int) checksum.getValue()) {
+      throw damaged("a checksum does not match");
+    }
+    return new Frame(head[0], body);
+  }
+
+  private byte[] read(int length) throws IOException {
+    byte[] bytes = new byte[length];
+    int read = in.readNBytes(bytes, 0, length);
+    position += read;
+    if (read < length) {
+      throw new BadInputException(
+          "the backup is incomplete: it stops after " + position + " bytes, before its end marker");
+    }
+    return bytes;
+  }
+
+  private BadInputException damaged(String sign) {
+    return new BadInputException("the backup is damaged before byte " + position + ": " + sign);
+  }
+}

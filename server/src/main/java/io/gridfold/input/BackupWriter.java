@@ -1,0 +1,74 @@
+package io.gridfold.input;
+
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.RowsCodec;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Makes the bytes of a {@link Backup}. Send what {@link #start}, each {@link #page} and {@link
+ * #end} give, in the order of the calls. One thread uses it at a time.
+ */
+public final class BackupWriter {
+  private final Backup.Catalog catalog;
+  private final List<String> names;
+  private final CRC32C checksum = new CRC32C();
+
+  public BackupWriter(Backup.Catalog catalog) {
+    this.catalog = catalog;
+    names = catalog.datasets().stream().map(Backup.Dataset::name).toList();
+  }
+
+  public byte[] start() {
+    var body = ByteBuffer.allocate(12 + names.size() * (17 + 255));
+    body.putLong(catalog.cut()).putInt(names.size());
+    for (Backup.Dataset dataset : catalog.datasets()) {
+      byte[] name = dataset.name().getBytes(StandardCharsets.UTF_8);
+      body.put((byte) name.length).put(name);
+      body.putLong(dataset.retentionMillis()).putLong(dataset.horizonMillis());
+    }
+    var out = new ByteArrayOutputStream();
+    out.writeBytes(Backup.MAGIC.getBytes(StandardCharsets.UTF_8));
+    out.write(Backup.FORMAT_VERSION);
+    out.writeBytes(seal(frame(Backup.CATALOG, body.position()).put(body.flip())));
+    return out.toByteArray();
+  }
+
+  /** Takes any number of rows of a dataset in the catalog. */
+  public byte[] page(String dataset, Rows rows) {
+    int place = names.indexOf(dataset);
+    if (place < 0) {
+      throw new IllegalArgumentException("dataset " + dataset + " is not in the catalog");
+    }
+    if (rows.size() <= Backup.MAX_PAGE_ROWS) {
+      byte[] encoded = RowsCodec.encode(rows);
+      return seal(frame(Backup.PAGE, 4 + encoded.length).putInt(place).put(encoded));
+    }
+    var out = new ByteArrayOutputStream();
+    for (int row = 0; row < rows.size(); ) {
+      var part = new RowsBuilder(Backup.MAX_PAGE_ROWS);
+      while (row < rows.size() && part.size() < Backup.MAX_PAGE_ROWS) {
+        part.add(rows, row++);
+      }
+      out.writeBytes(page(dataset, part.build()));
+    }
+    return out.toByteArray();
+  }
+
+  public byte[] end() {
+    return seal(frame(Backup.END, 0));
+  }
+
+  private static ByteBuffer frame(byte kind, int length) {
+    return ByteBuffer.allocate(9 + length).put(kind).putInt(length);
+  }
+
+  private byte[] seal(ByteBuffer frame) {
+    checksum.update(frame.array(), frame.arrayOffset(), frame.position());
+    return frame.putInt((int) checksum.getValue()).array();
+  }
+}

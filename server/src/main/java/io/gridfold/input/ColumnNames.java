@@ -1,0 +1,89 @@
+package io.gridfold.input;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Which column or JSON key holds each field. Where several could, the best match does: a name given
+ * in an option letter for letter, then a name in any letter case, then an alias. Immutable.
+ */
+final class ColumnNames {
+  /** The fields that one name stands for, as masks. */
+  record Match(int exact, int named, int aliased) {
+    static final Match NONE = new Match(0, 0, 0);
+
+    int fields() {
+      return exact | named | aliased;
+    }
+
+    /** Higher is better, and 0 is no match. */
+    int rank(Field field) {
+      int bit = field.bit();
+      return (exact & bit) != 0 ? 3 : (named & bit) != 0 ? 2 : (aliased & bit) != 0 ? 1 : 0;
+    }
+
+    private Match and(Match other) {
+      return new Match(exact | other.exact, named | other.named, aliased | other.aliased);
+    }
+  }
+
+  static final ColumnNames USUAL = new ColumnNames(Map.of());
+
+  private final Map<Field, String> given;
+  private final Map<String, Match> matches = new HashMap<>();
+
+  ColumnNames(Map<Field, String> given) {
+    this.given = given;
+    for (Field field : Field.ALL) {
+      String name = given.getOrDefault(field, field.key);
+      matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and);
+    }
+    for (Field field : Field.ALL) {
+      if (!given.containsKey(field)) {
+        field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
+      }
+    }
+  }
+
+  Match match(String name) {
+    Match match = matches.get(name);
+    if (match == null) {
+      match = matches.getOrDefault(fold(name), Match.NONE);
+    }
+    if (match.named() != 0 && !given.isEmpty()) {
+      for (var entry : given.entrySet()) {
+        if (entry.getValue().equals(name)) {
+          match = match.and(new Match(entry.getKey().bit(), 0, 0));
+        }
+      }
+    }
+    return match;
+  }
+
+  /** Says that nothing holds a field. The noun is "column" or "key". */
+  String missing(Field field, String noun) {
+    return "no "
+        + noun
+        + " is named "
+        + BadInputException.quote(given.getOrDefault(field, field.key))
+        + "; name the one that holds it with "
+        + field.key
+        + "=NAME"
+        + (field == Field.VALUE ? ", or give constant=1 if there is none" : "");
+  }
+
+  static String repeated(Field field, String noun) {
+    return "two "
+        + noun
+        + "s could hold the "
+        + field.key
+        + "; rename one, or choose with "
+        + field.key
+        + "=NAME";
+  }
+
+  private static String fold(String name) {
+    return name.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT);
+  }
+}

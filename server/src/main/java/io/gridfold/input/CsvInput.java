@@ -1,0 +1,113 @@
+package io.gridfold.input;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+
+/** Reads one CSV input twice: its top to learn the layout, then its rows. One thread uses it. */
+final class CsvInput {
+  /** Room for the longest line and FastCSV's read-ahead. */
+  private static final int BUFFER_CHARS = Input.MAX_LINE_CHARS + 16_384;
+
+  /** The top and one more line, at four bytes a character. */
+  private static final int REREAD_BYTES = 8 * BUFFER_CHARS;
+
+  private final InputOptions options;
+  private final LongSupplier clockMillis;
+  private final Batches batches;
+  private final CsvTop top;
+
+  CsvInput(InputOptions options, LongSupplier clockMillis, Batches batches) {
+    this.options = options;
+    this.clockMillis = clockMillis;
+    this.batches = batches;
+    top = new CsvTop(options);
+  }
+
+  /** For a small input with no byte-order mark, which then needs no stream buffers. */
+  void read(String text) {
+    for (Iterator<String> lines = text.lines().iterator(); lines.hasNext(); ) {
+      if (top.take(lines.next())) {
+        break;
+      }
+    }
+    readRows((builder, rows) -> builder.build(rows, text));
+  }
+
+  void read(InputStream stream) throws IOException {
+    var in = new BufferedInputStream(stream);
+    try {
+      in.mark(REREAD_BYTES);
+      readTop(in);
+      in.reset();
+      in.mark(0);
+      readRows((builder, rows) -> builder.build(rows, in));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private void readTop(InputStream in) {
+    try {
+      builder().ofCsvRecord(in).skipLines(top::take, Integer.MAX_VALUE);
+    } catch (CsvParseException e) {
+      if (!(e.getCause() instanceof EOFException)) {
+        throw new BadInputException(InputFormat.CSV, top.linesAboveRows() + 1, Input.LINE_TOO_LONG);
+      }
+    }
+  }
+
+  private void readRows(BiFunction<CsvReader.CsvReaderBuilder, CsvRows, CsvReader<CsvRows>> open) {
+    CsvLayout layout = top.layout();
+    if (layout == null) {
+      return;
+    }
+    var draft = new RowDraft(options, layout.separator() == ';' ? ',' : '.', clockMillis, batches);
+    var rows = new CsvRows(layout, options.columns == null, draft);
+    CsvReader<CsvRows> reader =
+        open.apply(
+            builder()
+                .fieldSeparator(layout.separator())
+                .trimWhitespacesAroundQuotes(layout.padded()),
+            rows);
+    reader.skipLines(top.linesAboveRows());
+    try {
+      for (CsvRows row : reader) {
+        row.endRow();
+        batches.handOnIfFull();
+      }
+    } catch (CsvParseException e) {
+      // Past a broken quote nobody can tell where rows start, so on_error=skip cannot go on.
+      throw new BadInputException(InputFormat.CSV, rows.line(), reason(e));
+    }
+  }
+
+  private static String reason(CsvParseException e) {
+    if (e.getCause() instanceof BadInputException cause) {
+      return cause.reason();
+    }
+    if (e.getCause() != null) {
+      throw e;
+    }
+    return String.valueOf(e.getMessage()).contains("buffer size")
+        ? Input.LINE_TOO_LONG + ", or a quote is never closed"
+        : "a quote is never closed, or has text after it; write a quote inside a quoted cell twice";
+  }
+
+  private static CsvReader.CsvReaderBuilder builder() {
+    return CsvReader.builder()
+        .detectBomHeader(true)
+        .maxBufferSize(BUFFER_CHARS)
+        .allowUnclosedQuote(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+  }
+}

@@ -1,0 +1,72 @@
+package io.gridfold.input;
+
+import java.util.List;
+
+/**
+ * What each column of a CSV input holds.
+ *
+ * @param fields for each column, the mask of the fields that it holds
+ * @param named the columns up to the last that has a name, which every row must have
+ * @param missing the mask of the needed fields that no column holds
+ * @param repeated the mask of the fields that two columns match equally well
+ * @param padded whether the header has blanks around its names, so that those in rows are layout
+ *     too
+ */
+record CsvLayout(
+    char separator, int[] fields, int named, int missing, int repeated, boolean padded) {
+  static CsvLayout of(char separator, List<String> names, InputOptions options) {
+    int[] columns = new int[Field.ALL.size()];
+    int[] ranks = new int[Field.ALL.size()];
+    int named = 0;
+    int repeated = 0;
+    boolean padded = false;
+    for (int column = 0; column < names.size(); column++) {
+      String name = names.get(column);
+      ColumnNames.Match match = options.names.match(name);
+      named = name.isBlank() ? named : column + 1;
+      padded |= match.fields() != 0 && name.strip().length() < name.length();
+      for (int mask = match.fields(); mask != 0; mask &= mask - 1) {
+        Field field = Field.first(mask);
+        if (match.rank(field) == ranks[field.index()]) {
+          repeated |= field.bit();
+        } else if (match.rank(field) > ranks[field.index()]) {
+          repeated &= ~field.bit();
+          ranks[field.index()] = match.rank(field);
+          columns[field.index()] = column;
+        }
+      }
+    }
+    int[] fields = new int[names.size()];
+    int missing = options.neededFields();
+    for (Field field : Field.ALL) {
+      if (ranks[field.index()] > 0) {
+        fields[columns[field.index()]] |= field.bit();
+        missing &= ~field.bit();
+      }
+    }
+    return new CsvLayout(separator, fields, named, missing, repeated, padded);
+  }
+
+  /** The column that holds a field, or -1. */
+  int column(Field field) {
+    for (int column = 0; column < fields.length; column++) {
+      if ((fields[column] & field.bit()) != 0) {
+        return column;
+      }
+    }
+    return -1;
+  }
+
+  /** Whether a line's cells have numbers where the position belongs. */
+  boolean fits(List<String> cells) {
+    return isNumber(cells, column(Field.LAT)) && isNumber(cells, column(Field.LON));
+  }
+
+  private static boolean isNumber(List<String> cells, int column) {
+    if (column >= cells.size()) {
+      return false;
+    }
+    char[] text = cells.get(column).strip().replace(',', '.').toCharArray();
+    return Decimals.scan(text, 0, text.length, '.', 0, true) != Decimals.NOT_A_NUMBER;
+  }
+}

@@ -1,0 +1,129 @@
+package io.gridfold.input;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.RecordType;
+
+/** Takes FastCSV's cells straight from its buffer into a {@link RowDraft}. One thread uses it. */
+final class CsvRows extends CsvCallbackHandler<CsvRows> {
+  private static final int NUMBERS = Field.LAT.bit() | Field.LON.bit() | Field.VALUE.bit();
+
+  private final CsvLayout layout;
+  private final boolean hasHeader;
+  private final RowDraft draft;
+  private long line;
+  private int cells;
+  private int filledCells;
+  private int chars;
+  private boolean afterWholeNumber;
+  private boolean maybeSplitNumber;
+
+  CsvRows(CsvLayout layout, boolean hasHeader, RowDraft draft) {
+    this.layout = layout;
+    this.hasHeader = hasHeader;
+    this.draft = draft;
+  }
+
+  /** Where the latest record starts. */
+  long line() {
+    return line;
+  }
+
+  @Override
+  protected void beginRecord(long startingLine) {
+    line = startingLine;
+    cells = 0;
+    filledCells = 0;
+    chars = 0;
+    afterWholeNumber = false;
+    maybeSplitNumber = false;
+  }
+
+  @Override
+  protected void addField(char[] text, int offset, int length, boolean quoted) {
+    int from = offset;
+    int until = offset + length;
+    int fields = cells < layout.fields().length ? layout.fields()[cells] : 0;
+    cells++;
+    chars += length + 1;
+    if (chars > Input.MAX_LINE_CHARS + 1) {
+      throw new BadInputException(Input.LINE_TOO_LONG);
+    }
+    int first = RowDraft.skipBlanks(text, from, until);
+    if (first < until) {
+      filledCells = cells;
+      maybeSplitNumber |= afterWholeNumber && Times.isDigit(text[from]);
+    }
+    afterWholeNumber = (fields & NUMBERS) != 0 && !quoted && !hasPoint(text, from, until);
+    if (layout.padded() && !quoted) {
+      from = first;
+      until = RowDraft.dropBlanks(text, from, until);
+    }
+    for (; fields != 0; fields &= fields - 1) {
+      Field field = Field.first(fields);
+      boolean guarded = field == Field.SENSOR && SensorText.hasGuard(text, from, until);
+      draft.set(field, text, guarded ? from + 1 : from, until);
+    }
+  }
+
+  /** Ends the record that FastCSV has just given. */
+  void endRow() {
+    if (filledCells == 0) {
+      draft.discard();
+    } else if (cells < layout.named() || (cells > layout.fields().length && !extraIsHarmless())) {
+      draft.reject(line, widthFault());
+    } else {
+      draft.end(line);
+    }
+  }
+
+  /**
+   * Cells past the last column are harmless unless a stray separator may have pushed them there.
+   */
+  private boolean extraIsHarmless() {
+    return (!hasHeader || filledCells <= layout.fields().length)
+        && !(maybeSplitNumber && layout.separator() == ',');
+  }
+
+  private String widthFault() {
+    return "the row has "
+        + cells
+        + (cells == 1 ? " cell" : " cells")
+        + (hasHeader ? " but the header has " : " but columns= lists ")
+        + layout.fields().length
+        + (cells > layout.named()
+            ? "; put quotes around a cell that holds the separator or a decimal comma"
+            : "");
+  }
+
+  private static boolean hasPoint(char[] text, int from, int until) {
+    for (int at = from; at < until; at++) {
+      if (text[at] == '.') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  protected CsvRows buildRecord() {
+    return this;
+  }
+
+  @Override
+  protected RecordType getRecordType() {
+    return RecordType.DATA;
+  }
+
+  @Override
+  protected int getFieldCount() {
+    return cells;
+  }
+
+  @Override
+  protected void setEmpty() {}
+
+  @Override
+  protected void setComment(char[] text, int offset, int length) {
+    throw new IllegalStateException("comments are off, since a sensor may start with #");
+  }
+}

@@ -1,0 +1,147 @@
+package io.gridfold.input;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/** Decimal text to and from fixed point. Rounding works on the digits, never on a double. */
+public final class Decimals {
+  /** The decimal places of a stored position. */
+  public static final int DEGREE_SCALE = 7;
+
+  /** The decimal places of a stored value. */
+  public static final int VALUE_SCALE = 6;
+
+  static final long NOT_A_NUMBER = Long.MIN_VALUE;
+
+  /** Larger magnitudes come out as this one. */
+  static final long LIMIT = 1_000_000_000_000_000_000L;
+
+  private static final int DIGITS = 18;
+  private static final long[] TENS = new long[DIGITS + 1];
+
+  static {
+    TENS[0] = 1;
+    for (int i = 1; i <= DIGITS; i++) {
+      TENS[i] = 10 * TENS[i - 1];
+    }
+  }
+
+  private Decimals() {}
+
+  /**
+   * The number times 10 to the {@code scale}, to the nearest whole, ties to even. Throws {@link
+   * BadInputException} unless that is a number of at most 18 digits.
+   */
+  public static long parse(String text, int scale) {
+    char[] chars = text.strip().toCharArray();
+    long scaled = scan(chars, 0, chars.length, '.', scale, false);
+    if (scaled == NOT_A_NUMBER || Math.abs(scaled) == LIMIT) {
+      String fault = scaled == NOT_A_NUMBER ? " is not a decimal number" : " is too large";
+      throw new BadInputException(BadInputException.quote(text) + fault);
+    }
+    return scaled;
+  }
+
+  /** A plain decimal with no exponent and no trailing zeros. */
+  public static String format(long scaled, int scale) {
+    long whole = scaled / TENS[scale];
+    long fraction = Math.abs(scaled % TENS[scale]);
+    if (fraction == 0) {
+      return Long.toString(whole);
+    }
+    var text = new StringBuilder(24).append(scaled < 0 && whole == 0 ? "-" : "").append(whole);
+    int point = text.length();
+    text.append(TENS[scale] + fraction).setCharAt(point, '.');
+    int end = text.length();
+    while (text.charAt(end - 1) == '0') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+
+  public static String format(BigInteger scaled, int scale) {
+    return scaled.bitLength() < Long.SIZE
+        ? format(scaled.longValue(), scale)
+        : new BigDecimal(scaled, scale).stripTrailingZeros().toPlainString();
+  }
+
+  /**
+   * Reads a sign, digits around at most one {@code mark}, and an exponent, in one pass.
+   *
+   * @param floor whether to round down, and not to the nearest
+   * @return the scaled number, held within {@link #LIMIT}, or {@link #NOT_A_NUMBER}
+   */
+  static long scan(char[] text, int from, int until, char mark, int scale, boolean floor) {
+    int at = from;
+    boolean negative = at < until && (text[at] == '-' || text[at] == '\u2212');
+    if (negative || (at < until && text[at] == '+')) {
+      at++;
+    }
+    int first = at;
+    int markAt = -1;
+    long digits = 0;
+    int dropped = 0;
+    // The digits past the 18th, as a fraction in twentieths: the first one doubled, plus 1 if any
+    // later one is not zero.
+    int tail = 0;
+    for (; at < until; at++) {
+      int digit = text[at] - '0';
+      if (digit < 0 || digit > 9) {
+        if (text[at] != mark || markAt >= 0) {
+          break;
+        }
+        markAt = at;
+      } else if (digits < LIMIT / 10) {
+        digits = 10 * digits + digit;
+      } else {
+        tail |= dropped++ == 0 ? 2 * digit : Math.min(digit, 1);
+      }
+    }
+    long exponent = at == until ? 0 : exponent(text, at, until);
+    if (at - first == (markAt < 0 ? 0 : 1) || exponent == NOT_A_NUMBER) {
+      return NOT_A_NUMBER;
+    }
+    long shift = scale + exponent + dropped - (markAt < 0 ? 0 : at - markAt - 1);
+    long magnitude;
+    if (shift > 0) {
+      int places = (int) Math.min(shift, DIGITS);
+      magnitude = digits < TENS[DIGITS - places] ? digits * TENS[places] : LIMIT;
+    } else {
+      magnitude = shift == 0 && tail == 0 ? digits : round(digits, tail, -shift, floor, negative);
+    }
+    return negative ? -magnitude : magnitude;
+  }
+
+  private static long round(long digits, int tail, long places, boolean floor, boolean negative) {
+    if (places > DIGITS) {
+      return floor && negative && digits != 0 ? 1 : 0;
+    }
+    long unit = TENS[(int) places];
+    long whole = digits / unit;
+    long rest = digits % unit;
+    if (floor) {
+      return whole + (negative && (rest != 0 || tail != 0) ? 1 : 0);
+    }
+    long overHalf = places == 0 ? tail - 10 : 2 * rest - unit + Math.min(tail, 1);
+    return whole + (overHalf == 0 ? whole & 1 : overHalf > 0 ? 1 : 0);
+  }
+
+  private static long exponent(char[] text, int from, int until) {
+    int at = from + 1;
+    boolean negative = at < until && text[at] == '-';
+    if (negative || (at < until && text[at] == '+')) {
+      at++;
+    }
+    if ((text[from] != 'e' && text[from] != 'E') || at == until) {
+      return NOT_A_NUMBER;
+    }
+    long exponent = 0;
+    for (; at < until; at++) {
+      if (text[at] < '0' || text[at] > '9') {
+        return NOT_A_NUMBER;
+      }
+      exponent = Math.min(10 * exponent + text[at] - '0', 1L << 40);
+    }
+    return negative ? -exponent : exponent;
+  }
+}

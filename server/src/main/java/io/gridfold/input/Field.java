@@ -1,0 +1,39 @@
+package io.gridfold.input;
+
+import java.util.List;
+
+/** The five fields of a reading. A set of them is a mask of their bits. */
+enum Field {
+  SENSOR("sensor"),
+  TIME("time", "timestamp"),
+  LAT("lat", "latitude"),
+  LON("lon", "longitude", "lng"),
+  VALUE("value");
+
+  static final List<Field> ALL = List.of(values());
+
+  /** The field's usual column name, and the parameter that names another. */
+  final String key;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable
+  final List<String> aliases;
+
+  Field(String key, String... aliases) {
+    this.key = key;
+    this.aliases = List.of(aliases);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // indexes small arrays in the parse loop
+  int index() {
+    return ordinal();
+  }
+
+  int bit() {
+    return 1 << index();
+  }
+
+  /** The first field of a mask that is not empty. */
+  static Field first(int mask) {
+    return ALL.get(Integer.numberOfTrailingZeros(mask));
+  }
+}

@@ -1,0 +1,76 @@
+package io.gridfold.input;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Reads readings. Any thread may call. A bad row throws {@link BadInputException} with its line,
+ * unless the options skip bad rows; a fault that hides where the next row starts always throws.
+ */
+public final class Input {
+  /** The longest line of CSV, in characters, or of NDJSON, in bytes. */
+  public static final int MAX_LINE_CHARS = 1 << 20;
+
+  public static final int MAX_JSON_DEPTH = 64;
+
+  static final String LINE_TOO_LONG = "the line is longer than the limit of 1 MiB";
+
+  /** A CSV body up to this size is decoded in one piece. */
+  private static final int SMALL_BYTES = 256 << 10;
+
+  /** A little below the usual, so that the columns seldom grow. */
+  private static final int ROW_BYTES = 56;
+
+  private Input() {}
+
+  /** Reads a whole body, which is not compressed. It keeps no reference to the bytes. */
+  public static Parsed parse(
+      InputFormat format, InputOptions options, byte[] body, long nowMillis) {
+    int expectedRows = Math.min(body.length / ROW_BYTES + 1, 16_384);
+    var batches = new Batches(format, options, expectedRows, Integer.MAX_VALUE, _ -> {});
+    // A byte-order mark starts with a byte over 127, or with 0.
+    if (format == InputFormat.CSV && body.length <= SMALL_BYTES && body.length > 0 && body[0] > 0) {
+      new CsvInput(options, () -> nowMillis, batches)
+          .read(new String(body, StandardCharsets.UTF_8));
+      return batches.current();
+    }
+    try {
+      read(format, options, new ByteArrayInputStream(body), () -> nowMillis, batches);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return batches.current();
+  }
+
+  /**
+   * Reads an input of any size, and leaves it open. The sink gets batches of {@code batchRows} rows
+   * on this thread, then the rest, which may be none.
+   */
+  public static void stream(
+      InputFormat format,
+      InputOptions options,
+      InputStream in,
+      LongSupplier clockMillis,
+      int batchRows,
+      Consumer<Parsed> sink)
+      throws IOException {
+    var batches = new Batches(format, options, batchRows, batchRows, sink);
+    read(format, options, in, clockMillis, batches);
+    sink.accept(batches.current());
+  }
+
+  private static void read(
+      InputFormat format, InputOptions options, InputStream in, LongSupplier clock, Batches batches)
+      throws IOException {
+    switch (format) {
+      case CSV -> new CsvInput(options, clock, batches).read(in);
+      case NDJSON -> new JsonInput(options, clock, batches).readLines(in);
+      case JSON -> new JsonInput(options, clock, batches).readArray(in);
+    }
+  }
+}

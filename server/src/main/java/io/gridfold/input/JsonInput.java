@@ -1,0 +1,157 @@
+package io.gridfold.input;
+
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Reads one JSON array or NDJSON input. Numbers are taken as their digits, so a 64-bit id or a long
+ * decimal never passes through a double. One thread uses it.
+ */
+final class JsonInput {
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(Input.MAX_JSON_DEPTH)
+                  .maxStringLength(Input.MAX_LINE_CHARS)
+                  .maxDocumentLength(-1)
+                  .maxTokenCount(-1)
+                  .build())
+          .build();
+
+  private final InputOptions options;
+  private final Batches batches;
+  private final RowDraft draft;
+  private final int[] ranks = new int[Field.ALL.size()];
+
+  JsonInput(InputOptions options, LongSupplier clockMillis, Batches batches) {
+    if (options.columns != null) {
+      throw new BadInputException("columns= is for CSV; name JSON keys with sensor=NAME and so on");
+    }
+    this.options = options;
+    this.batches = batches;
+    draft = new RowDraft(options, '.', clockMillis, batches);
+  }
+
+  /** Past a syntax error nobody can tell where elements start, so on_error=skip cannot go on. */
+  void readArray(InputStream in) throws IOException {
+    long element = 1;
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), in)) {
+      JsonToken first = parser.nextToken();
+      if (first != null && first != JsonToken.START_ARRAY) {
+        throw new BadInputException(
+            "JSON input must be an array of objects; send one object a line as NDJSON"
+                + " (application/x-ndjson)");
+      }
+      for (; first != null && parser.nextToken() != JsonToken.END_ARRAY; element++) {
+        end(element, readObject(parser));
+      }
+      if (parser.nextToken() != null) {
+        throw new BadInputException(InputFormat.JSON, element, "more follows the array's end");
+      }
+    } catch (JacksonException e) {
+      if (e instanceof JacksonIOException io
+          && !(io.getCause() instanceof CharConversionException)) {
+        throw io.getCause();
+      }
+      throw new BadInputException(InputFormat.JSON, element, reason(e));
+    }
+  }
+
+  /** Each line gets a parser of its own, so that a broken line spoils no other. */
+  void readLines(InputStream in) throws IOException {
+    for (var lines = new ByteLines(in); lines.next(); ) {
+      String fault;
+      try (JsonParser parser =
+          JSON.createParser(
+              ObjectReadContext.empty(), lines.buffer(), lines.start(), lines.length())) {
+        if (parser.nextToken() == null) {
+          continue;
+        }
+        fault = readObject(parser);
+        if (parser.nextToken() != null) {
+          fault = "the line must hold one JSON object and nothing else";
+        }
+      } catch (JacksonException e) {
+        fault = reason(e);
+      }
+      end(lines.number(), fault);
+    }
+  }
+
+  private void end(long line, @Nullable String fault) {
+    if (fault == null) {
+      draft.end(line);
+      batches.handOnIfFull();
+    } else {
+      draft.reject(line, fault);
+    }
+  }
+
+  /** Reads the current value into the draft, and gives what is wrong with it as a whole. */
+  private @Nullable String readObject(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return "a reading must be a JSON object";
+    }
+    Arrays.fill(ranks, 0);
+    int seen = 0;
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      ColumnNames.Match match = options.names.match(key);
+      parser.nextToken();
+      seen |= match.fields();
+      for (int mask = match.fields() & options.neededFields(); mask != 0; mask &= mask - 1) {
+        Field field = Field.first(mask);
+        if (match.rank(field) == ranks[field.index()]) {
+          draft.fail(field, ColumnNames.repeated(field, "key"));
+        } else if (match.rank(field) > ranks[field.index()]) {
+          ranks[field.index()] = match.rank(field);
+          readField(field, parser);
+        }
+      }
+      parser.skipChildren();
+    }
+    int missing = options.neededFields() & ~seen;
+    if (missing != 0) {
+      return options.names.missing(Field.first(missing), "key");
+    }
+    return seen == options.neededFields() ? null : InputOptions.CONSTANT_AND_VALUE;
+  }
+
+  private void readField(Field field, JsonParser parser) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_STRING
+        || token == JsonToken.VALUE_NUMBER_INT
+        || (token == JsonToken.VALUE_NUMBER_FLOAT && field != Field.SENSOR)) {
+      char[] text = parser.getStringCharacters();
+      int from = parser.getStringOffset();
+      draft.set(field, text, from, from + parser.getStringLength());
+    } else {
+      String found = token.isStructStart() ? "an object or array" : parser.getString();
+      String wanted = field == Field.SENSOR ? "an integer" : "a number";
+      draft.fail(field, field.key + " must be text or " + wanted + ", not " + found);
+    }
+  }
+
+  private static String reason(JacksonException e) {
+    String detail = String.valueOf(e.getOriginalMessage());
+    return e instanceof StreamConstraintsException
+        ? "the JSON is past a limit: " + detail.replaceFirst(", from `.*`", "")
+        : "not valid JSON: "
+            + BadInputException.printable(detail.split(" \\(start marker", 2)[0], 160);
+  }
+}

@@ -1,0 +1,126 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the positions and values of one input, with a decimal point or a decimal comma. Only a
+ * value such as 1,234 or 1.234 can be mistaken, since its mark may group thousands. Positions never
+ * do, so they show which mark the input uses. One thread uses it.
+ */
+final class NumberReader {
+  static final char NO_MARK = 0;
+
+  private static final Pattern GROUPED =
+      Pattern.compile(
+          "([-+\u2212]?[1-9]\\d{0,2}([., '\u2019\u00a0\u202f])\\d{3}(?:\\2\\d{3}){0,4})((?!\\2)[.,]\\d+)?");
+
+  private final char statedMark;
+  private char positionMark;
+  private char doubtfulMark;
+  private long doubtfulE6;
+
+  /**
+   * Starts an input.
+   *
+   * @param statedMark what {@code decimal=} says, or {@link #NO_MARK}
+   * @param likelyMark holds until a position shows another
+   */
+  NumberReader(char statedMark, char likelyMark) {
+    this.statedMark = statedMark;
+    this.positionMark = likelyMark;
+  }
+
+  int position(Field field, char[] text, int from, int until) {
+    long e7 = Decimals.scan(text, from, until, positionMark, Decimals.DEGREE_SCALE, false);
+    if (e7 == Decimals.NOT_A_NUMBER) {
+      e7 = Decimals.scan(text, from, until, other(positionMark), Decimals.DEGREE_SCALE, false);
+      if (e7 == Decimals.NOT_A_NUMBER) {
+        throw notANumber(field, text, from, until);
+      }
+      positionMark = other(positionMark);
+    }
+    if (Math.abs(e7) > (field == Field.LAT ? 900_000_000 : 1_800_000_000)) {
+      throw new BadInputException(
+          field.key
+              + " "
+              + quote(text, from, until)
+              + (field == Field.LAT
+                  ? " is outside -90 to 90; are latitude and longitude swapped?"
+                  : " is outside -180 to 180"));
+    }
+    return (int) e7;
+  }
+
+  /** Call {@link #confirmValue} once the row's positions are read too. */
+  long value(char[] text, int from, int until) {
+    long e6 = Decimals.scan(text, from, until, positionMark, Decimals.VALUE_SCALE, false);
+    if (e6 == Decimals.NOT_A_NUMBER) {
+      e6 = Decimals.scan(text, from, until, other(positionMark), Decimals.VALUE_SCALE, false);
+    }
+    doubtfulMark = NO_MARK;
+    if (e6 == Decimals.NOT_A_NUMBER) {
+      e6 = grouped(text, from, until);
+    } else if (mayGroupThousands(text, from, until)) {
+      if (statedMark == NO_MARK) {
+        doubtfulMark = text[until - 4];
+        doubtfulE6 = e6;
+      } else if (statedMark != text[until - 4]) {
+        e6 *= 1000;
+      }
+    }
+    if (Math.abs(e6) >= Decimals.LIMIT) {
+      throw new BadInputException(
+          "value " + quote(text, from, until) + " is too large; its magnitude must be below 1e12");
+    }
+    return e6;
+  }
+
+  void confirmValue() {
+    if (doubtfulMark != NO_MARK && doubtfulMark != positionMark) {
+      throw new BadInputException(
+          "value is ambiguous, as its '"
+              + doubtfulMark
+              + "' may group thousands: it is "
+              + Decimals.format(doubtfulE6, Decimals.VALUE_SCALE)
+              + " or "
+              + doubtfulE6 / 1000
+              + "; name the decimal mark with decimal=point or decimal=comma");
+    }
+  }
+
+  /** Whether a valid number is one to three digits, not led by 0, then a mark and three digits. */
+  private static boolean mayGroupThousands(char[] text, int from, int until) {
+    int mark = until - 4;
+    if (mark <= from || (text[mark] != '.' && text[mark] != ',')) {
+      return false;
+    }
+    int first = Times.isDigit(text[from]) ? from : from + 1;
+    return first < mark
+        && mark - first <= 3
+        && text[first] != '0'
+        && Times.isDigit(text[mark + 1])
+        && Times.isDigit(text[mark + 2]);
+  }
+
+  private static long grouped(char[] text, int from, int until) {
+    Matcher parts = GROUPED.matcher(new String(text, from, until - from));
+    if (!parts.matches()) {
+      throw notANumber(Field.VALUE, text, from, until);
+    }
+    String fraction = parts.group(3) == null ? "" : "." + parts.group(3).substring(1);
+    char[] plain = (parts.group(1).replace(parts.group(2), "") + fraction).toCharArray();
+    return Decimals.scan(plain, 0, plain.length, '.', Decimals.VALUE_SCALE, false);
+  }
+
+  private static char other(char mark) {
+    return mark == '.' ? ',' : '.';
+  }
+
+  private static BadInputException notANumber(Field field, char[] text, int from, int until) {
+    return new BadInputException(
+        field.key + " " + quote(text, from, until) + " is not a decimal number");
+  }
+}

@@ -1,0 +1,105 @@
+package io.gridfold.input;
+
+import io.gridfold.reading.Rows;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row being read, in any format. Fields are converted as they arrive, since the tokenizers
+ * reuse their buffers, and faults wait for the row's end. One thread uses it.
+ */
+final class RowDraft {
+  private final TimeReader times;
+  private final NumberReader numbers;
+  private final LongSupplier clockMillis;
+  private final Batches batches;
+  private final byte[] sensor = new byte[Rows.MAX_SENSOR_BYTES];
+  private final @Nullable String[] faults = new String[Field.ALL.size()];
+  private int faultyFields;
+  private int sensorLength;
+  private long timeMillis;
+  private int latE7;
+  private int lonE7;
+  private long valueE6;
+
+  RowDraft(InputOptions options, char likelyMark, LongSupplier clockMillis, Batches batches) {
+    this.times = options.times;
+    this.numbers = new NumberReader(options.decimalMark, likelyMark);
+    this.clockMillis = clockMillis;
+    this.batches = batches;
+    valueE6 = options.constantE6 == null ? 0 : options.constantE6;
+  }
+
+  /** Sets a field, in place of whatever it held. All but a sensor may have blanks around it. */
+  void set(Field field, char[] text, int start, int end) {
+    int from = field == Field.SENSOR ? start : skipBlanks(text, start, end);
+    int until = field == Field.SENSOR ? end : dropBlanks(text, from, end);
+    if (from == until) {
+      fail(field, field.key + " is empty");
+      return;
+    }
+    try {
+      switch (field) {
+        case SENSOR -> sensorLength = SensorText.encode(text, from, until, sensor);
+        case TIME -> timeMillis = times.read(text, from, until, clockMillis.getAsLong());
+        case LAT -> latE7 = numbers.position(field, text, from, until);
+        case LON -> lonE7 = numbers.position(field, text, from, until);
+        case VALUE -> valueE6 = numbers.value(text, from, until);
+      }
+      faultyFields &= ~field.bit();
+    } catch (BadInputException e) {
+      fail(field, e.reason());
+    }
+  }
+
+  void fail(Field field, String reason) {
+    faultyFields |= field.bit();
+    faults[field.index()] = reason;
+  }
+
+  /** Ends a row whose needed fields have all been set or failed. */
+  void end(long line) {
+    if (faultyFields != 0) {
+      reject(line, String.valueOf(faults[Field.first(faultyFields).index()]));
+      return;
+    }
+    try {
+      numbers.confirmValue();
+    } catch (BadInputException e) {
+      reject(line, e.reason());
+      return;
+    }
+    batches.rows().add(sensor, 0, sensorLength, timeMillis, latE7, lonE7, valueE6);
+  }
+
+  /** Ends a row that is bad as a whole. */
+  void reject(long line, String reason) {
+    discard();
+    batches.reject(line, reason);
+  }
+
+  /** Ends a row that is no reading, and no fault either. */
+  void discard() {
+    faultyFields = 0;
+  }
+
+  static int skipBlanks(char[] text, int from, int until) {
+    int at = from;
+    while (at < until && isBlank(text[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  static int dropBlanks(char[] text, int from, int until) {
+    int at = until;
+    while (at > from && isBlank(text[at - 1])) {
+      at--;
+    }
+    return at;
+  }
+
+  private static boolean isBlank(char c) {
+    return c == ' ' || c == '\t' || c == '\u00a0';
+  }
+}

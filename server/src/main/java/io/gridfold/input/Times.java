@@ -1,0 +1,155 @@
+package io.gridfold.input;
+
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.Month;
+import java.time.Year;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * RFC 3339 text to and from epoch milliseconds, rounded down. It also reads the near forms that
+ * cannot be mistaken: a space for the T, no seconds, and zones such as +01, +0100 and UTC. It is
+ * written out because {@code java.time}'s parser costs several times the rest of a row.
+ */
+public final class Times {
+  static final long NOT_A_TIME = Long.MIN_VALUE;
+  static final long NO_ZONE = Long.MIN_VALUE + 1;
+  static final long DAY_MILLIS = 86_400_000;
+
+  private static final int BAD = -1_000_000;
+
+  private Times() {}
+
+  /** Reads a time that has a zone, or throws {@link BadInputException}. */
+  public static long parse(String text) {
+    long millis = scan(text.toCharArray(), 0, text.length(), null);
+    if (millis == NOT_A_TIME || millis == NO_ZONE) {
+      throw new BadInputException(
+          BadInputException.quote(text)
+              + (millis == NO_ZONE
+                  ? " has no zone; add Z or an offset such as +01:00"
+                  : " is not an RFC 3339 time such as 2027-01-05T08:00:00Z"));
+    }
+    return millis;
+  }
+
+  /** In UTC with three decimals, as in {@code 2027-01-05T08:00:00.250Z}. */
+  public static String format(long millis) {
+    int ofDay = (int) Math.floorMod(millis, DAY_MILLIS);
+    var text =
+        new StringBuilder(24).append(LocalDate.ofEpochDay(Math.floorDiv(millis, DAY_MILLIS)));
+    append(text, 'T', 100 + ofDay / 3_600_000);
+    append(text, ':', 100 + ofDay / 60_000 % 60);
+    append(text, ':', 100 + ofDay / 1000 % 60);
+    append(text, '.', 1000 + ofDay % 1000);
+    return text.append('Z').toString();
+  }
+
+  /** The number's leading 1 holds its zeros in place, and gives way to the separator. */
+  private static void append(StringBuilder text, char separator, int padded) {
+    int at = text.length();
+    text.append(padded).setCharAt(at, separator);
+  }
+
+  /**
+   * The time, {@link #NOT_A_TIME}, or {@link #NO_ZONE} if neither the text nor the call has one.
+   */
+  static long scan(char[] text, int from, int until, @Nullable ZoneId zone) {
+    if (until - from < 16
+        || text[from + 4] != '-'
+        || text[from + 7] != '-'
+        || (text[from + 10] != 'T' && text[from + 10] != ' ' && text[from + 10] != 't')
+        || text[from + 13] != ':') {
+      return NOT_A_TIME;
+    }
+    int year = 100 * two(text, from) + two(text, from + 2);
+    int month = two(text, from + 5);
+    int day = two(text, from + 8);
+    int hour = two(text, from + 11);
+    int minute = two(text, from + 14);
+    int second = 0;
+    int millis = 0;
+    int at = from + 16;
+    if (at + 3 <= until && text[at] == ':') {
+      second = two(text, at + 1);
+      at += 3;
+      if (at + 1 < until && (text[at] == '.' || text[at] == ',') && isDigit(text[at + 1])) {
+        for (int unit = 100; ++at < until && isDigit(text[at]); unit /= 10) {
+          millis += unit * (text[at] - '0');
+        }
+      }
+    }
+    int offsetMinutes = at == until ? 0 : offsetMinutes(text, at, until);
+    if ((year | hour | minute | second | (month - 1) | (day - 1)) < 0
+        || month > 12
+        || (day > 28 && day > Month.of(month).length(Year.isLeap(year)))
+        || hour > 23
+        || minute > 59
+        || second > 60
+        || offsetMinutes == BAD) {
+      return NOT_A_TIME;
+    }
+    long minutes = LocalDate.of(year, month, day).toEpochDay() * 1440 + hour * 60L + minute;
+    long seconds = (minutes - offsetMinutes) * 60 + Math.min(second, 59);
+    if (at == until) {
+      if (zone == null) {
+        return NO_ZONE;
+      }
+      seconds = epochSecond(LocalDateTime.ofEpochSecond(seconds, 0, ZoneOffset.UTC), zone);
+    }
+    // A leap second ends a UTC day, and counts as the second before it, as in java.time.
+    boolean falseLeap = second == 60 && Math.floorMod(seconds, 86_400) != 86_399;
+    return falseLeap ? NOT_A_TIME : seconds * 1000 + millis;
+  }
+
+  /** Throws {@link BadInputException} for a time that daylight saving skips or repeats. */
+  static long epochSecond(LocalDateTime local, ZoneId zone) {
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    if (offsets.size() != 1) {
+      throw new BadInputException(
+          "time "
+              + local
+              + (offsets.isEmpty() ? " is skipped" : " is repeated")
+              + " by daylight saving in "
+              + zone
+              + "; send it with an offset");
+    }
+    return local.toEpochSecond(offsets.getFirst());
+  }
+
+  private static int offsetMinutes(char[] text, int from, int until) {
+    int at = text[from] == ' ' && from + 1 < until ? from + 1 : from;
+    int length = until - at;
+    char sign = text[at];
+    if (sign != '+' && sign != '-') {
+      boolean utc =
+          length == 1
+              ? sign == 'Z' || sign == 'z'
+              : length == 3 && sign == 'U' && text[at + 1] == 'T' && text[at + 2] == 'C';
+      return utc ? 0 : BAD;
+    }
+    if (length != 3 && length != 5 && (length != 6 || text[at + 3] != ':')) {
+      return BAD;
+    }
+    int hours = two(text, at + 1);
+    int minutes = length == 3 ? 0 : two(text, until - 2);
+    if ((hours | minutes) < 0 || hours > 23 || minutes > 59) {
+      return BAD;
+    }
+    return (sign == '-' ? -1 : 1) * (60 * hours + minutes);
+  }
+
+  /** Two digits, or a number so far below zero that the sums above stay negative. */
+  private static int two(char[] text, int at) {
+    return isDigit(text[at]) && isDigit(text[at + 1])
+        ? 10 * (text[at] - '0') + text[at + 1] - '0'
+        : BAD;
+  }
+
+  static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
+  }
+}

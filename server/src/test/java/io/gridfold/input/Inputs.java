@@ -1,0 +1,85 @@
+package io.gridfold.input;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Rows;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Reads every test input both whole and as a stream, and insists that the two agree. */
+final class Inputs {
+  static final long NOW = Instant.parse("2027-12-01T00:00:00Z").toEpochMilli();
+
+  private Inputs() {}
+
+  static InputOptions options(String... pairs) {
+    return InputOptions.of(
+        Arrays.stream(pairs)
+            .map(pair -> pair.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
+  }
+
+  static byte[] utf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static Parsed parse(InputFormat format, byte[] body, String... pairs) {
+    Parsed whole = Input.parse(format, options(pairs), body, NOW);
+    List<Parsed> batches = stream(format, body, pairs);
+    assertEquals(
+        show(whole.rows()),
+        batches.stream().flatMap(batch -> show(batch.rows()).stream()).toList());
+    assertEquals(whole.errors(), batches.stream().flatMap(b -> b.errors().stream()).toList());
+    assertEquals(whole.rejected(), batches.stream().mapToLong(Parsed::rejected).sum());
+    return whole;
+  }
+
+  static List<String> read(InputFormat format, String body, String... pairs) {
+    return show(parse(format, utf8(body), pairs).rows());
+  }
+
+  static void assertRefused(
+      long line, String cause, InputFormat format, String body, String... pairs) {
+    var whole =
+        assertThrows(
+            BadInputException.class, () -> Input.parse(format, options(pairs), utf8(body), NOW));
+    var streamed = assertThrows(BadInputException.class, () -> stream(format, utf8(body), pairs));
+    assertEquals(whole.getMessage(), streamed.getMessage());
+    assertEquals(line, whole.line(), whole.getMessage());
+    assertTrue(whole.getMessage().contains(cause), whole.getMessage());
+  }
+
+  static List<String> show(Rows rows) {
+    return IntStream.range(0, rows.size())
+        .mapToObj(row ->
+            "%s %s %d %d %d"
+                .formatted(
+                    rows.sensor(row),
+                    Instant.ofEpochMilli(rows.timeMillis()[row]),
+                    rows.latE7()[row],
+                    rows.lonE7()[row],
+                    rows.valueE6()[row]))
+        .toList();
+  }
+
+  private static List<Parsed> stream(InputFormat format, byte[] body, String... pairs) {
+    var batches = new ArrayList<Parsed>();
+    try {
+      Input.stream(
+          format, options(pairs), new ByteArrayInputStream(body), () -> NOW, 2, batches::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return batches;
+  }
+}
