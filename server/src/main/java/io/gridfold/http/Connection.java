@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static io.gridfold.input.BadInputException.quote;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -147,8 +149,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
               HttpError.Code.HEADERS_TOO_LARGE,
               "the headers are longer than " + HttpLimits.HEADER_BYTES + " bytes");
       default ->
-          HttpError.badRequest(
-              "not valid HTTP/1.1: " + HttpError.quote(String.valueOf(cause.getMessage())));
+          HttpError.badRequest("not valid HTTP/1.1: " + quote(String.valueOf(cause.getMessage())));
     };
   }
 

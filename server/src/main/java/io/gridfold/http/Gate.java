@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static io.gridfold.input.BadInputException.quote;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
@@ -62,7 +64,7 @@ final class Gate {
         && !host.equalsIgnoreCase(address.getHostString())) {
       throw forbidden(
           "a node without tokens answers only to localhost or an IP address, not to "
-              + HttpError.quote(host));
+              + quote(host));
     }
   }
 

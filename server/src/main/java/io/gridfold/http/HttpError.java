@@ -1,6 +1,7 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.input.BadInputException;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -11,7 +12,6 @@ import org.slf4j.LoggerFactory;
 /** A refusal as the client sees it: a status, a code and a message that names the cause. */
 final class HttpError extends RuntimeException {
   private static final Logger LOG = LoggerFactory.getLogger(HttpError.class);
-  private static final int QUOTED_CHARS = 80;
 
   /** The error codes, which are these names in lower case. */
   enum Code {
@@ -75,20 +75,17 @@ final class HttpError extends RuntimeException {
                 case UNAVAILABLE -> Code.UNAVAILABLE;
               },
               String.valueOf(refusal.getMessage()));
+      case BadInputException bad ->
+          new HttpError(
+              bad.line() > 0 ? Code.BAD_ROW : Code.BAD_REQUEST,
+              String.valueOf(bad.getMessage()),
+              bad.line());
       case RejectedExecutionException _ -> overloaded("too many large requests are waiting");
       default -> {
         LOG.error("A request failed on a fault in this program; please report it", failure);
         yield new HttpError(Code.INTERNAL, "the node failed on this request; its log says why");
       }
     };
-  }
-
-  /** A client's text, shortened for a message. */
-  static String quote(String text) {
-    boolean fits = text.codePointCount(0, text.length()) <= QUOTED_CHARS;
-    return "'"
-        + (fits ? text : text.substring(0, text.offsetByCodePoints(0, QUOTED_CHARS)) + "...")
-        + "'";
   }
 
   byte[] toJson() {

@@ -12,10 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Json {
   static final AsciiString TYPE = HttpHeaderValues.APPLICATION_JSON;
   static final JsonMapper MAPPER =
-      JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(tools.jackson.core.StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
-          .build();
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   private Json() {}
 

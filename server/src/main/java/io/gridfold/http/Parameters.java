@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static io.gridfold.input.BadInputException.quote;
+
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,7 +30,7 @@ record Parameters(String name, Map<String, String> values) {
             if (!known.contains(key)) {
               throw HttpError.badRequest(
                   "unknown parameter "
-                      + HttpError.quote(key)
+                      + quote(key)
                       + "; this path takes "
                       + (known.isEmpty() ? "none" : String.join(", ", known)));
             }
@@ -46,7 +48,7 @@ record Parameters(String name, Map<String, String> values) {
   String dataset() {
     if (!DATASET.matcher(name).matches()) {
       throw HttpError.badRequest(
-          "a dataset's name must match " + DATASET + ", but got " + HttpError.quote(name));
+          "a dataset's name must match " + DATASET + ", but got " + quote(name));
     }
     return name;
   }
@@ -68,7 +70,7 @@ record Parameters(String name, Map<String, String> values) {
     String value = values.getOrDefault(key, words[0]);
     if (!Arrays.asList(words).contains(value)) {
       throw HttpError.badRequest(
-          key + " must be " + String.join(" or ", words) + ", but got " + HttpError.quote(value));
+          key + " must be " + String.join(" or ", words) + ", but got " + quote(value));
     }
     return value;
   }

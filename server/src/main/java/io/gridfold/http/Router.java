@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static io.gridfold.input.BadInputException.quote;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -42,9 +44,7 @@ final class Router {
     if (routes == null) {
       throw new HttpError(
           HttpError.Code.NOT_FOUND,
-          "there is nothing at "
-              + HttpError.quote(uri.rawPath())
-              + "; /openapi.json lists the paths");
+          "there is nothing at " + quote(uri.rawPath()) + "; /openapi.json lists the paths");
     }
     Route route = choose(routes, exchange);
     Right right = route.right();
@@ -68,6 +68,6 @@ final class Router {
     exchange.replyHeaders.set(HttpHeaderNames.ALLOW, allowed);
     throw new HttpError(
         HttpError.Code.METHOD_NOT_ALLOWED,
-        "this path takes " + allowed + ", not " + HttpError.quote(method.name()));
+        "this path takes " + allowed + ", not " + quote(method.name()));
   }
 }

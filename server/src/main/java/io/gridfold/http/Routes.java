@@ -1,23 +1,57 @@
 package io.gridfold.http;
 
+import static io.gridfold.http.Right.ADMIN;
+import static io.gridfold.http.Right.READ;
+import static io.gridfold.http.Right.WRITE;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.gridfold.api.Service;
+import io.gridfold.input.InputOptions;
 import java.time.InstantSource;
 import java.util.List;
 
 /** The table of everything that a node serves. */
 final class Routes {
+  private static final String DATASET = "/v1/datasets/{name}";
+  private static final List<String> NONE = List.of();
+
   private Routes() {}
 
   static List<Route> of(
       HttpSettings settings, Service service, Shared shared, InstantSource clock) {
+    var writes = new WriteEndpoint(service, shared.meters, clock);
+    var watches = new WatchEndpoint(service, shared, clock);
+    var exports = new ExportEndpoints(service, clock);
     var status = new StatusEndpoints(service, shared, settings.metricsText());
-    List<String> none = List.of();
+    var admin = new AdminEndpoints(service);
+    Route.Endpoint aggregate =
+        (exchange, parameters) -> {
+          exchange.timeWith(shared.meters.aggregateNanos);
+          AggregateQuery.parse(parameters, clock.millis()).serve(exchange, service);
+        };
+    Route.Endpoint grid =
+        (exchange, parameters) -> {
+          exchange.timeWith(shared.meters.gridNanos);
+          GridQuery.parse(parameters, clock.millis()).serve(exchange, service);
+        };
     return List.of(
-        new Route(GET, "/v1/datasets", Right.READ, none, (e, _) -> status.datasets(e)),
-        new Route(GET, "/v1/status", Right.READ, none, (e, _) -> status.status(e)),
-        new Route(GET, "/metrics", Right.READ, null, (e, _) -> status.metrics(e)),
+        new Route(POST, DATASET + "/readings", WRITE, InputOptions.PARAMETERS, writes::serve),
+        new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate),
+        new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid),
+        new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve),
+        new Route(GET, DATASET + "/readings", READ, ExportEndpoints.PARAMETERS, exports::readings),
+        new Route(GET, "/v1/datasets", READ, NONE, (e, _) -> status.datasets(e)),
+        new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
+        new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention),
+        new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
+        new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
+        new Route(GET, "/v1/backup", ADMIN, NONE, (e, _) -> exports.backup(e)),
+        new Route(
+            POST, "/v1/drills/pause-merging", ADMIN, List.of("stage", "for"), admin::pauseMerging),
+        new Route(GET, "/metrics", READ, null, (e, _) -> status.metrics(e)),
         new Route(GET, "/healthz", null, null, (e, _) -> status.healthz(e)),
         new Route(GET, "/readyz", null, null, (e, _) -> status.readyz(e)));
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * does not hold up a feed either.
  */
 final class Shared implements AutoCloseable {
-  private static final int INLINE_BYTES = 16 << 10;
-  private static final int BULK_BYTES = 512 << 10;
+  static final int INLINE_BYTES = 16 << 10;
+  static final int BULK_BYTES = 512 << 10;
 
   final HttpLimits limits;
   final MemoryBudget memory;

@@ -1,0 +1,133 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.Decimals;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code bbox}: a place that includes its edges, in 1e-7 degrees.
+ *
+ * @param westE7 from -180 to 180 degrees
+ * @param eastE7 never less than {@code westE7}, so it is past 180 if the area crosses the
+ *     antimeridian
+ * @param crosses whether the area goes on from -180 after it has reached 180
+ */
+record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses) {
+  static final long HALF_TURN_E7 = 1_800_000_000L;
+  static final long TURN_E7 = 2 * HALF_TURN_E7;
+  private static final int POLE_E7 = 900_000_000;
+  private static final String ORDER = "west,south,east,north";
+
+  static final Area EVERYWHERE = new Area(-HALF_TURN_E7, -POLE_E7, HALF_TURN_E7, POLE_E7, false);
+
+  static Area parse(@Nullable String bbox) {
+    if (bbox == null) {
+      return EVERYWHERE;
+    }
+    String[] edges = bbox.split(",", -1);
+    if (edges.length != 4) {
+      throw HttpError.badRequest(
+          "bbox must be four numbers, " + ORDER + ", but got " + quote(bbox));
+    }
+    long west = degrees(edges[0]);
+    int south = latitude(edges[1]);
+    long east = degrees(edges[2]);
+    int north = latitude(edges[3]);
+    if (south > north) {
+      throw HttpError.badRequest("bbox has its south above its north; the order is " + ORDER);
+    }
+    long start = wrap(west);
+    if (east - west >= TURN_E7) {
+      return new Area(start, south, start + east - west, north, true);
+    }
+    boolean crosses = start > wrap(east);
+    return new Area(start, south, wrap(east) + (crosses ? TURN_E7 : 0), north, crosses);
+  }
+
+  /** Moves by as few turns as it takes, so that 180 and -180 both stay as they are. */
+  private static long wrap(long lonE7) {
+    return lonE7
+        - Long.signum(lonE7) * Math.ceilDiv(Math.abs(lonE7) - HALF_TURN_E7, TURN_E7) * TURN_E7;
+  }
+
+  private static int latitude(String text) {
+    long latE7 = degrees(text);
+    if (Math.abs(latE7) > POLE_E7) {
+      throw HttpError.badRequest(
+          "bbox has the latitude "
+              + quote(text)
+              + ", which is past 90; the order is longitude first: "
+              + ORDER);
+    }
+    return (int) latE7;
+  }
+
+  private static long degrees(String text) {
+    try {
+      return Decimals.parse(text, Decimals.DEGREE_SCALE);
+    } catch (BadInputException e) {
+      throw HttpError.badRequest("bbox: " + e.getMessage());
+    }
+  }
+
+  /** The area as boxes of the store. */
+  List<Box> boxes(TimeRange range) {
+    return during(range.edges()).stream().map(Buckets::bounds).toList();
+  }
+
+  /** One cell of {@link #divide}, up to its eastern and northern lines. */
+  Area cell(int column, int columns, int row, int rows) {
+    long west = lonEdge(column, columns);
+    long east = Math.min(lonEdge(column + 1, columns), Math.min(eastE7, westE7 + TURN_E7));
+    long shift = west >= HALF_TURN_E7 && east > HALF_TURN_E7 ? TURN_E7 : 0;
+    return new Area(
+        west - shift,
+        (int) edge(southE7, northE7, row, rows),
+        east - shift,
+        (int) Math.min(edge(southE7, northE7, row + 1, rows), northE7),
+        east - shift > HALF_TURN_E7);
+  }
+
+  /** The area as one bucket for each span of time. */
+  List<Buckets> during(long[] timeEdgesMillis) {
+    return divide(1, 1, timeEdgesMillis);
+  }
+
+  /**
+   * Divides the area evenly. There is a second part, with the same buckets, for what lies east of
+   * the antimeridian. In an area wider than the world, a reading counts where it first appears.
+   */
+  List<Buckets> divide(int columns, int rows, long[] timeEdgesMillis) {
+    int[] latEdges = new int[rows + 1];
+    Arrays.setAll(latEdges, row -> (int) edge(southE7, northE7, row, rows));
+    int[] lonEdges = new int[columns + 1];
+    Arrays.setAll(lonEdges, column -> (int) Math.min(lonEdge(column, columns), HALF_TURN_E7 + 1));
+    var near = new Buckets(lonEdges, latEdges, timeEdgesMillis);
+    if (!crosses || westE7 == -HALF_TURN_E7) {
+      return List.of(near);
+    }
+    int[] farEdges = new int[columns + 1];
+    Arrays.setAll(
+        farEdges,
+        column -> (int) Math.clamp(lonEdge(column, columns) - TURN_E7, -HALF_TURN_E7, westE7));
+    return List.of(near, new Buckets(farEdges, latEdges, timeEdgesMillis));
+  }
+
+  private long lonEdge(int column, int columns) {
+    return edge(westE7, eastE7, column, columns);
+  }
+
+  /** The first whole unit on or after a line, so a reading on an inner line goes east or north. */
+  private static long edge(long low, long high, int line, int intervals) {
+    long width = high - low;
+    return line == intervals
+        ? high + 1
+        : low + width / intervals * line + Math.ceilDiv(width % intervals * line, intervals);
+  }
+}

@@ -1,0 +1,100 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Export;
+import io.gridfold.api.Service;
+import io.gridfold.input.Backup;
+import io.gridfold.input.BackupWriter;
+import io.gridfold.input.CsvExport;
+import io.gridfold.reading.Box;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Serves {@code readings} and {@code backup}. The next page is fetched only when the socket has
+ * taken the last, so a stream holds one page however slowly it is read.
+ */
+record ExportEndpoints(Service service, InstantSource clock) {
+  static final List<String> PARAMETERS = List.of("bbox", "from", "to");
+
+  /** A stream's share is taken at its start, since a refusal in the middle would break it. */
+  private static final int STREAM_BYTES = 4 << 20;
+
+  private record Form(
+      String type, byte[] start, Function<Export.Page, byte[]> page, Supplier<byte[]> end) {}
+
+  void readings(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    List<Box> boxes =
+        Area.parse(parameters.get("bbox")).boxes(TimeRange.parse(parameters, clock.millis()));
+    var csv =
+        new Form(
+            "text/csv; charset=utf-8",
+            CsvExport.header(),
+            page -> CsvExport.page(page.rows()),
+            () -> new byte[0]);
+    open(exchange, () -> service.export(dataset, boxes), _ -> csv);
+  }
+
+  void backup(Exchange exchange) {
+    open(
+        exchange,
+        service::exportAll,
+        catalog -> {
+          var writer =
+              new BackupWriter(
+                  new Backup.Catalog(
+                      catalog.cut(),
+                      catalog.datasets().stream()
+                          .map(d ->
+                              new Backup.Dataset(d.name(), d.retentionMillis(), d.horizonMillis()))
+                          .toList()));
+          return new Form(
+              "application/octet-stream",
+              writer.start(),
+              page -> writer.page(page.dataset(), page.rows()),
+              writer::end);
+        });
+  }
+
+  private static void open(
+      Exchange exchange,
+      Supplier<CompletableFuture<Export>> opener,
+      Function<Service.Catalog, Form> forms) {
+    exchange.lease.resize(STREAM_BYTES);
+    CompletableFuture<Export> opened = opener.get();
+    exchange.onEnd(() -> {
+      var _ = opened.thenAccept(Export::close);
+    });
+    exchange.await(
+        opened,
+        export ->
+            // A failure to read the first page can still be a status.
+            exchange.await(
+                export.next(),
+                first -> {
+                  Form form = forms.apply(export.catalog());
+                  exchange.replyHeaders.set("Gridfold-Cut", export.catalog().cut());
+                  exchange.startStream(form.type());
+                  exchange.stream(form.start(), () -> send(exchange, export, form, first));
+                }));
+  }
+
+  private static void send(
+      Exchange exchange, Export export, Form form, Optional<Export.Page> page) {
+    if (page.isEmpty()) {
+      exchange.stream(form.end().get(), exchange::endStream);
+      return;
+    }
+    exchange.compute(
+        2L * page.get().rows().heapBytes(),
+        () -> form.page().apply(page.get()),
+        bytes ->
+            exchange.stream(
+                bytes,
+                () -> exchange.await(export.next(), next -> send(exchange, export, form, next))));
+  }
+}

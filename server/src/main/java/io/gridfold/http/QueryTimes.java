@@ -1,0 +1,92 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.Times;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads the times and durations of a query, as milliseconds. */
+final class QueryTimes {
+  private static final long DAY_MILLIS = 86_400_000;
+
+  /** Years 0 to 9999, which RFC 3339 can print. */
+  private static final long FIRST_MILLIS = -62_167_219_200_000L;
+
+  private static final long LAST_MILLIS = 253_402_300_799_999L;
+  private static final Map<String, Long> UNIT_MILLIS =
+      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", DAY_MILLIS);
+  private static final Pattern DURATION = Pattern.compile("([0-9]{1,18})(ms|s|m|h|d)");
+
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("-?[0-9]{1,18}(\\.[0-9]{1,18})?");
+  private static final Pattern LOST_PLUS = Pattern.compile(" (?=[0-9]{2}(:?[0-9]{2})?$)");
+
+  private QueryTimes() {}
+
+  /** Reads RFC 3339, epoch milliseconds, {@code now} or {@code now-DURATION}, and a final /UNIT. */
+  static long instant(String name, String text, long nowMillis) {
+    int slash = text.length() - 2;
+    Long unit =
+        slash > 0 && text.charAt(slash) == '/' ? UNIT_MILLIS.get(text.substring(slash + 1)) : null;
+    String time = unit == null ? text : text.substring(0, slash);
+    long millis;
+    if (time.equals("now")) {
+      millis = nowMillis;
+    } else if (time.startsWith("now-")) {
+      millis = nowMillis - amount("what follows now- in " + name, time.substring("now-".length()));
+    } else {
+      millis = absolute(name, time);
+    }
+    if (millis < FIRST_MILLIS || millis > LAST_MILLIS) {
+      throw HttpError.badRequest(
+          name
+              + " must lie in the years 0 to 9999 (a number is in milliseconds), but got "
+              + quote(text));
+    }
+    return unit == null ? millis : millis - Math.floorMod(millis, unit);
+  }
+
+  private static long absolute(String name, String text) {
+    if (EPOCH_MILLIS.matcher(text).matches()) {
+      return new BigDecimal(text).setScale(0, RoundingMode.FLOOR).longValueExact();
+    }
+    try {
+      // In a URL, an offset's plus that nobody escaped arrives as a space.
+      return Times.parse(
+          text.indexOf(' ', 11) < 0 ? text : LOST_PLUS.matcher(text).replaceFirst("+"));
+    } catch (BadInputException e) {
+      throw HttpError.badRequest(
+          name + ": " + e.getMessage() + "; epoch milliseconds, now and now-10m work too");
+    }
+  }
+
+  /** Reads a duration above zero, such as {@code 10m}. */
+  static long duration(String name, String text) {
+    long millis = amount(name, text);
+    if (millis == 0) {
+      throw HttpError.badRequest(name + " must be longer than zero");
+    }
+    return millis;
+  }
+
+  private static long amount(String name, String text) {
+    Matcher parts = DURATION.matcher(text);
+    if (!parts.matches()) {
+      throw HttpError.badRequest(
+          name
+              + " must be a whole number with a unit (ms, s, m, h or d), such as 10m, but got "
+              + quote(text));
+    }
+    long count = Long.parseLong(parts.group(1));
+    long unit = Objects.requireNonNull(UNIT_MILLIS.get(parts.group(2)));
+    if (count > LAST_MILLIS / unit) {
+      throw HttpError.badRequest(name + " is longer than 8,000 years: " + quote(text));
+    }
+    return count * unit;
+  }
+}

@@ -1,0 +1,30 @@
+package io.gridfold.http;
+
+import io.gridfold.reading.Box;
+import java.time.Instant;
+
+/** A query's {@code from <= time < to}. With no upper bound, the end is {@link Box#FOREVER}. */
+record TimeRange(long fromMillis, long toMillis) {
+  static TimeRange parse(Parameters parameters, long nowMillis) {
+    String from = parameters.get("from");
+    String to = parameters.get("to");
+    var range =
+        new TimeRange(
+            from == null ? 0 : QueryTimes.instant("from", from, nowMillis),
+            to == null ? Box.FOREVER : QueryTimes.instant("to", to, nowMillis));
+    if (range.fromMillis > range.toMillis) {
+      throw HttpError.badRequest(
+          "from ("
+              + Instant.ofEpochMilli(range.fromMillis)
+              + ") is after to ("
+              + Instant.ofEpochMilli(range.toMillis)
+              + ")");
+    }
+    return range;
+  }
+
+  /** The range as the time edges of {@link Buckets}. No reading lies before 1970. */
+  long[] edges() {
+    return new long[] {Math.max(0, fromMillis), Math.max(0, toMillis)};
+  }
+}

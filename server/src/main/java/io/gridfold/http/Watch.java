@@ -1,0 +1,101 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Service;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.nio.charset.StandardCharsets;
+import java.time.InstantSource;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The streams that watch one question, with one query for each tick. Its event loop owns it. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from closing a channel.
+final class Watch {
+  /** What equal watches have in common. */
+  record Key(EventLoop loop, String dataset, Area area, Sliding sliding) {
+    AggregateQuery queryAt(long nowMillis) {
+      var trailing = new TimeRange(Math.max(0, nowMillis - sliding.windowMillis()), nowMillis);
+      return new AggregateQuery(dataset, area, new Windows(List.of(trailing)));
+    }
+  }
+
+  private final Key key;
+  private final Service service;
+  private final InstantSource clock;
+  private final HttpMeters meters;
+  private final Set<Exchange> streams = new LinkedHashSet<>();
+  private final ScheduledFuture<?> ticks;
+  private @Nullable CompletableFuture<Service.Answer> asked;
+
+  Watch(Key key, Service service, InstantSource clock, HttpMeters meters) {
+    this.key = key;
+    this.service = service;
+    this.clock = clock;
+    this.meters = meters;
+    long step = key.sliding().stepMillis();
+    // An early first tick, at random, keeps watches that were opened together from asking together.
+    long delay = ThreadLocalRandom.current().nextLong(step / 2, step + 1);
+    ticks = key.loop().scheduleAtFixedRate(this::tick, delay, step, TimeUnit.MILLISECONDS);
+  }
+
+  void join(Exchange stream, byte[] firstReply) {
+    streams.add(stream);
+    stream.stream(event("data: ", firstReply), () -> {});
+  }
+
+  /** Returns whether any stream is left. */
+  boolean leave(Exchange stream) {
+    streams.remove(stream);
+    if (streams.isEmpty()) {
+      ticks.cancel(false);
+      if (asked != null) {
+        asked.cancel(false);
+      }
+    }
+    return !streams.isEmpty();
+  }
+
+  private void tick() {
+    if (asked != null) {
+      return;
+    }
+    // One that joins later may have seen a newer cut than this query gets.
+    List<Exchange> audience = List.copyOf(streams);
+    AggregateQuery query = key.queryAt(clock.millis());
+    asked = query.ask(service);
+    asked.whenCompleteAsync(
+        (answer, failure) -> {
+          asked = null;
+          if (!streams.isEmpty()) {
+            send(
+                audience,
+                failure == null
+                    ? event("data: ", query.print(answer))
+                    : event("event: error\ndata: ", HttpError.of(failure).toJson()));
+          }
+        },
+        key.loop());
+  }
+
+  private void send(List<Exchange> audience, byte[] event) {
+    for (Exchange stream : audience) {
+      if (stream.channel.isWritable()) {
+        stream.stream(event, () -> {});
+      } else if (stream.channel.isOpen()) {
+        meters.slowClients.accept(1);
+        stream.channel.close();
+      }
+    }
+  }
+
+  /** The JSON is one line with its line end, and an empty line ends the event. */
+  private static byte[] event(String fields, byte[] json) {
+    return (fields + new String(json, StandardCharsets.UTF_8) + "\n")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,64 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Service;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Serves {@code watch}. A stream's first event comes from a query of its own, which also settles
+ * the status. It then joins the {@link Watch} of its event loop that asks the same question.
+ */
+final class WatchEndpoint {
+  static final List<String> PARAMETERS = List.of("bbox", "window", "step");
+
+  private static final long MIN_STEP_MILLIS = 10;
+
+  private final Service service;
+  private final Shared shared;
+  private final InstantSource clock;
+  private final Map<Watch.Key, Watch> watches = new ConcurrentHashMap<>();
+
+  WatchEndpoint(Service service, Shared shared, InstantSource clock) {
+    this.service = service;
+    this.shared = shared;
+    this.clock = clock;
+  }
+
+  void serve(Exchange exchange, Parameters parameters) {
+    Sliding sliding = Sliding.parse(parameters);
+    if (sliding == null) {
+      throw HttpError.badRequest("a watch needs a window or a step, as in window=10m&step=5s");
+    }
+    if (sliding.stepMillis() < MIN_STEP_MILLIS) {
+      throw HttpError.badRequest("a watch's step must be " + MIN_STEP_MILLIS + "ms or longer");
+    }
+    var key =
+        new Watch.Key(
+            exchange.channel.eventLoop(),
+            parameters.dataset(),
+            Area.parse(parameters.get("bbox")),
+            sliding);
+    exchange.onEnd(() -> leave(key, exchange));
+    if (shared.watches.incrementAndGet() > shared.limits.watches()) {
+      throw HttpError.overloaded(
+          "this node has its limit of " + shared.limits.watches() + " watches");
+    }
+    AggregateQuery query = key.queryAt(clock.millis());
+    exchange.await(
+        query.ask(service),
+        answer -> {
+          exchange.replyHeaders.set("x-accel-buffering", "no");
+          exchange.startStream("text/event-stream");
+          watches
+              .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared.meters))
+              .join(exchange, query.print(answer));
+        });
+  }
+
+  private void leave(Watch.Key key, Exchange exchange) {
+    shared.watches.decrementAndGet();
+    watches.computeIfPresent(key, (_, watch) -> watch.leave(exchange) ? watch : null);
+  }
+}

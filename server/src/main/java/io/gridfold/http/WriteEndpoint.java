@@ -1,0 +1,83 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.api.Service;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.gridfold.reading.Rows;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.InstantSource;
+import java.util.Locale;
+
+/** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
+record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
+  /** Rows that do not compress grow a little. */
+  private static final int GZIP_OVERHEAD_BYTES = 64 << 10;
+
+  void serve(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    HttpHeaders headers = exchange.request.headers();
+    boolean gzip = isGzip(String.join(", ", headers.getAll(HttpHeaderNames.CONTENT_ENCODING)));
+    var options = InputOptions.of(parameters.values());
+    var parser =
+        new BodyParser(
+            format(headers.get(HttpHeaderNames.CONTENT_TYPE, "")),
+            options,
+            gzip,
+            exchange.lease,
+            clock.millis());
+    exchange.timeWith(meters.writeNanos);
+    exchange.readBody(
+        new Body(
+            exchange,
+            HttpLimits.BODY_BYTES + (gzip ? GZIP_OVERHEAD_BYTES : 0),
+            (bytes, length) ->
+                exchange.compute(
+                    parser.expectedTextBytes(bytes, length),
+                    () -> parser.parse(bytes, length),
+                    parsed -> store(exchange, dataset, parsed, options.skipsBadRows()))));
+  }
+
+  private static InputFormat format(String contentType) {
+    return InputFormat.ofContentType(contentType)
+        .orElseThrow(() ->
+            new HttpError(
+                HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
+                "Content-Type must be text/csv, application/x-ndjson or application/json, but is "
+                    + quote(contentType)));
+  }
+
+  private static boolean isGzip(String encoding) {
+    return switch (encoding.toLowerCase(Locale.ROOT)) {
+      case "", "identity" -> false;
+      case "gzip", "x-gzip" -> true;
+      default ->
+          throw new HttpError(
+              HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
+              "Content-Encoding may only be gzip, but is " + quote(encoding));
+    };
+  }
+
+  private void store(Exchange exchange, String dataset, Parsed parsed, boolean skipping) {
+    Rows rows = parsed.rows();
+    exchange.await(
+        rows.size() == 0
+            ? service.datasets().thenApply(Service.Catalog::cut)
+            : service.write(dataset, rows),
+        cut -> {
+          meters.acceptedRows.accept(rows.size());
+          meters.skippedRows.accept(parsed.rejected());
+          exchange.replyJson(
+              Json.object(out -> {
+                out.writeNumberProperty("accepted", rows.size()).writeNumberProperty("cut", cut);
+                if (skipping) {
+                  out.writeNumberProperty("rejected", parsed.rejected());
+                  out.writePOJOProperty("errors", parsed.errors());
+                }
+              }));
+        });
+  }
+}
