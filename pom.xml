@@ -133,6 +133,8 @@
             <arg>-Xlint:all,-incubating,-processing,-serial</arg>
             <arg>-Werror</arg>
             <arg>-XDcompilePolicy=simple</arg>
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
             <arg>--should-stop=ifError=FLOW</arg>
             <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
             <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>

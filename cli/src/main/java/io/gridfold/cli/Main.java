@@ -1,5 +1,7 @@
 package io.gridfold.cli;
 
+import io.gridfold.cli.local.LocalCommand;
+import io.gridfold.cli.security.InitCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
@@ -21,6 +23,8 @@ public final class Main {
   // A constructor reference would load its class at once.
   private static Map<String, Supplier<Object>> commands() {
     var commands = new LinkedHashMap<String, Supplier<Object>>();
+    commands.put("local", () -> new LocalCommand());
+    commands.put("init", () -> new InitCommand());
     return commands;
   }
 

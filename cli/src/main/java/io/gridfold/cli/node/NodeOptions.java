@@ -1,0 +1,166 @@
+package io.gridfold.cli.node;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.node.NodeConfig;
+import io.gridfold.runtime.transport.HostPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A node's options. Each is also a key of its config file. */
+final class NodeOptions {
+  @Option(names = "--name", description = "The node's name, which it keeps for life.")
+  String name = "";
+
+  @Option(names = "--dir", description = "The folder for its data.")
+  Path dir = Path.of("");
+
+  @Option(
+      names = "--founders",
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "The cluster's first three nodes, or its only one, with their peer ports.")
+  Map<String, String> founders = new LinkedHashMap<>();
+
+  @Option(
+      names = "--seed",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The peer port of a running node, through which this one joins.")
+  List<String> seeds = new ArrayList<>();
+
+  @Option(names = "--cluster", description = "A name that all its nodes share. Default: gridfold.")
+  String cluster = "gridfold";
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "Where to listen. Default: loopback.")
+  String bind = "127.0.0.1";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "Where others reach this node. Default: as --bind.")
+  @Nullable String advertise;
+
+  @Option(names = "--port", description = "The port for HTTP. Default: 8400.")
+  int port = 8400;
+
+  @Option(names = "--peer-port", description = "The port for other nodes. Default: 7400.")
+  int peerPort = 7400;
+
+  @Option(names = "--machine", description = "Replicas span machines. Default: the host's name.")
+  @Nullable String machine;
+
+  @Option(names = "--zone", description = "Replicas also span zones, where nodes name them.")
+  String zone = "";
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "For the whole process, as in 512m. Default: half the machine's, 4g at most.")
+  @Nullable String memoryReadByLauncher;
+
+  @Option(names = "--cores", paramLabel = "LIST", description = "Pins it to cores, as in 0-3.")
+  @Nullable String coresReadByLauncher;
+
+  @Option(
+      names = "--security",
+      paramLabel = "DIR",
+      description = "This node's folder from 'gridfold init'. Turns on TLS and tokens.")
+  @Nullable Path security;
+
+  @Option(names = "--insecure", description = "Listen beyond loopback with no TLS and no tokens.")
+  boolean insecure;
+
+  @Option(names = "--base-map", paramLabel = "URL", description = "Map tiles, with {z}/{x}/{y}.")
+  @Nullable String baseMap;
+
+  @Option(
+      names = "--peer-address",
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "Dial this peer here, whatever it advertises.")
+  Map<String, String> peerAddresses = new LinkedHashMap<>();
+
+  @Option(
+      names = "--absent",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Do not wait for this ledger member, which is lost for good. May lose data.")
+  List<String> absent = new ArrayList<>();
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a threshold.")
+  Map<String, String> thresholds = new LinkedHashMap<>();
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Lines of 'key = value', for any option or threshold. The command line wins.")
+  @Nullable Path config;
+
+  /** Fails with the first thing that is missing, malformed or unsafe. */
+  void check() {
+    require(!name.isEmpty() && !dir.toString().isEmpty(), "a node needs --name and --dir");
+    require(
+        founders.isEmpty() != seeds.isEmpty(),
+        "give either --founders, to start a cluster, or --seed, to join one");
+    require(
+        founders.size() != 2 && founders.size() <= 3,
+        "--founders takes three nodes, or one for development, but got " + founders.size());
+    require(port != peerPort, "--port and --peer-port must differ");
+    require(!absent.contains(name), "--absent names other nodes, not this one");
+    require(security == null || !insecure, "give --security or --insecure, not both");
+    Names.check(name);
+    Names.check(cluster);
+    var address = peerBind().getAddress();
+    require(
+        address.isLoopbackAddress() || security != null || insecure,
+        "beyond loopback a node needs TLS and tokens. Make them with 'gridfold init' and give"
+            + " --security, or give --insecure to let anyone who reaches it read and change all");
+    require(
+        advertise != null || !address.isAnyLocalAddress(),
+        "--bind " + bind + " needs --advertise, the host at which others reach this node");
+  }
+
+  InetSocketAddress peerBind() {
+    return new HostPort(bind, peerPort).resolve();
+  }
+
+  NodeConfig toNodeConfig(int cores) throws IOException {
+    String host = advertise == null ? bind : advertise;
+    return new NodeConfig(
+        new NodeId(name),
+        new HostPort(host, peerPort).toString(),
+        (security == null ? "http://" : "https://") + new HostPort(host, port),
+        machine == null ? Files.readString(Path.of("/proc/sys/kernel/hostname")).strip() : machine,
+        zone,
+        cores,
+        List.copyOf(addresses(founders).keySet()),
+        seeds.stream().map(seed -> new NodeId(HostPort.parse(seed).toString())).toList(),
+        absent.stream().map(lost -> new NodeId(Names.check(lost.strip()))).toList());
+  }
+
+  /** Sorted by name, so that founders agree however each lists them. */
+  static Map<NodeId, String> addresses(Map<String, String> given) {
+    var addresses = new TreeMap<NodeId, String>();
+    given.forEach((node, address) ->
+        addresses.put(new NodeId(Names.check(node.strip())), HostPort.parse(address).toString()));
+    return addresses;
+  }
+
+  private static void require(boolean holds, String problem) {
+    if (!holds) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+}

@@ -1,0 +1,4 @@
+/**
+ * {@code gridfold init}: a cluster's certificate authority, its nodes' certificates, and tokens.
+ */
+package io.gridfold.cli.security;

@@ -1,0 +1,60 @@
+package io.gridfold.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * Keeps other processes out of a folder until it is closed or this process ends. Its file, {@code
+ * lock}, also says whose folder this is, on one line: a format version, a checksum and the owner.
+ */
+public final class FolderLock implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Path folder;
+  private final FileChannel file;
+
+  /** Creates the folder if needed. The lock lasts only while this object is reachable. */
+  public FolderLock(Path folder) throws IOException {
+    this.folder = folder;
+    Files.createDirectories(folder);
+    file = FileChannel.open(folder.resolve("lock"), CREATE, READ, WRITE);
+    if (file.tryLock() == null) {
+      file.close();
+      throw new IOException(folder + " is in use by another Gridfold process");
+    }
+  }
+
+  /** Records the owner, or fails if the folder has another. A damaged record counts as none. */
+  public void claim(String owner) throws IOException {
+    // Opening the file a second time, and closing that, would release the lock.
+    String found = new String(Channels.newInputStream(file.position(0)).readNBytes(4096), UTF_8);
+    String[] parts = found.strip().split(" ", 3);
+    if (parts.length < 3 || !found.equals(line(parts[2]))) {
+      file.truncate(0).write(ByteBuffer.wrap(line(owner).getBytes(UTF_8)), 0);
+    } else if (!parts[2].equals(owner)) {
+      throw new IOException(folder + " belongs to " + parts[2] + ", not to " + owner);
+    }
+  }
+
+  private static String line(String owner) {
+    var crc = new CRC32C();
+    crc.update(owner.getBytes(UTF_8));
+    return "%d %08x %s\n".formatted(FORMAT_VERSION, crc.getValue(), owner);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

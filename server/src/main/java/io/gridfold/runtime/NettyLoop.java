@@ -1,0 +1,51 @@
+package io.gridfold.runtime;
+
+import io.gridfold.env.Loop;
+import io.gridfold.runtime.transport.PeerThreads;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.TimeUnit;
+
+/** A {@link Loop} on a Netty event loop, whose thread can also serve sockets. */
+final class NettyLoop implements Loop, PeerThreads.SocketLoop {
+  /** How long tasks may run before the sockets get a turn. Netty's default is a second. */
+  private static final long TASK_TURN_MILLIS = 1;
+
+  private final EventLoop events;
+
+  NettyLoop(String name) {
+    events =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory(name, true),
+            EpollIoHandler.newFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_TURN_MILLIS);
+    // A thread inherits the priority of the one that starts it, so it starts here.
+    events.execute(() -> {});
+  }
+
+  @Override
+  public EventLoop events() {
+    return events;
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    events.execute(Fatal.guard(task));
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    var _ = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+}

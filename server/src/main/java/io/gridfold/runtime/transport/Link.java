@@ -1,0 +1,141 @@
+package io.gridfold.runtime.transport;
+
+import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The way to one peer on one lane: what waits for it, and the connection to use or the attempt to
+ * get one. Any thread may send; the lane's loop owns the rest.
+ */
+final class Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final long FIRST_RETRY_MILLIS = 20;
+  private static final long LAST_RETRY_MILLIS = 400;
+
+  private final Lane lane;
+  private final NodeId peer;
+  private final Outbox outbox;
+  private final AtomicBoolean awake = new AtomicBoolean();
+
+  private @Nullable Channel channel;
+
+  /** True while dialling, and while resting after a failure. */
+  private boolean dialling;
+
+  private int failures;
+  private String address = "";
+  private String loggedProblem = "";
+
+  Link(Lane lane, NodeId peer, Outbox outbox) {
+    this.lane = lane;
+    this.peer = peer;
+    this.outbox = outbox;
+  }
+
+  NodeId peer() {
+    return peer;
+  }
+
+  boolean send(Message message) {
+    boolean queued = outbox.offer(message);
+    wake();
+    return queued;
+  }
+
+  /** Writes after the loop's waiting tasks, so that all that they send shares one system call. */
+  void wake() {
+    if (!awake.getAndSet(true)) {
+      lane.tasks().execute(this::write);
+    }
+  }
+
+  private void write() {
+    awake.set(false);
+    Channel open = channel;
+    if (outbox.isEmpty()) {
+      return;
+    }
+    if (open == null) {
+      dial();
+    } else if (open.isWritable()) {
+      ByteBuf step = outbox.take(open.alloc());
+      lane.network().traffic().wrote(step.readableBytes());
+      var _ = open.writeAndFlush(step, open.voidPromise());
+      if (!outbox.isEmpty()) {
+        wake();
+      }
+    }
+  }
+
+  private void dial() {
+    if (dialling) {
+      return;
+    }
+    List<String> candidates = lane.network().addresses().candidates(peer);
+    if (candidates.isEmpty()) {
+      lane.network().traffic().dropped.accept(outbox.clear());
+      return;
+    }
+    dialling = true;
+    address = candidates.get(failures % candidates.size());
+    lane.dial(address, this);
+  }
+
+  void dialSucceeded() {
+    dialling = false;
+  }
+
+  void dialFailed(String problem) {
+    if (channel == null) {
+      lane.network().traffic().dropped.accept(outbox.clear());
+      // The small lane's complaint stands for both. A peer's other addresses would only repeat it.
+      boolean news = !problem.equals(loggedProblem) && (failures == 0 || failures % 60 == 0);
+      if (news && !lane.isBulk()) {
+        loggedProblem = problem;
+        LOG.warn("Cannot reach {} at {}: {}. This node keeps trying.", peer, address, problem);
+      }
+    }
+    long restMillis = Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(failures++, 8));
+    Runnable retry =
+        () -> {
+          dialling = false;
+          wake();
+        };
+    var _ = lane.loop().schedule(retry, restMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Offers a connection. One that the peer dialled is always taken, since the peer has given up the
+   * one before. When both dial at once, both end on the one from the lower name.
+   */
+  void connected(Channel fresh, boolean dialled) {
+    failures = 0;
+    if (!loggedProblem.isEmpty()) {
+      loggedProblem = "";
+      LOG.info("Reached {}.", peer);
+    }
+    if (channel == null || !dialled || lane.network().settings().self().compareTo(peer) < 0) {
+      if (channel != null && outbox.abandonFrame()) {
+        var _ = channel.close();
+      }
+      channel = fresh;
+      wake();
+    }
+  }
+
+  void disconnected(Channel gone) {
+    if (gone.equals(channel)) {
+      channel = null;
+      outbox.abandonFrame();
+      wake();
+    }
+  }
+}

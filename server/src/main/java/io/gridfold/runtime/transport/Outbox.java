@@ -1,0 +1,112 @@
+package io.gridfold.runtime.transport;
+
+import io.gridfold.env.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * The messages that wait for one peer on one lane. Any thread may offer; the lane's loop does the
+ * rest. Bytes leave in steps, so that many small messages make one write and a large one takes
+ * little direct memory.
+ */
+final class Outbox {
+  private static final int STEP_BYTES = 256 << 10;
+
+  /** What a message costs beyond its payload. */
+  private static final int OVERHEAD_BYTES = 128;
+
+  private record Waiting(long bytes, Supplier<Frame> frame) {}
+
+  private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong laneBytes;
+  private final long laneLimitBytes;
+
+  /** The rest of the frame that is on its way out. */
+  private final Queue<ByteBuffer> unsent = new ArrayDeque<>(2);
+
+  Outbox(AtomicLong laneBytes, long laneLimitBytes) {
+    this.laneBytes = laneBytes;
+    this.laneLimitBytes = laneLimitBytes;
+  }
+
+  /**
+   * Queues a message, unless too much waits already. One peer may hold a quarter of the lane's
+   * limit, and peers that are stuck never shut out one that keeps up.
+   */
+  boolean offer(Message message) {
+    long queued = bytes.get();
+    if (queued > (laneBytes.get() < laneLimitBytes ? laneLimitBytes / 4 : STEP_BYTES / 4)) {
+      return false;
+    }
+    Waiting entry;
+    if (message.bulkBytes() > 0) {
+      entry = new Waiting((long) message.bulkBytes() + OVERHEAD_BYTES, () -> Frame.of(message));
+    } else {
+      Frame frame = Frame.of(message);
+      entry = new Waiting((long) frame.body().length + OVERHEAD_BYTES, () -> frame);
+    }
+    count(entry.bytes());
+    return waiting.add(entry);
+  }
+
+  boolean isEmpty() {
+    return unsent.isEmpty() && waiting.isEmpty();
+  }
+
+  /** Takes the next bytes to write. */
+  ByteBuf take(ByteBufAllocator allocator) {
+    long expected = bytes.get();
+    for (ByteBuffer part : unsent) {
+      expected += part.remaining();
+    }
+    ByteBuf step = allocator.ioBuffer((int) Math.min(STEP_BYTES, expected));
+    while (step.readableBytes() < STEP_BYTES && !isEmpty()) {
+      if (unsent.isEmpty()) {
+        Frame frame = next().frame().get();
+        unsent.add(frame.head());
+        unsent.add(ByteBuffer.wrap(frame.body()));
+      }
+      ByteBuffer part = unsent.element();
+      int count = Math.min(part.remaining(), STEP_BYTES - step.readableBytes());
+      step.writeBytes(part.slice(part.position(), count));
+      if (!part.position(part.position() + count).hasRemaining()) {
+        unsent.remove();
+      }
+    }
+    return step;
+  }
+
+  /** Forgets a frame that is partly sent, and says whether there was one. */
+  boolean abandonFrame() {
+    boolean partlySent = !unsent.isEmpty();
+    unsent.clear();
+    return partlySent;
+  }
+
+  /** Drops what waits, and says how many messages that was. */
+  int clear() {
+    int dropped = 0;
+    for (; !waiting.isEmpty(); dropped++) {
+      next();
+    }
+    return dropped;
+  }
+
+  private Waiting next() {
+    Waiting entry = waiting.remove();
+    count(-entry.bytes());
+    return entry;
+  }
+
+  private void count(long change) {
+    bytes.addAndGet(change);
+    laneBytes.addAndGet(change);
+  }
+}
