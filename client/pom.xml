@@ -7,6 +7,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>gridfold-client</artifactId>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <!-- The client needs no vector module, and the compiler takes no empty argument. -->
+    <vector.module>--add-modules=java.net.http</vector.module>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>tools.jackson.core</groupId>

@@ -1,0 +1,96 @@
+package io.gridfold.client;
+
+import io.gridfold.client.Transport.Request;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A cluster, reached through any of the nodes whose URLs it was given. Share one among all threads.
+ * It needs no closing.
+ */
+public final class Gridfold {
+  private static final String JSON = "application/json";
+
+  private final Caller caller;
+
+  Gridfold(Caller caller) {
+    this.caller = caller;
+  }
+
+  /** Give several nodes, so that calls go on when one fails. */
+  public static ClientBuilder at(List<String> urls) {
+    return new ClientBuilder(urls);
+  }
+
+  /** Stores all of the readings or none, with retries, and returns once they are durable. */
+  public WriteResult write(String dataset, List<Reading> readings) {
+    return write(dataset, readings, "fail");
+  }
+
+  WriteResult write(String dataset, List<Reading> readings, String onError) {
+    return write(
+        dataset, JSON, Json.readings(readings), Map.of("time_unit", "ms", "on_error", onError));
+  }
+
+  /** The same for a ready body, such as {@code text/csv}, with the HTTP API's parameters. */
+  public WriteResult write(
+      String dataset, String contentType, byte[] body, Map<String, String> parameters) {
+    String path = new Query(dataset, parameters).path("readings");
+    return Json.writeResult(
+        caller.write(new Request("POST", path, contentType, body, false)).bytes());
+  }
+
+  /** A writer that gathers single readings into batches. Close it. */
+  public BatchWriter writer(String dataset, BatchWriter.Settings settings) {
+    return new BatchWriter(this, dataset, settings);
+  }
+
+  public BatchWriter writer(String dataset) {
+    return writer(dataset, BatchWriter.Settings.DEFAULTS);
+  }
+
+  public Answer aggregate(Query query) {
+    return get(query.path("aggregate"), Answer.class);
+  }
+
+  /** Divides the query's box into a heat map. */
+  public Grid grid(Query query, int cols, int rows) {
+    return get(query.with("cols", "" + cols).with("rows", "" + rows).path("grid"), Grid.class);
+  }
+
+  /** The matching readings as CSV, at one cut. Close it. */
+  public Download export(Query query) {
+    return download(query.path("readings"));
+  }
+
+  /** Streams any resource, such as {@code /v1/backup}. Close it. */
+  public Download download(String path) {
+    return Objects.requireNonNull(caller.read(Request.get(path, true)).download());
+  }
+
+  /** The nodes, their health, the newest cut and the merge lag. */
+  public JsonNode status() {
+    return request("GET", "/v1/status", null);
+  }
+
+  /**
+   * Any call of the HTTP API that replies with JSON. A GET is hedged and retried. Another method
+   * reaches one node at most, so after a transient failure it may or may not have taken effect.
+   */
+  public JsonNode request(String method, String path, @Nullable String jsonBody) {
+    if (method.equals("GET")) {
+      return get(path, JsonNode.class);
+    }
+    byte[] body = Objects.requireNonNullElse(jsonBody, "").getBytes(StandardCharsets.UTF_8);
+    var request = new Request(method, path, jsonBody == null ? "" : JSON, body, false);
+    return Json.read(caller.change(request).bytes(), JsonNode.class);
+  }
+
+  private <T> T get(String path, Class<T> type) {
+    return Json.read(caller.read(Request.get(path, false)).bytes(), type);
+  }
+}

@@ -1,0 +1,68 @@
+package io.gridfold.client;
+
+import java.math.BigDecimal;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+
+/** Which readings of a dataset to ask about. Immutable: each method gives a new query. */
+public record Query(String dataset, Map<String, String> parameters) {
+  public Query {
+    parameters = Map.copyOf(parameters);
+  }
+
+  /** Everywhere and at all times. */
+  public static Query of(String dataset) {
+    return new Query(dataset, Map.of());
+  }
+
+  /** The box includes its edges. Longitude comes first. */
+  public Query box(double west, double south, double east, double north) {
+    return with(
+        "bbox",
+        DoubleStream.of(west, south, east, north)
+            .mapToObj(degrees -> BigDecimal.valueOf(degrees).toPlainString())
+            .collect(Collectors.joining(",")));
+  }
+
+  /** The span that ends now, by the answering node's clock. */
+  public Query last(Duration span) {
+    return with("from", "now-" + span.toMillis() + "ms").with("to", "now");
+  }
+
+  /** Includes {@code from} and excludes {@code to}. */
+  public Query between(Instant from, Instant to) {
+    return with("from", from.toString()).with("to", to.toString());
+  }
+
+  /** A sliding series over the time range. */
+  public Query series(Duration window, Duration step) {
+    return with("window", window.toMillis() + "ms").with("step", step.toMillis() + "ms");
+  }
+
+  /** Sets any parameter of the HTTP API, as in {@code with("from", "now-10m/m")}. */
+  public Query with(String name, String value) {
+    var changed = new TreeMap<>(parameters);
+    changed.put(name, value);
+    return new Query(dataset, changed);
+  }
+
+  /** The path and parameters of one of the dataset's resources, such as {@code aggregate}. */
+  public String path(String resource) {
+    String path = "/v1/datasets/" + encode(dataset) + "/" + resource;
+    return parameters.isEmpty()
+        ? path
+        : parameters.entrySet().stream()
+            .map(entry -> encode(entry.getKey()) + "=" + encode(entry.getValue()))
+            .collect(Collectors.joining("&", path + "?", ""));
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

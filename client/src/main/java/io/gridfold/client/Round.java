@@ -1,0 +1,160 @@
+package io.gridfold.client;
+
+import io.gridfold.client.Transport.Body;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers one request to each node at most once, until one answers. The next node is asked when an
+ * attempt fails, or alongside it when it is slow. The calling thread owns it.
+ */
+final class Round {
+  /** A node that works answers within 5 seconds, if only to refuse. */
+  private static final long ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final int MAX_OPEN = 3;
+
+  private record Attempt(URI node, long startNanos, CompletableFuture<HttpResponse<Body>> reply) {}
+
+  private final Transport transport;
+  private final Nodes nodes;
+  private final Transport.Request request;
+  private final @Nullable Duration hedgeAfter;
+  private final Deque<URI> untried;
+  private final List<Attempt> open = new ArrayList<>();
+  private final BlockingQueue<Attempt> ended;
+  private GridfoldException failure = new GridfoldException(0, "no node was asked", null);
+  private long retryAfterMillis;
+  private long nextStartNanos = System.nanoTime();
+
+  /**
+   * Prepares a round.
+   *
+   * @param hedgeAfter null if the request must not reach two nodes
+   */
+  Round(
+      Transport transport, Nodes nodes, Transport.Request request, @Nullable Duration hedgeAfter) {
+    this.transport = transport;
+    this.nodes = nodes;
+    this.request = request;
+    this.hedgeAfter = hedgeAfter;
+    untried = nodes.order();
+    ended = new ArrayBlockingQueue<>(untried.size());
+  }
+
+  Body run() throws InterruptedException {
+    try {
+      while (!untried.isEmpty() || !open.isEmpty()) {
+        long now = System.nanoTime();
+        boolean mayStart = !untried.isEmpty() && open.size() < (hedgeAfter == null ? 1 : MAX_OPEN);
+        if (mayStart && now - nextStartNanos >= 0) {
+          start(untried.remove(), now);
+          continue;
+        }
+        long patience = open.get(0).startNanos() + ATTEMPT_NANOS - now;
+        long wait = mayStart ? Math.min(patience, nextStartNanos - now) : patience;
+        Attempt attempt = ended.poll(wait, TimeUnit.NANOSECONDS);
+        if (attempt == null && wait == patience) {
+          Attempt silent = open.remove(0);
+          abandon(silent);
+          failed(silent.node(), new HttpTimeoutException("no answer in time"));
+        } else if (attempt != null && open.remove(attempt)) {
+          Body body = outcome(attempt);
+          if (body != null) {
+            open.stream()
+                .filter(other -> other.startNanos() - attempt.startNanos() < 0)
+                .forEach(overtaken -> nodes.avoid(overtaken.node()));
+            return body;
+          }
+        }
+      }
+      throw failure;
+    } finally {
+      open.forEach(Round::abandon);
+    }
+  }
+
+  /** The longest wait that a node asked for. */
+  long retryAfterMillis() {
+    return retryAfterMillis;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // the queue has room for every node
+  private void start(URI node, long now) {
+    var attempt = new Attempt(node, now, transport.send(node, request));
+    open.add(attempt);
+    attempt.reply().whenComplete((reply, cause) -> ended.add(attempt));
+    nextStartNanos = now + (hedgeAfter == null ? 0 : hedgeAfter.toNanos() * open.size());
+  }
+
+  private @Nullable Body outcome(Attempt attempt) {
+    HttpResponse<Body> reply;
+    try {
+      reply = attempt.reply().join();
+    } catch (CompletionException e) {
+      failed(attempt.node(), e.getCause() == null ? e : e.getCause());
+      return null;
+    }
+    int status = reply.statusCode();
+    if (status / 100 == 2) {
+      return reply.body();
+    }
+    failure = new GridfoldException(status, Json.errorMessage(status, reply.body().bytes()), null);
+    if (!failure.isTransient() || hedgeAfter == null) {
+      throw failure;
+    }
+    String seconds = reply.headers().firstValue("Retry-After").orElse("");
+    if (seconds.matches("\\d{1,4}")) {
+      retryAfterMillis = Math.max(retryAfterMillis, 1000 * Long.parseLong(seconds));
+    }
+    passOver(attempt.node());
+    return null;
+  }
+
+  private void failed(URI node, Throwable cause) {
+    boolean unsent =
+        cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+    String why =
+        unsent
+            ? "no node accepts connections there"
+            : cause instanceof SSLException
+                ? "TLS failed, so check the CA file and the host name (" + cause.getMessage() + ")"
+                : cause.getMessage();
+    var unreachable = new GridfoldException(0, "cannot reach " + node + ": " + why, cause);
+    passOver(node);
+    if (hedgeAfter == null && !unsent) {
+      throw unreachable;
+    }
+    // A node's own refusal says more than another's silence.
+    failure = failure.status() == 0 ? unreachable : failure;
+  }
+
+  private void passOver(URI node) {
+    nodes.avoid(node);
+    nextStartNanos = System.nanoTime();
+  }
+
+  private static void abandon(Attempt attempt) {
+    attempt.reply().cancel(true);
+    if (attempt.reply().isDone() && !attempt.reply().isCompletedExceptionally()) {
+      Download unread = attempt.reply().join().body().download();
+      if (unread != null) {
+        unread.close();
+      }
+    }
+  }
+}
