@@ -1,5 +1,6 @@
 package io.gridfold.consensus;
 
+import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,24 @@ public interface Consensus {
       List<NodeId> founders,
       long electionTimeoutNanos,
       int snapshotEvery,
-      List<NodeId> absent) {}
+      List<NodeId> absent) {
+    public Options {
+      if (!founders.isEmpty()) {
+        Group.checkVoters(founders);
+      }
+    }
+
+    long heartbeatNanos() {
+      return electionTimeoutNanos / RaftLoop.HEARTBEATS_PER_TIMEOUT;
+    }
+  }
+
+  /** Starts this node's part. Call it on the main loop; it does not block. */
+  static Consensus start(Env env, Options options, Machine machine) {
+    var participant = new Participant(env, options, machine, env.random().nextLong());
+    env.consensusLoop().execute(participant::start);
+    return participant;
+  }
 
   /** Takes a message from a peer's consensus. */
   void receive(NodeId from, ConsensusMessage message);
@@ -50,9 +68,9 @@ public interface Consensus {
   CompletableFuture<Boolean> propose(byte[] command);
 
   /**
-   * On the leader, moves the group toward these voters, one safe step at a time, each newcomer as a
-   * learner first. Repeat it until {@link Machine#onGroup} shows them. A leader that is not among
-   * them hands over first.
+   * On the leader, moves the group toward these 1 to 3 voters, one safe step at a time, each
+   * newcomer as a learner first. Repeat it until {@link Machine#onGroup} shows them. A leader that
+   * is not among them hands over first.
    */
   void seat(List<NodeId> voters);
 }

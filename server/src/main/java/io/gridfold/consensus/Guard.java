@@ -1,0 +1,142 @@
+package io.gridfold.consensus;
+
+import io.gridfold.consensus.Consensus.Options;
+import io.gridfold.consensus.ConsensusMessage.BootAnswer;
+import io.gridfold.env.NodeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Makes one start safe on an old or empty disk. Owned by the consensus loop.
+ *
+ * <p>The member may have forgotten votes and entries, but each of them is also known to the
+ * candidate or to another holder of the entry. So it asks all the other electors where they stand.
+ * Until they have answered it is unsettled: it learns what is committed, but it casts no vote and
+ * its copy does not count. Once settled, it takes their highest term, and votes neither in that
+ * term nor for a log behind the best of theirs.
+ */
+final class Guard {
+  private final Options options;
+  private final long boot;
+  private final Map<NodeId, BootAnswer> answers = new HashMap<>();
+  private Group known;
+  private boolean blank;
+  private boolean settled;
+  private int floorTerm;
+  private Position floor = Position.START;
+
+  Guard(Options options, long boot, Group known, boolean blank) {
+    this.options = options;
+    this.boot = boot;
+    this.known = known;
+    this.blank = blank;
+  }
+
+  long boot() {
+    return boot;
+  }
+
+  /** The newest members known to be committed. */
+  Group known() {
+    return known;
+  }
+
+  boolean blank() {
+    return blank;
+  }
+
+  boolean settled() {
+    return settled;
+  }
+
+  /** No leader of a term before this one may count on the member. */
+  int floorTerm() {
+    return floorTerm;
+  }
+
+  void learn(Group committed) {
+    if (committed.index() > known.index()) {
+      known = committed;
+    }
+  }
+
+  void hear(NodeId from, BootAnswer answer) {
+    learn(answer.known());
+    if (!settled && answer.boot() == boot) {
+      answers.put(from, answer);
+      floorTerm = Math.max(floorTerm, answer.term());
+    }
+  }
+
+  /**
+   * Settles if it now can.
+   *
+   * @param last the end of this member's log
+   * @param latest the members at that end
+   */
+  void review(Position last, Group latest) {
+    if (!settled
+        && known.has(options.self())
+        && awaited(latest).isEmpty()
+        && blankMajority(last).isEmpty()) {
+      settled = true;
+      for (NodeId elector : electors(latest)) {
+        BootAnswer answer = answers.get(elector);
+        if (answer != null && floor.behind(answer.last())) {
+          floor = answer.last();
+        }
+      }
+      answers.clear();
+    }
+    if (settled && !last.behind(floor)) {
+      blank = false;
+    }
+  }
+
+  /** Whether this member may back a candidate, itself included, whose log ends there. */
+  boolean mayVote(int term, Position last) {
+    return settled && term > floorTerm && !last.behind(floor);
+  }
+
+  /** The committed electors, and those of any change that one of them has begun. */
+  Set<NodeId> electors(Group latest) {
+    var electors = new TreeSet<>(known.electors());
+    if (latest.index() > known.index()) {
+      electors.addAll(latest.electors());
+    }
+    for (NodeId elector : known.electors()) {
+      BootAnswer answer = answers.get(elector);
+      if (answer != null && answer.latest().index() > known.index()) {
+        electors.addAll(answer.latest().electors());
+      }
+    }
+    electors.remove(options.self());
+    return electors;
+  }
+
+  /** The electors that have yet to answer. */
+  List<NodeId> awaited(Group latest) {
+    return electors(latest).stream()
+        .filter(node -> !answers.containsKey(node) && !options.absent().contains(node))
+        .toList();
+  }
+
+  /**
+   * The voters that lost their logs, if they are a majority and the group has a history: what only
+   * they held is gone. On a first start there is no history until a majority has settled.
+   */
+  List<NodeId> blankMajority(Position last) {
+    boolean history =
+        last.index() > 0 || answers.values().stream().anyMatch(a -> a.last().index() > 0);
+    List<NodeId> lost = known.voters().stream().filter(this::isBlank).toList();
+    return history && blank && lost.size() >= known.majority() ? lost : List.of();
+  }
+
+  private boolean isBlank(NodeId node) {
+    BootAnswer answer = answers.get(node);
+    return node.equals(options.self()) ? blank : answer != null && answer.blank();
+  }
+}

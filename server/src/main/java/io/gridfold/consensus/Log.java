@@ -1,0 +1,124 @@
+package io.gridfold.consensus;
+
+import io.gridfold.consensus.LogFile.Frame;
+import io.gridfold.consensus.LogFile.Standing;
+import io.gridfold.env.Disk;
+import io.gridfold.env.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's durable state, and a copy of it in memory from which the file can be written afresh.
+ * Changes reach the disk at {@link #sync}. Owned by the consensus loop.
+ */
+final class Log {
+  /** Bounds the file even while terms pass and no command leads to a snapshot. */
+  private static final long MAX_APPENDED_BYTES = 64 << 20;
+
+  private static final long CLEAN = Long.MAX_VALUE;
+
+  private final LogFile file;
+  private final List<Entry> entries = new ArrayList<>();
+  private Standing standing;
+  private @Nullable Snapshot snapshot;
+  private boolean standingChanged;
+  private long changedFromIndex = CLEAN;
+
+  /** True at first, since what was read may never have been synced, and may have a torn tail. */
+  private boolean replaceFile = true;
+
+  /** Reads the disk. The founders count only if it holds nothing. */
+  Log(Disk disk, List<NodeId> founders) {
+    file = new LogFile(disk);
+    standing = new Standing(founders, 0, null, Group.founding(founders), true);
+    for (Frame frame : file.read()) {
+      if (frame.standing() != null) {
+        standing = frame.standing();
+      }
+      if (frame.snapshot() != null) {
+        snapshot = frame.snapshot();
+      }
+      truncateFrom(frame.fromIndex());
+      entries.addAll(frame.entries());
+    }
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  @Nullable Snapshot snapshot() {
+    return snapshot;
+  }
+
+  /** The entries after the snapshot. */
+  List<Entry> entries() {
+    return entries;
+  }
+
+  void vote(int term, @Nullable NodeId votedFor) {
+    stand(new Standing(standing.founders(), term, votedFor, standing.known(), standing.blank()));
+  }
+
+  void know(Group known, boolean blank) {
+    stand(new Standing(standing.founders(), standing.term(), standing.votedFor(), known, blank));
+  }
+
+  private void stand(Standing next) {
+    standingChanged |= !next.equals(standing);
+    standing = next;
+  }
+
+  void append(Entry entry) {
+    if (entry.index() != firstIndex() + entries.size()) {
+      throw new IllegalStateException(
+          "expected entry " + (firstIndex() + entries.size()) + " but got " + entry.index());
+    }
+    entries.add(entry);
+    changedFromIndex = Math.min(changedFromIndex, entry.index());
+  }
+
+  void truncateFrom(long index) {
+    tailFrom(index).clear();
+    changedFromIndex = Math.min(changedFromIndex, index);
+  }
+
+  /** Takes a newer snapshot, and keeps the entries after it only if they follow from it. */
+  void compact(Snapshot next) {
+    List<Entry> tail = tailFrom(next.at().index());
+    boolean follows = !tail.isEmpty() && tail.getFirst().term() == next.at().term();
+    entries.subList(0, entries.size() - (follows ? tail.size() - 1 : 0)).clear();
+    snapshot = next;
+    replaceFile = true;
+  }
+
+  /** Makes every change durable. It costs nothing if there is none. */
+  void sync() {
+    if (replaceFile || file.appendedBytes() > MAX_APPENDED_BYTES) {
+      file.replace(new Frame(standing, snapshot, firstIndex(), entries));
+    } else if (standingChanged || changedFromIndex != CLEAN) {
+      file.append(
+          new Frame(
+              standingChanged ? standing : null,
+              null,
+              changedFromIndex,
+              tailFrom(changedFromIndex)));
+    }
+    replaceFile = false;
+    standingChanged = false;
+    changedFromIndex = CLEAN;
+  }
+
+  void close() {
+    file.close();
+  }
+
+  private long firstIndex() {
+    return snapshot == null ? 1 : snapshot.at().index() + 1;
+  }
+
+  private List<Entry> tailFrom(long index) {
+    return entries.subList(Math.clamp(index - firstIndex(), 0, entries.size()), entries.size());
+  }
+}

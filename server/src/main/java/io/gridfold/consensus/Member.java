@@ -1,0 +1,329 @@
+package io.gridfold.consensus;
+
+import io.gridfold.consensus.Consensus.Options;
+import io.gridfold.consensus.ConsensusMessage.BootAnswer;
+import io.gridfold.consensus.ConsensusMessage.BootAsk;
+import io.gridfold.consensus.ConsensusMessage.BootWho;
+import io.gridfold.consensus.ConsensusMessage.RaftAccept;
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.consensus.ConsensusMessage.RaftHandOver;
+import io.gridfold.consensus.ConsensusMessage.RaftPreVote;
+import io.gridfold.consensus.ConsensusMessage.RaftPreVoteAsk;
+import io.gridfold.consensus.ConsensusMessage.RaftReject;
+import io.gridfold.consensus.ConsensusMessage.RaftSnapshot;
+import io.gridfold.consensus.ConsensusMessage.RaftSnapshotAsk;
+import io.gridfold.consensus.ConsensusMessage.RaftSnapshotOffer;
+import io.gridfold.consensus.ConsensusMessage.RaftVote;
+import io.gridfold.consensus.ConsensusMessage.RaftVoteAsk;
+import io.gridfold.env.Env;
+import io.gridfold.env.NodeId;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One start of a member, from waking to sleeping: a MicroRaft node, and the gate through which all
+ * of its messages pass. Owned by the consensus loop.
+ */
+final class Member implements RaftLoop.Listener, Transport {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final int MAX_PROPOSALS = 1_024;
+  private static final int ENTRIES_PER_APPEND = 256;
+
+  /** A node that is no member sleeps once nobody has spoken to it for this long. */
+  private static final long SLEEP_AFTER_MILLIS = 3 * RaftLoop.TIMEOUT_MILLIS;
+
+  private final Env env;
+  private final NodeId self;
+  private final Log log;
+  private final Applier applier;
+  private final Random random;
+  private final Participant owner;
+  private final RaftLoop loop;
+  private final RaftNodeImpl raft;
+  private final RaftState state;
+  private final Guard guard;
+  private final RollCall rollCall;
+  private final Followers followers;
+  private final Seating seating;
+  private final Queue<CompletableFuture<Boolean>> proposals = new ArrayDeque<>();
+  private long calledMillis;
+  private long acceptedMillis;
+  private int lostElections;
+
+  Member(Env env, Options options, Log log, Applier applier, Random random, Participant owner) {
+    this.env = env;
+    this.self = options.self();
+    this.log = log;
+    this.applier = applier;
+    this.random = random;
+    this.owner = owner;
+    loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), this);
+    var store = new LogStore(log, loop);
+    raft =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP_ID)
+                .setRestoredState(store.restore(self))
+                .setConfig(config(options, log.entries().size()))
+                .setExecutor(loop)
+                .setClock(loop.clock())
+                .setRandom(random)
+                .setStore(store)
+                .setStateMachine(applier.on(loop))
+                .setTransport(this)
+                .build();
+    state = raft.state();
+    guard = new Guard(options, random.nextLong(), log.standing().known(), log.standing().blank());
+    rollCall = new RollCall(self, guard, log, raft, this::send);
+    followers = new Followers(raft, loop);
+    seating = new Seating(self, raft, followers);
+    calledMillis = loop.millis();
+  }
+
+  private static RaftConfig config(Options options, int restoredEntries) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(RaftLoop.HEARTBEATS_PER_TIMEOUT)
+        .setLeaderElectionTimeoutMillis(2 * RaftLoop.HEARTBEAT_MILLIS)
+        .setCommitCountToTakeSnapshot(options.snapshotEvery())
+        // This sizes a ring, which must also hold the restored entries and each new term's first.
+        .setMaxPendingLogEntryCount(restoredEntries + 4 * MAX_PROPOSALS)
+        .setAppendEntriesRequestBatchSize(ENTRIES_PER_APPEND)
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .build();
+  }
+
+  void start() {
+    loop.execute(() -> {
+      log.sync();
+      var _ = raft.start();
+      tick();
+    });
+  }
+
+  void propose(byte[] command, CompletableFuture<Boolean> result) {
+    if (state.role() != RaftRole.LEADER || proposals.size() >= MAX_PROPOSALS) {
+      result.complete(false);
+      return;
+    }
+    proposals.add(result);
+    loop.execute(() -> {
+      var _ =
+          raft.replicate(command)
+              .whenComplete((_, failure) -> loop.callBack(() -> finish(result, failure == null)));
+    });
+  }
+
+  private void finish(CompletableFuture<Boolean> result, boolean applied) {
+    result.complete(applied);
+    while (!proposals.isEmpty() && proposals.element().isDone()) {
+      proposals.remove();
+    }
+  }
+
+  void seat(List<NodeId> voters) {
+    loop.execute(() -> seating.want(voters));
+  }
+
+  void receive(NodeId from, ConsensusMessage message) {
+    loop.execute(() -> route(from, message));
+  }
+
+  private void route(NodeId from, ConsensusMessage message) {
+    switch (message) {
+      case BootWho _ -> rollCall.ask(from);
+      case BootAsk ask -> onAsk(from, ask);
+      case BootAnswer answer -> guard.hear(from, answer);
+      case RaftAccept accept -> followers.onAccept(from, accept);
+      case RaftReject reject -> followers.onReject(from, reject);
+      case RaftSnapshotAsk ask -> followers.onSnapshotAsk(from, ask);
+      case RaftAppend _, RaftSnapshot _ -> call(from, message, true);
+      case RaftSnapshotOffer offer -> onOffer(from, offer);
+      case RaftPreVoteAsk ask -> call(from, ask, guard.mayVote(ask.term(), ask.last()));
+      case RaftVoteAsk ask -> call(from, ask, guard.mayVote(ask.term(), ask.last()));
+      case RaftHandOver _ -> call(from, message, mayStand());
+      case RaftPreVote vote -> onPreVote(from, vote);
+      case RaftVote _ -> raft.handle(RaftMessages.incoming(from, message));
+    }
+  }
+
+  /** Takes a request from a leader or a candidate. */
+  private void call(NodeId from, ConsensusMessage message, boolean allowed) {
+    calledMillis = loop.millis();
+    rollCall.onCall(from);
+    if (allowed) {
+      raft.handle(RaftMessages.incoming(from, message));
+    }
+  }
+
+  private void onAsk(NodeId from, BootAsk ask) {
+    if (!ask.founders().equals(log.standing().founders())) {
+      if (followers.onBoot(from, ask.boot())) {
+        LOG.error(
+            "Ignoring {}: its ledger was founded by {}, but ours by {}. Give each node the same"
+                + " founders as on the cluster's first start.",
+            from,
+            ask.founders(),
+            log.standing().founders());
+      }
+      return;
+    }
+    calledMillis = loop.millis();
+    boolean started = followers.onBoot(from, ask.boot());
+    rollCall.answer(from, ask);
+    if (started && !guard.settled()) {
+      rollCall.ask(from);
+    }
+  }
+
+  private void onOffer(NodeId from, RaftSnapshotOffer offer) {
+    // MicroRaft does not reply to an offer of less than it has, and the leader would offer for
+    // ever.
+    boolean needless = offer.at().index() < state.commitIndex();
+    call(
+        from,
+        needless ? new RaftAppend(offer.term(), offer.at(), List.of(), 0, offer.ticket()) : offer,
+        true);
+  }
+
+  private void onPreVote(NodeId from, RaftPreVote vote) {
+    if (!vote.granted() && vote.term() > state.term() + 1 && state.leader() == null) {
+      // MicroRaft stays in its term, so a longer log and a higher term could block each other.
+      raft.toFollower(vote.term());
+    } else if (mayStand()) {
+      raft.handle(RaftMessages.incoming(from, vote));
+    }
+  }
+
+  private boolean mayStand() {
+    return guard.mayVote(state.term() + 1, rollCall.last())
+        && guard.known().has(self)
+        && state.isVotingMember(state.localEndpoint());
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    loop.callBack(() -> {
+      if (worthSending(message)) {
+        NodeId to = RaftModels.node(target);
+        long lastIndex = state.log().lastLogOrSnapshotIndex();
+        send(to, RaftMessages.outgoing(message, followers.session(to), lastIndex, guard.settled()));
+      }
+    });
+  }
+
+  private boolean worthSending(RaftMessage message) {
+    if (message instanceof AppendEntriesSuccessResponse accept) {
+      // The reply to a bare notice of a commit is only a sign of life.
+      long now = loop.millis();
+      if (accept.getFlowControlSequenceNumber() == 0
+          && now - acceptedMillis < RaftLoop.HEARTBEAT_MILLIS / 2) {
+        return false;
+      }
+      acceptedMillis = now;
+    }
+    return !(message instanceof PreVoteRequest) || mayStand();
+  }
+
+  private void send(NodeId to, ConsensusMessage message) {
+    loop.callBack(() -> env.network().send(to, message));
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  private void tick() {
+    if (!guard.known().has(self) && loop.millis() - calledMillis > SLEEP_AFTER_MILLIS) {
+      LOG.info("{} is no member of the ledger, whose voters are {}", self, guard.known().voters());
+      stop();
+      owner.onSleep();
+      return;
+    }
+    if (state.role() == RaftRole.LEADER && !followers.quorate(rollCall.latest())) {
+      raft.toFollower(state.term());
+    }
+    rollCall.tick();
+    loop.after(RaftLoop.HEARTBEAT_MILLIS, this::tick);
+  }
+
+  @Override
+  public void afterTask() {
+    if (raft.getStatus() == RaftNodeStatus.TERMINATED) {
+      throw new IllegalStateException("MicroRaft has stopped; its log line above says why");
+    }
+    rollCall.review();
+    NodeId leader = leader();
+    if (leader != null) {
+      lostElections = 0;
+    }
+    loop.callBack(() -> applier.show(leader, guard.known().voters()));
+    if (self.equals(leader)) {
+      seating.step();
+    }
+  }
+
+  private @Nullable NodeId leader() {
+    RaftEndpoint leader = state.leader();
+    if (leader == null) {
+      return null;
+    }
+    if (state.role() != RaftRole.LEADER) {
+      return RaftModels.node(leader);
+    }
+    long commit = state.commitIndex();
+    var committed =
+        commit == state.log().snapshotIndex()
+            ? state.log().snapshotEntry()
+            : state.log().getLogEntry(commit);
+    return committed.getTerm() == state.term() ? self : null;
+  }
+
+  /**
+   * Goes back to pre-voting if the election fails. Each failure allows the next election longer,
+   * since the voters' disks may be slow.
+   */
+  @Override
+  public void onCandidacy() {
+    int term = state.term();
+    long patience = (2 * RaftLoop.HEARTBEAT_MILLIS) << Math.min(lostElections++, 4);
+    loop.after(
+        patience + random.nextLong(patience),
+        () -> {
+          if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
+            raft.toFollower(term);
+          }
+        });
+  }
+
+  @Override
+  public void onDiskFull() {
+    stop();
+    owner.onDiskFull();
+  }
+
+  private void stop() {
+    loop.stop();
+    log.close();
+    applier.showNoLeader();
+    proposals.forEach(result -> result.complete(false));
+  }
+}

@@ -1,0 +1,122 @@
+package io.gridfold.consensus;
+
+import io.gridfold.consensus.Consensus.Machine;
+import io.gridfold.consensus.Consensus.Options;
+import io.gridfold.consensus.ConsensusMessage.BootAsk;
+import io.gridfold.consensus.ConsensusMessage.BootWho;
+import io.gridfold.env.Env;
+import io.gridfold.env.NodeId;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in the group over its whole run. It is dormant, with no timer and no file open,
+ * unless its disk or the founders make it a member, or a peer speaks to it as one. Any thread may
+ * call it; its state is owned by the consensus loop.
+ */
+final class Participant implements Consensus {
+  private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+
+  private final Env env;
+  private final Options options;
+  private final Applier applier;
+  private final Random random;
+  private List<NodeId> founders;
+  private @Nullable Member member;
+  private boolean waitingForRoom;
+  private long failedWakes;
+
+  Participant(Env env, Options options, Machine machine, long seed) {
+    this.env = env;
+    this.options = options;
+    applier = new Applier(machine);
+    random = new Random(seed);
+    founders = options.founders().stream().sorted().toList();
+  }
+
+  void start() {
+    var log = new Log(env.disk(), founders);
+    founders = log.standing().founders();
+    if (log.standing().known().has(options.self())) {
+      wake(log);
+    }
+  }
+
+  @Override
+  public void receive(NodeId from, ConsensusMessage message) {
+    env.consensusLoop().execute(() -> deliver(from, message));
+  }
+
+  private void deliver(NodeId from, ConsensusMessage message) {
+    if (member == null && !waitingForRoom && !(message instanceof BootWho)) {
+      if (founders.isEmpty() && message instanceof BootAsk ask) {
+        founders = ask.founders();
+      }
+      if (founders.isEmpty()) {
+        env.network().send(from, new BootWho());
+      } else {
+        wake(new Log(env.disk(), founders));
+      }
+    }
+    if (member != null) {
+      member.receive(from, message);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> propose(byte[] command) {
+    var result = new CompletableFuture<Boolean>();
+    env.consensusLoop()
+        .execute(() -> {
+          if (member == null) {
+            result.complete(false);
+          } else {
+            member.propose(command, result);
+          }
+        });
+    return result;
+  }
+
+  @Override
+  public void seat(List<NodeId> voters) {
+    Group.checkVoters(voters);
+    List<NodeId> wanted = List.copyOf(voters);
+    env.consensusLoop()
+        .execute(() -> {
+          if (member != null) {
+            member.seat(wanted);
+          }
+        });
+  }
+
+  private void wake(Log log) {
+    member = new Member(env, options, log, applier, random, this);
+    member.start();
+    failedWakes = member == null ? failedWakes : 0;
+  }
+
+  void onSleep() {
+    member = null;
+  }
+
+  /** Stays silent for a while, then starts again from what the disk holds. */
+  void onDiskFull() {
+    member = null;
+    waitingForRoom = true;
+    if (failedWakes++ % 60 == 0) {
+      LOG.error(
+          "The disk is full, so {} takes no part in the ledger until room is made", options.self());
+    }
+    env.consensusLoop()
+        .schedule(
+            3 * options.electionTimeoutNanos(),
+            () -> {
+              waitingForRoom = false;
+              start();
+            });
+  }
+}

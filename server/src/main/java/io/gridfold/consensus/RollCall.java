@@ -1,0 +1,135 @@
+package io.gridfold.consensus;
+
+import io.gridfold.consensus.ConsensusMessage.BootAnswer;
+import io.gridfold.consensus.ConsensusMessage.BootAsk;
+import io.gridfold.env.NodeId;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks and answers the questions of a {@link Guard}, and stores what it learns. A member also asks
+ * while it has no leader, which is how one that was removed finds out. Owned by the consensus loop.
+ */
+final class RollCall {
+  private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
+  private static final int EAGER_TICKS = 10 * RaftLoop.HEARTBEATS_PER_TIMEOUT;
+  private static final int TICKS_PER_WARNING = 200;
+
+  private final NodeId self;
+  private final Guard guard;
+  private final Log log;
+  private final RaftNodeImpl raft;
+  private final BiConsumer<NodeId, ConsensusMessage> send;
+
+  /** Would-be leaders heard since the last round, which this member's log may not name. */
+  private final Set<NodeId> callers = new TreeSet<>();
+
+  private int waitedTicks;
+
+  RollCall(
+      NodeId self,
+      Guard guard,
+      Log log,
+      RaftNodeImpl raft,
+      BiConsumer<NodeId, ConsensusMessage> send) {
+    this.self = self;
+    this.guard = guard;
+    this.log = log;
+    this.raft = raft;
+    this.send = send;
+  }
+
+  void ask(NodeId peer) {
+    send.accept(peer, new BootAsk(guard.boot(), log.standing().founders(), guard.known()));
+  }
+
+  void answer(NodeId peer, BootAsk ask) {
+    guard.learn(ask.known());
+    // A leader's last entry may not be synced yet, and the asker will insist on it.
+    log.sync();
+    send.accept(
+        peer,
+        new BootAnswer(
+            ask.boot(), raft.state().term(), last(), guard.known(), latest(), guard.blank()));
+  }
+
+  void onCall(NodeId from) {
+    if (!guard.known().has(from) || !guard.known().has(self)) {
+      callers.add(from);
+    }
+  }
+
+  /** Runs once a heartbeat. */
+  void tick() {
+    if (guard.settled() && raft.state().leader() != null) {
+      waitedTicks = 0;
+      callers.clear();
+      return;
+    }
+    if (waitedTicks % (waitedTicks < EAGER_TICKS ? 2 : RaftLoop.HEARTBEATS_PER_TIMEOUT) == 0) {
+      if (guard.known().has(self)) {
+        callers.addAll(guard.electors(latest()));
+      }
+      callers.forEach(this::ask);
+      callers.clear();
+    }
+    waitedTicks++;
+    if (waitedTicks % TICKS_PER_WARNING == EAGER_TICKS
+        && !guard.settled()
+        && guard.known().voters().contains(self)) {
+      explainWait();
+    }
+  }
+
+  /** Brings the guard up to date with the log, and the disk with the guard. */
+  void review() {
+    RaftState state = raft.state();
+    if (state.committedGroupMembers().getLogIndex() > guard.known().index()) {
+      guard.learn(RaftModels.group(state.committedGroupMembers()));
+    }
+    if (!guard.settled() || guard.blank()) {
+      guard.review(last(), latest());
+      if (guard.settled() && guard.floorTerm() > state.term()) {
+        raft.toFollower(guard.floorTerm());
+      }
+    }
+    LogFile.Standing stored = log.standing();
+    if (stored.known().index() != guard.known().index() || stored.blank() != guard.blank()) {
+      log.know(guard.known(), guard.blank());
+      log.sync();
+    }
+  }
+
+  Position last() {
+    return RaftModels.position(raft.state().log().lastLogOrSnapshotEntry());
+  }
+
+  Group latest() {
+    return RaftModels.group(raft.state().effectiveGroupMembers());
+  }
+
+  private void explainWait() {
+    List<NodeId> lost = guard.blankMajority(last());
+    if (!lost.isEmpty()) {
+      LOG.error(
+          "Ledger members {}, a majority, have lost their logs, so committed entries may be gone."
+              + " {} will not vote. Put their folders back, or stop the cluster and salvage the"
+              + " ledger from the member that still has one.",
+          lost,
+          self);
+    } else {
+      LOG.warn(
+          "{} is waiting to hear from ledger members {} before it votes. Start them; if one is lost"
+              + " for good and the others cannot replace it, restart this node with it declared"
+              + " absent.",
+          self,
+          guard.awaited(latest()));
+    }
+  }
+}
