@@ -1,20 +1,48 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Shape;
+
 /**
- * The sizes that shape a node's stores.
+ * The sizes that shape a node's stores. None affects what an answer is.
  *
  * @param leafRows a leaf cell with more rows than this splits
  * @param tailRows a tail with this many rows is folded into cells
- * @param slabMillis the span of time of a new slab
+ * @param mergeRuns how many runs of a size are merged in memory into one
+ * @param slabRows about how many rows, close in time, share one tree
+ * @param segmentRows the most rows that are merged into one run; each takes 60 bytes meanwhile
  * @param cacheBytes memory for what can be recomputed, shared by all tiles
  */
-public record StoreSettings(int leafRows, int tailRows, long slabMillis, long cacheBytes) {
+public record StoreSettings(
+    int leafRows, int tailRows, int mergeRuns, int slabRows, int segmentRows, long cacheBytes) {
+  private static final int MAX_SEGMENT_ROWS = 1 << 24;
+
+  public StoreSettings {
+    var _ = new Shape(leafRows, slabRows);
+    require("segment-rows", segmentRows, 4, MAX_SEGMENT_ROWS);
+    require("tail-rows", tailRows, 1, MAX_SEGMENT_ROWS);
+    require("merge-runs", mergeRuns, 3, 1024);
+    require("cache-bytes", cacheBytes, 0, Long.MAX_VALUE);
+  }
+
+  /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes) {
-    return new StoreSettings(512, 4096, 60_000, cacheBytes);
+    int segmentRows = Math.clamp(cacheBytes / 48, 1 << 18, 1 << 22);
+    return new StoreSettings(512, 8192, 8, 1 << 21, segmentRows, cacheBytes);
   }
 
   /** So small that a few dozen rows make cells split, seal and compact. */
   public static StoreSettings tiny() {
-    return new StoreSettings(4, 8, 1_000, 4096);
+    return new StoreSettings(4, 8, 3, 32, 96, 4096);
+  }
+
+  Shape shape() {
+    return new Shape(leafRows, slabRows);
+  }
+
+  private static void require(String name, long value, long least, long most) {
+    if (value < least || value > most) {
+      throw new IllegalArgumentException(
+          name + " must be from " + least + " to " + most + " but is " + value);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Env;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * damaged file.
  */
 public interface Stores {
+  /** The stores of a node, on its disk and its background executor. */
+  static Stores of(Env env, StoreSettings settings) {
+    return new NodeStores(env.disk(), env.background(), env.meters(), settings);
+  }
+
   /** An empty store at cut 0. Whatever the folder held is deleted. */
   TileStore create(String folder, Consumer<DamagedFileException> onDamage);
 

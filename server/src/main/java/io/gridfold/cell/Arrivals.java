@@ -1,0 +1,65 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+
+/** Rows that are being added, and which of them are held already. The tile's writer owns it. */
+public final class Arrivals {
+  private final Rows rows;
+  private final int[] hashes;
+  private final boolean[] held;
+  private final int[] chosen;
+  private final Box bounds;
+
+  public Arrivals(Rows rows) {
+    this.rows = rows;
+    hashes = new int[rows.size()];
+    held = new boolean[rows.size()];
+    chosen = new int[rows.size()];
+    var extent = new Summary();
+    for (int row = 0; row < rows.size(); row++) {
+      hashes[row] = Hashes.reading(Hashes.sensor(rows, row), rows, row);
+      extent.cover(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row]);
+    }
+    bounds = extent.bounds();
+  }
+
+  public int size() {
+    return rows.size();
+  }
+
+  Rows rows() {
+    return rows;
+  }
+
+  int[] hashes() {
+    return hashes;
+  }
+
+  boolean isHeld(int row) {
+    return held[row];
+  }
+
+  void setHeld(int row) {
+    held[row] = true;
+  }
+
+  /** Lists in {@link #chosen} the unmarked rows in a box's time range, and returns their number. */
+  int chooseWithin(Box box) {
+    if (!bounds.overlaps(box)) {
+      return 0;
+    }
+    long[] times = rows.timeMillis();
+    int count = 0;
+    for (int row = 0; row < chosen.length; row++) {
+      if (times[row] < box.untilMillis() && times[row] >= box.fromMillis() && !held[row]) {
+        chosen[count++] = row;
+      }
+    }
+    return count;
+  }
+
+  int[] chosen() {
+    return chosen;
+  }
+}

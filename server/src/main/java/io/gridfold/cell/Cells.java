@@ -1,0 +1,145 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Totals;
+
+/**
+ * A block of up to {@link #MAX} sibling cells: four levels of the k-d tree in one read. Each has
+ * tight inclusive bounds, a summary, and the offset of its children or, for a leaf, of its rows.
+ * Cells are named by their position in the block. One thread fills it at a time.
+ */
+final class Cells {
+  static final int MAX = 16;
+
+  private static final int LON = 0;
+  private static final int LAT = 1;
+  private static final int TIME_MIN = 2;
+  private static final int TIME_MAX = 3;
+  private static final int HASH = 4;
+  private static final int COUNT_AND_SUM_HIGH = 5;
+  private static final int SUM_LOW = 6;
+  private static final int MIN = 7;
+  private static final int MAX_VALUE = 8;
+  private static final int LINK = 9;
+  private static final int WORDS = 10;
+
+  private final long[] words;
+  private int size;
+
+  Cells(int capacity) {
+    words = Image.buffer(capacity * WORDS);
+  }
+
+  int size() {
+    return size;
+  }
+
+  Cells read(Image image, int offset, int cells) {
+    image.read(offset, cells * WORDS, words);
+    size = cells;
+    return this;
+  }
+
+  /** Becomes the children of a cell. */
+  Cells readChildren(Image image, Cells parents, int parent) {
+    return read(image, parents.offset(parent), parents.children(parent));
+  }
+
+  void write(Image.Writer out) {
+    out.block(words, size * WORDS);
+  }
+
+  /** Appends a cell, and returns its position. */
+  int add(Summary summary, int offset, int children, int valueBits) {
+    int at = size * WORDS;
+    words[at + LON] = Pairs.of(summary.lonMin, summary.lonMax);
+    words[at + LAT] = Pairs.of(summary.latMin, summary.latMax);
+    words[at + TIME_MIN] = summary.timeMin;
+    words[at + TIME_MAX] = summary.timeMax;
+    words[at + HASH] = Pairs.of(summary.hashMin, summary.hashMax);
+    words[at + COUNT_AND_SUM_HIGH] = Pairs.of(summary.count, (int) summary.sumHigh);
+    words[at + SUM_LOW] = summary.sumLow;
+    words[at + MIN] = summary.min;
+    words[at + MAX_VALUE] = summary.max;
+    words[at + LINK] = Pairs.of(offset, children << 8 | valueBits);
+    return size++;
+  }
+
+  int lonMin(int cell) {
+    return Pairs.high(words[cell * WORDS + LON]);
+  }
+
+  int lonMax(int cell) {
+    return Pairs.low(words[cell * WORDS + LON]);
+  }
+
+  int latMin(int cell) {
+    return Pairs.high(words[cell * WORDS + LAT]);
+  }
+
+  int latMax(int cell) {
+    return Pairs.low(words[cell * WORDS + LAT]);
+  }
+
+  long timeMin(int cell) {
+    return words[cell * WORDS + TIME_MIN];
+  }
+
+  long timeMax(int cell) {
+    return words[cell * WORDS + TIME_MAX];
+  }
+
+  int hashMin(int cell) {
+    return Pairs.high(words[cell * WORDS + HASH]);
+  }
+
+  int hashMax(int cell) {
+    return Pairs.low(words[cell * WORDS + HASH]);
+  }
+
+  int count(int cell) {
+    return Pairs.high(words[cell * WORDS + COUNT_AND_SUM_HIGH]);
+  }
+
+  long sumHigh(int cell) {
+    return Pairs.low(words[cell * WORDS + COUNT_AND_SUM_HIGH]);
+  }
+
+  long sumLow(int cell) {
+    return words[cell * WORDS + SUM_LOW];
+  }
+
+  long min(int cell) {
+    return words[cell * WORDS + MIN];
+  }
+
+  long max(int cell) {
+    return words[cell * WORDS + MAX_VALUE];
+  }
+
+  int offset(int cell) {
+    return Pairs.high(words[cell * WORDS + LINK]);
+  }
+
+  /** None for a leaf. */
+  int children(int cell) {
+    return Pairs.low(words[cell * WORDS + LINK]) >>> 8;
+  }
+
+  int valueBits(int cell) {
+    return Pairs.low(words[cell * WORDS + LINK]) & 0xFF;
+  }
+
+  boolean overlaps(int cell, Box box) {
+    return lonMax(cell) >= box.lonFromE7()
+        && lonMin(cell) < box.lonUntilE7()
+        && latMax(cell) >= box.latFromE7()
+        && latMin(cell) < box.latUntilE7()
+        && timeMax(cell) >= box.fromMillis()
+        && timeMin(cell) < box.untilMillis();
+  }
+
+  void addTo(int cell, Totals totals, int bucket) {
+    totals.add(bucket, count(cell), sumHigh(cell), sumLow(cell), min(cell), max(cell));
+  }
+}

@@ -1,0 +1,97 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Rows;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
+/**
+ * A run's sensors by their codes. A page is a block with the lengths of 32 sensors, then their
+ * text. The directory has a word for each page, with its offset and size, which the page's own
+ * check covers. Any thread may read.
+ */
+record Dictionary(Image image, int size, int directoryOffset) {
+  private static final int PAGE_SENSORS = 32;
+  private static final int MAX_PAGE_WORDS = PAGE_SENSORS * (1 + Rows.MAX_SENSOR_BYTES) / Long.BYTES;
+
+  static int codeBits(int sensors) {
+    return Planes.bits(sensors - 1);
+  }
+
+  int codeBits() {
+    return codeBits(size);
+  }
+
+  /** Writes the pages, then the directory, whose offset it returns. */
+  static int write(Sensors sensors, Image.Writer out) {
+    long[] directory = new long[Math.ceilDiv(sensors.size(), PAGE_SENSORS)];
+    int mostBytes = Math.min(MAX_PAGE_WORDS * 8, PAGE_SENSORS + sensors.offset(sensors.size()) + 8);
+    byte[] page = new byte[mostBytes];
+    long[] block = Image.buffer(mostBytes / Long.BYTES);
+    for (int number = 0; number < directory.length; number++) {
+      int first = number * PAGE_SENSORS;
+      int until = Math.min(first + PAGE_SENSORS, sensors.size());
+      for (int code = first; code < first + PAGE_SENSORS; code++) {
+        page[code - first] =
+            (byte) (code < until ? sensors.offset(code + 1) - sensors.offset(code) : 0);
+      }
+      int textBytes = sensors.offset(until) - sensors.offset(first);
+      System.arraycopy(sensors.bytes(), sensors.offset(first), page, PAGE_SENSORS, textBytes);
+      int words = Math.ceilDiv(PAGE_SENSORS + textBytes, Long.BYTES);
+      MemorySegment.copy(MemorySegment.ofArray(page), Image.WORD, 0, block, 0, words);
+      directory[number] = Pairs.of(out.offset(), words);
+      out.block(block, words);
+    }
+    int offset = out.offset();
+    out.unchecked(directory, directory.length);
+    return offset;
+  }
+
+  /** Holds one sensor's text at a time. One thread uses it at a time. */
+  static final class Reader {
+    private final long[] block = Image.buffer(MAX_PAGE_WORDS);
+    private final byte[] page = new byte[MAX_PAGE_WORDS * Long.BYTES];
+    private int from;
+    private int index;
+
+    void seek(Dictionary dictionary, int code) {
+      Image image = dictionary.image();
+      long entry = image.unchecked(dictionary.directoryOffset() + code / PAGE_SENSORS);
+      int words = Pairs.low(entry);
+      if (words > MAX_PAGE_WORDS) {
+        throw image.damaged("a page of sensors claims " + words + " words");
+      }
+      image.read(Pairs.high(entry), words, block);
+      MemorySegment.copy(
+          MemorySegment.ofArray(block), ValueLayout.JAVA_BYTE, 0, page, 0, words * Long.BYTES);
+      from = PAGE_SENSORS;
+      for (index = 0; index < code % PAGE_SENSORS; index++) {
+        from += page[index];
+      }
+    }
+
+    /** Seeks a code, when it is 0 or follows the last one sought. */
+    void advance(Dictionary dictionary, int code) {
+      if (code % PAGE_SENSORS == 0) {
+        seek(dictionary, code);
+      } else {
+        from += page[index++];
+      }
+    }
+
+    byte[] bytes() {
+      return page;
+    }
+
+    int from() {
+      return from;
+    }
+
+    int length() {
+      return page[index];
+    }
+
+    int hash() {
+      return Hashes.sensor(page, from, length());
+    }
+  }
+}

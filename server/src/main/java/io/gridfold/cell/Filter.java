@@ -1,0 +1,59 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import java.util.List;
+
+/**
+ * A Bloom filter of a run's readings, with all of a reading's bits in one word. It spares the
+ * search for about 99 in 100 readings that the run does not hold. It never changes.
+ */
+public final class Filter {
+  private static final int ROWS_PER_WORD = 5;
+
+  private final long[] words;
+
+  private Filter(int rows) {
+    words = new long[Math.ceilDiv(rows, ROWS_PER_WORD)];
+  }
+
+  /** Reads the whole run. */
+  public static Filter of(Run run) {
+    return of(new Draft(List.of(run), Box.ALL));
+  }
+
+  static Filter of(Draft draft) {
+    var filter = new Filter(draft.size());
+    for (int row = 0; row < draft.size(); row++) {
+      filter.words[filter.word(draft.hash(row))] |= bits(draft.hash(row));
+    }
+    return filter;
+  }
+
+  public long bytes() {
+    return (long) Long.BYTES * words.length;
+  }
+
+  /** Keeps, at the front, the rows whose hashes may be held, and returns how many they are. */
+  int keepLikely(int[] hashes, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int hash = hashes[rows[i]];
+      rows[kept] = rows[i];
+      kept += (bits(hash) & ~words[word(hash)]) == 0 ? 1 : 0;
+    }
+    return kept;
+  }
+
+  private int word(int hash) {
+    return (int) ((Integer.toUnsignedLong(hash) * words.length) >>> 32);
+  }
+
+  private static long bits(int hash) {
+    long mixed = hash * 0xD1342543DE82EF95L;
+    return 1L << (mixed >>> 58)
+        | 1L << (mixed >>> 52)
+        | 1L << (mixed >>> 46)
+        | 1L << (mixed >>> 40)
+        | 1L << (mixed >>> 34);
+  }
+}

@@ -1,0 +1,53 @@
+package io.gridfold.cell;
+
+/**
+ * Finds numbered things by their hashes, with open addressing. The caller walks the slots of a hash
+ * and compares the things themselves. One thread uses it at a time.
+ */
+final class HashIndex {
+  /** Pairs of a hash and a number plus one, at most half of them used. */
+  private long[] slots = new long[8];
+
+  /** Makes room for this many numbers in all. */
+  void expect(int numbers) {
+    if (2 * numbers > slots.length) {
+      long[] old = slots;
+      slots = new long[Integer.highestOneBit(4 * numbers - 1)];
+      for (long entry : old) {
+        if (entry != 0) {
+          int slot = first(Pairs.high(entry));
+          while (slots[slot] != 0) {
+            slot = next(Pairs.high(entry), slot);
+          }
+          slots[slot] = entry;
+        }
+      }
+    }
+  }
+
+  /** The first slot that has this hash or is free. */
+  int first(int hash) {
+    return next(hash, (hash >>> Integer.numberOfLeadingZeros(slots.length - 1)) - 1);
+  }
+
+  /** The next slot that has this hash or is free. */
+  int next(int hash, int slot) {
+    do {
+      slot = (slot + 1) & (slots.length - 1);
+    } while (slots[slot] != 0 && Pairs.high(slots[slot]) != hash);
+    return slot;
+  }
+
+  /** A slot's number, or -1 if it is free. */
+  int number(int slot) {
+    return Pairs.low(slots[slot]) - 1;
+  }
+
+  void put(int slot, int hash, int number) {
+    slots[slot] = Pairs.of(hash, number + 1);
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * slots.length;
+  }
+}

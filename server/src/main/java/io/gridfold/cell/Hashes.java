@@ -1,0 +1,57 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Rows;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Hashes of sensors and readings. They only say where to look: equality is always decided on the
+ * fields. Segments are ordered by them, so they are part of the file format.
+ */
+final class Hashes {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+
+  private Hashes() {}
+
+  static int sensor(byte[] bytes, int from, int length) {
+    long hash = length;
+    long last = 0;
+    if (length >= Long.BYTES) {
+      int lastAt = from + length - Long.BYTES;
+      for (int at = from; at < lastAt; at += Long.BYTES) {
+        hash = mix(hash, (long) WORD.get(bytes, at));
+      }
+      last = (long) WORD.get(bytes, lastAt);
+    } else {
+      for (int at = from; at < from + length; at++) {
+        last = last << 8 | (bytes[at] & 0xFF);
+      }
+    }
+    return finish(mix(hash, last));
+  }
+
+  static int sensor(Rows rows, int row) {
+    return sensor(rows.sensorBytes(), rows.sensorOffsets()[row], rows.sensorLength(row));
+  }
+
+  static int reading(int sensorHash, long timeMillis, long place, long valueE6) {
+    return finish(mix(mix(mix((long) sensorHash << 32, timeMillis), place), valueE6));
+  }
+
+  static int reading(int sensorHash, Rows rows, int row) {
+    long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
+    return reading(sensorHash, rows.timeMillis()[row], place, rows.valueE6()[row]);
+  }
+
+  private static long mix(long hash, long word) {
+    long product = (hash ^ word) * GOLDEN;
+    return product ^ (product >>> 29);
+  }
+
+  private static int finish(long hash) {
+    return (int) ((hash * GOLDEN) >>> 32);
+  }
+}

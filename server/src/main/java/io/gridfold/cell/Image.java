@@ -1,0 +1,104 @@
+package io.gridfold.cell;
+
+import io.gridfold.env.DamagedFileException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * A run's bytes: little-endian 64-bit words, in small blocks that each end with a check word. A
+ * reader copies a block out and checks the copy, so damage never reaches an answer, whenever it
+ * happens. Any thread may read.
+ */
+record Image(String name, MemorySegment bytes) {
+  static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private static final long ODD = 0xD1342543DE82EF95L;
+  private static final LongVector FIRST_WEIGHTS =
+      LongVector.zero(Planes.WORDS).addIndex(1).mul(2).add(1).mul(ODD);
+
+  /** Room for a block of this many words, its check and the padding that vectors need. */
+  static long[] buffer(int words) {
+    return new long[words + 1 + Planes.PADDING];
+  }
+
+  int words() {
+    return (int) (bytes.byteSize() / Long.BYTES);
+  }
+
+  /** Copies a block of this many words, not counting its check, into a {@link #buffer}. */
+  void read(int offset, int words, long[] block) {
+    if (offset < 0 || words < 0 || words >= words() - offset) {
+      throw damaged("the block at word " + offset + " lies outside it");
+    }
+    MemorySegment.copy(bytes, WORD, (long) offset * Long.BYTES, block, 0, words + 1);
+    long expected = block[words];
+    if (check(offset, words, block) != expected) {
+      throw damaged("the block at word " + offset + " fails its checksum");
+    }
+  }
+
+  /** One word, which the caller must not trust. */
+  long unchecked(int offset) {
+    return bytes.get(WORD, (long) offset * Long.BYTES);
+  }
+
+  DamagedFileException damaged(String problem) {
+    return new DamagedFileException(name, problem);
+  }
+
+  /**
+   * A sum of the words under odd weights, so any change to one word changes it. Folding each word's
+   * high half down keeps flips of top bits from cancelling.
+   */
+  private static long check(int offset, int words, long[] block) {
+    LongVector sums = LongVector.zero(Planes.WORDS);
+    sums.intoArray(block, words);
+    LongVector weights = FIRST_WEIGHTS;
+    for (int at = 0; at < words; at += Planes.WORDS.length()) {
+      LongVector some = LongVector.fromArray(Planes.WORDS, block, at);
+      some = some.lanewise(VectorOperators.XOR, some.lanewise(VectorOperators.LSHR, 32));
+      sums = sums.add(some.mul(weights));
+      weights = weights.add(2 * ODD * Planes.WORDS.length());
+    }
+    return sums.reduceLanes(VectorOperators.ADD) + ~Pairs.of(offset, words) * ODD;
+  }
+
+  /** Builds an image in memory. One thread uses it at a time. */
+  static final class Writer {
+    private long[] words;
+    private int size;
+
+    Writer(int expectedWords) {
+      words = new long[expectedWords];
+    }
+
+    /** Where the next word goes. */
+    int offset() {
+      return size;
+    }
+
+    /** Appends the start of a {@link #buffer} as a block. */
+    void block(long[] block, int length) {
+      block[length] = check(size, length, block);
+      unchecked(block, length + 1);
+    }
+
+    void unchecked(long[] more, int length) {
+      if (size + length > words.length) {
+        words = Arrays.copyOf(words, size + size / 2 + length);
+      }
+      System.arraycopy(more, 0, words, size, length);
+      size += length;
+    }
+
+    Image finish() {
+      long[] kept = size < words.length - words.length / 4 ? Arrays.copyOf(words, size) : words;
+      return new Image("a run in memory", MemorySegment.ofArray(kept).asSlice(0, 8L * size));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the leaves of a run that overlap a box. One thread uses it at a time. */
+final class Leaves {
+  private record Pending(Cells siblings, int cell) {}
+
+  private final Run run;
+  private final Box box;
+  private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+  private final Leaf leaf = new Leaf();
+
+  Leaves(Run run, Box box) {
+    this.run = run;
+    this.box = box;
+    push(run.slabs());
+  }
+
+  /** The next leaf, valid until the next call, or null after the last. */
+  @Nullable Leaf next() {
+    while (!pending.isEmpty()) {
+      Pending next = pending.pop();
+      int children = next.siblings().children(next.cell());
+      if (children == 0) {
+        leaf.open(run, next.siblings(), next.cell());
+        return leaf;
+      }
+      push(new Cells(children).readChildren(run.image(), next.siblings(), next.cell()));
+    }
+    return null;
+  }
+
+  private void push(Cells cells) {
+    for (int cell = cells.size() - 1; cell >= 0; cell--) {
+      if (cells.overlaps(cell, box)) {
+        pending.push(new Pending(cells, cell));
+      }
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import java.util.Iterator;
+
+/** Some of a tile's readings, none of which is in another part. Any thread may read it. */
+public sealed interface Part permits Run, Tail {
+  int rows();
+
+  /** The smallest box that holds the rows. */
+  Box bounds();
+
+  /** Adds the rows that a search asks for to its totals. */
+  void aggregate(Search search);
+
+  /** The rows in a box, in small batches, some of which may be empty. */
+  Iterator<Rows> scan(Box box);
+
+  /** Marks the arrivals that this part holds. Only the tile's writer calls it. */
+  void markHeld(Arrivals arrivals);
+
+  /** Adds all the rows to a draft. */
+  void copyTo(Draft draft);
+}

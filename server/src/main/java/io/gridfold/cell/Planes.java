@@ -1,0 +1,167 @@
+package io.gridfold.cell;
+
+import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Bit-sliced columns of unsigned numbers. Rows come in strips of 64. Plane {@code b} holds bit
+ * {@code b} of every row, one word for each strip, so word {@code b * strips + s} belongs to strip
+ * {@code s}. One vector instruction then compares or adds one bit of 512 rows, with no unpacking,
+ * whatever the column's width.
+ *
+ * <p>A mask has one bit for each row. Every array needs {@link #PADDING} spare words at its end.
+ */
+final class Planes {
+  static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
+  static final int PADDING = WORDS.length();
+
+  private static final long[] LOW_HALVES = {
+    0x5555555555555555L, 0x3333333333333333L, 0x0F0F0F0F0F0F0F0FL,
+    0x00FF00FF00FF00FFL, 0x0000FFFF0000FFFFL, 0x00000000FFFFFFFFL
+  };
+
+  private Planes() {}
+
+  static int strips(int rows) {
+    return (rows + 63) >>> 6;
+  }
+
+  static int bits(long largest) {
+    return Long.SIZE - Long.numberOfLeadingZeros(largest);
+  }
+
+  /** Slices whole strips of numbers, which it overwrites, into planes. */
+  static void pack(long[] numbers, int strips, int bits, long[] planes) {
+    int side = side(bits);
+    for (int strip = 0, at = 0; strip < strips; strip++, at += 64) {
+      for (int shift = side; shift < 64; shift += side) {
+        for (int i = 0; i < side; i++) {
+          numbers[at + i] |= numbers[at + shift + i] << shift;
+        }
+      }
+      transpose(numbers, at, side);
+      for (int bit = 0; bit < bits; bit++) {
+        planes[bit * strips + strip] = numbers[at + bit];
+      }
+    }
+  }
+
+  /** The inverse of {@link #pack}. */
+  static void unpack(long[] planes, int strips, int bits, long[] numbers) {
+    int side = side(bits);
+    long ones = -1L >>> (64 - side);
+    for (int strip = 0, at = 0; strip < strips; strip++, at += 64) {
+      for (int bit = 0; bit < side; bit++) {
+        numbers[at + bit] = bit < bits ? planes[bit * strips + strip] : 0;
+      }
+      transpose(numbers, at, side);
+      for (int shift = 64 - side; shift >= 0; shift -= side) {
+        for (int i = 0; i < side; i++) {
+          numbers[at + shift + i] = (numbers[at + i] >>> shift) & ones;
+        }
+      }
+    }
+  }
+
+  private static int side(int bits) {
+    return bits <= 16 ? 16 : bits <= 32 ? 32 : 64;
+  }
+
+  /** Transposes the square bit matrices that lie side by side in these words. */
+  private static void transpose(long[] words, int at, int side) {
+    for (int step = side >> 1; step > 0; step >>= 1) {
+      long low = LOW_HALVES[Integer.numberOfTrailingZeros(step)];
+      for (int i = 0; i < side; i = (i + step + 1) & ~step) {
+        long swapped = ((words[at + i] >>> step) ^ words[at + i + step]) & low;
+        words[at + i] ^= swapped << step;
+        words[at + i + step] ^= swapped;
+      }
+    }
+  }
+
+  /** One row's number. */
+  static long get(long[] planes, int strips, int bits, int row) {
+    long number = 0;
+    for (int bit = 0; bit < bits; bit++) {
+      number |= ((planes[bit * strips + (row >>> 6)] >>> row) & 1) << bit;
+    }
+    return number;
+  }
+
+  /** Sets a mask to the first so many rows. */
+  static void first(int rows, int strips, long[] mask) {
+    Arrays.fill(mask, 0, strips + PADDING, 0);
+    Arrays.fill(mask, 0, rows >>> 6, -1);
+    mask[rows >>> 6] = (1L << rows) - 1;
+  }
+
+  /** Moves the rows whose number is below a limit, which fits the bits, to another mask. */
+  static void takeBelow(long[] planes, int strips, int bits, long limit, long[] from, long[] to) {
+    for (int strip = 0; strip < strips; strip += WORDS.length()) {
+      LongVector below = LongVector.zero(WORDS);
+      for (int bit = 0; bit < bits; bit++) {
+        LongVector zeros = LongVector.fromArray(WORDS, planes, bit * strips + strip).not();
+        // The borrow of number - limit: the majority of three bits.
+        below = zeros.and(below).or(zeros.or(below).and(-((limit >>> bit) & 1)));
+      }
+      LongVector rows = LongVector.fromArray(WORDS, from, strip);
+      rows.and(below).intoArray(to, strip);
+      rows.and(below.not()).intoArray(from, strip);
+    }
+  }
+
+  /** Keeps the rows that have this number. */
+  static void keepEqual(long[] planes, int strips, int bits, long number, long[] mask) {
+    for (int strip = 0; strip < strips; strip += WORDS.length()) {
+      LongVector rows = LongVector.fromArray(WORDS, mask, strip);
+      for (int bit = 0; bit < bits; bit++) {
+        LongVector plane = LongVector.fromArray(WORDS, planes, bit * strips + strip);
+        rows = rows.and(plane.lanewise(VectorOperators.XOR, ((number >>> bit) & 1) - 1));
+      }
+      rows.intoArray(mask, strip);
+    }
+  }
+
+  static int count(long[] mask, int strips) {
+    int count = 0;
+    for (int strip = 0; strip < strips; strip++) {
+      count += Long.bitCount(mask[strip]);
+    }
+    return count;
+  }
+
+  /** The masked rows' sum of the number in some planes, 48 at most. */
+  static long sum(long[] planes, int strips, int fromBit, int untilBit, long[] mask) {
+    long sum = 0;
+    for (int strip = 0; strip < strips; strip += WORDS.length()) {
+      LongVector rows = LongVector.fromArray(WORDS, mask, strip);
+      LongVector sums = LongVector.zero(WORDS);
+      for (int bit = untilBit - 1; bit >= fromBit; bit--) {
+        LongVector plane = LongVector.fromArray(WORDS, planes, bit * strips + strip);
+        sums = sums.add(sums).add(plane.and(rows).lanewise(VectorOperators.BIT_COUNT));
+      }
+      sum += sums.reduceLanes(VectorOperators.ADD);
+    }
+    return sum;
+  }
+
+  /** The largest or the smallest number of the masked rows, of which there is at least one. */
+  static long extreme(long[] planes, int strips, int bits, long[] mask, boolean largest) {
+    long flip = largest ? 0 : -1;
+    long best = 0;
+    for (int strip = 0; strip < strips; strip++) {
+      long rows = mask[strip];
+      long number = 0;
+      for (int bit = bits - 1; bit >= 0; bit--) {
+        long ones = rows & (planes[bit * strips + strip] ^ flip);
+        long any = (ones | -ones) >> 63;
+        rows = ones | (rows & ~any);
+        number = 2 * number - any;
+      }
+      best = Math.max(best, number);
+    }
+    return largest ? best : best ^ ((1L << bits) - 1);
+  }
+}

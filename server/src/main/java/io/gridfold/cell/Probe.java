@@ -1,0 +1,102 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Rows;
+import java.util.Arrays;
+
+/**
+ * Looks for arrivals in a run, comparing all five fields. They go down the tree together, so each
+ * block is read once however many of them need it. The tile's writer owns it.
+ */
+final class Probe {
+  private final Run run;
+  private final Arrivals arrivals;
+  private final Rows rows;
+  private final Scratch scratch = Scratch.get();
+
+  Probe(Run run, Arrivals arrivals) {
+    this.run = run;
+    this.arrivals = arrivals;
+    rows = arrivals.rows();
+  }
+
+  /** Marks those of the first so many chosen arrivals that the run holds. */
+  void mark(int count) {
+    visit(run.slabs(), count, 0);
+  }
+
+  private void visit(Cells cells, int count, int depth) {
+    int[] chosen = arrivals.chosen();
+    for (int cell = 0; cell < cells.size(); cell++) {
+      int inside = 0;
+      for (int i = 0; i < count; i++) {
+        int row = chosen[i];
+        if (mayHold(cells, cell, row)) {
+          chosen[i] = chosen[inside];
+          chosen[inside++] = row;
+        }
+      }
+      if (inside > 0 && cells.children(cell) > 0) {
+        visit(scratch.level(depth).readChildren(run.image(), cells, cell), inside, depth + 1);
+      } else if (inside > 0) {
+        scratch.leaf.open(run, cells, cell);
+        for (int i = 0; i < inside; i++) {
+          if (holds(scratch.leaf, chosen[i])) {
+            arrivals.setHeld(chosen[i]);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean mayHold(Cells cells, int cell, int row) {
+    return within(rows.lonE7()[row], cells.lonMin(cell), cells.lonMax(cell))
+        && within(rows.latE7()[row], cells.latMin(cell), cells.latMax(cell))
+        && within(rows.timeMillis()[row], cells.timeMin(cell), cells.timeMax(cell))
+        && within(arrivals.hashes()[row], cells.hashMin(cell), cells.hashMax(cell))
+        && within(rows.valueE6()[row], cells.min(cell), cells.max(cell))
+        && !arrivals.isHeld(row);
+  }
+
+  private static boolean within(long number, long min, long max) {
+    return ((number - min) | (max - number)) >= 0;
+  }
+
+  private boolean holds(Leaf leaf, int row) {
+    long[] mask = scratch.masks[0];
+    Planes.first(leaf.rows(), leaf.strips(), mask);
+    leaf.keepEqual(Leaf.LON, rows.lonE7()[row], mask);
+    if (Planes.count(mask, leaf.strips()) == 0) {
+      return false;
+    }
+    leaf.keepEqual(Leaf.VALUE, rows.valueE6()[row], mask);
+    leaf.keepEqual(Leaf.LAT, rows.latE7()[row], mask);
+    leaf.keepEqual(Leaf.TIME, rows.timeMillis()[row], mask);
+    int count = 0;
+    for (int strip = 0; strip < leaf.strips(); strip++) {
+      for (long rest = mask[strip]; rest != 0; rest &= rest - 1) {
+        scratch.leafRows[count++] = 64 * strip + Long.numberOfTrailingZeros(rest);
+      }
+    }
+    return hasSensor(leaf, row, 0, count);
+  }
+
+  /** Searches leaf rows that differ only in their sensors, and so are in order of hash. */
+  private boolean hasSensor(Leaf leaf, int row, int from, int until) {
+    if (from == until) {
+      return false;
+    }
+    int middle = (from + until) >>> 1;
+    Dictionary.Reader sensor = scratch.sensor;
+    sensor.seek(run.sensors(), leaf.sensorCode(scratch.leafRows[middle]));
+    int[] offsets = rows.sensorOffsets();
+    int end = sensor.from() + sensor.length();
+    if (Arrays.equals(
+        sensor.bytes(), sensor.from(), end, rows.sensorBytes(), offsets[row], offsets[row + 1])) {
+      return true;
+    }
+    int found = Hashes.reading(sensor.hash(), rows, row);
+    int wanted = arrivals.hashes()[row];
+    return (wanted <= found && hasSensor(leaf, row, from, middle))
+        || (wanted >= found && hasSensor(leaf, row, middle + 1, until));
+  }
+}

@@ -1,0 +1,71 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.util.Arrays;
+
+/** Distinct rows in order of arrival, from which tails are taken. The tile's writer owns it. */
+public final class RowSet {
+  private final RowsBuilder rows;
+  private final Summary extent = new Summary();
+  private final HashIndex index = new HashIndex();
+
+  public RowSet(int expectedRows) {
+    rows = new RowsBuilder(expectedRows);
+    index.expect(expectedRows);
+  }
+
+  public int size() {
+    return rows.size();
+  }
+
+  /** Adds the arrivals that are neither marked nor here already. */
+  public void addNew(Arrivals arrivals) {
+    Rows offered = arrivals.rows();
+    index.expect(size() + offered.size());
+    for (int row = 0; row < offered.size(); row++) {
+      if (!arrivals.isHeld(row)) {
+        int hash = arrivals.hashes()[row];
+        int slot = find(offered, row, hash);
+        if (index.number(slot) < 0) {
+          index.put(slot, hash, size());
+          rows.add(offered, row);
+          extent.cover(offered.lonE7()[row], offered.latE7()[row], offered.timeMillis()[row]);
+        }
+      }
+    }
+  }
+
+  /** The rows so far. */
+  public Tail tail() {
+    return new Tail(rows.build(), extent.bounds(), index.bytes(), this);
+  }
+
+  boolean holds(Arrivals arrivals, int row) {
+    return index.number(find(arrivals.rows(), row, arrivals.hashes()[row])) >= 0;
+  }
+
+  /** The slot that holds a row, or the empty one where it belongs. */
+  private int find(Rows other, int row, int hash) {
+    int slot = index.first(hash);
+    while (index.number(slot) >= 0 && !equal(index.number(slot), other, row)) {
+      slot = index.next(hash, slot);
+    }
+    return slot;
+  }
+
+  private boolean equal(int ownRow, Rows other, int row) {
+    Rows own = rows.build();
+    return own.timeMillis()[ownRow] == other.timeMillis()[row]
+        && own.lonE7()[ownRow] == other.lonE7()[row]
+        && own.latE7()[ownRow] == other.latE7()[row]
+        && own.valueE6()[ownRow] == other.valueE6()[row]
+        && Arrays.equals(
+            own.sensorBytes(),
+            own.sensorOffsets()[ownRow],
+            own.sensorOffsets()[ownRow + 1],
+            other.sensorBytes(),
+            other.sensorOffsets()[row],
+            other.sensorOffsets()[row + 1]);
+  }
+}

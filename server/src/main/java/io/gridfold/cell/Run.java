@@ -1,0 +1,169 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.lang.foreign.MemorySegment;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable set of rows in k-d cells: a few slabs of time, each the root of a tree, and one
+ * dictionary of sensors. Its image holds the leaves and cells, children first, then the dictionary,
+ * the slabs' cells and a trailer. Only the slabs' cells are kept apart from the image.
+ *
+ * <p>A box that matches m rows of a slab reads about 4 sqrt(m / leafRows) leaves. Any thread may
+ * read a run.
+ */
+public final class Run implements Part {
+  /** "GFRUN", then the format version. */
+  private static final long FORMAT = 0x01_00_00_4E_55_52_46_47L;
+
+  private static final int TRAILER_WORDS = 3;
+
+  private final Image image;
+  private final Cells slabs;
+  private final Dictionary sensors;
+  private final int rows;
+  private final Box bounds;
+  private volatile @Nullable Filter filter;
+
+  /** Written by the tile's writer only. */
+  private volatile int unfilteredProbes;
+
+  private Run(Image image) {
+    this.image = image;
+    long[] trailer = Image.buffer(TRAILER_WORDS);
+    image.read(image.words() - TRAILER_WORDS - 1, TRAILER_WORDS, trailer);
+    if (trailer[0] != FORMAT) {
+      throw image.damaged("expected format %x but got %x".formatted(FORMAT, trailer[0]));
+    }
+    int slabCount = Pairs.low(trailer[1]);
+    slabs = new Cells(slabCount).read(image, Pairs.high(trailer[1]), slabCount);
+    sensors = new Dictionary(image, Pairs.low(trailer[2]), Pairs.high(trailer[2]));
+    Summary all = Summary.of(slabs);
+    rows = all.count;
+    bounds = all.bounds();
+  }
+
+  /** Reads what {@link #bytes} gave. The name is for errors. */
+  public static Run open(String name, MemorySegment bytes) {
+    return new Run(new Image(name, bytes));
+  }
+
+  /** Ends an image whose trees have been written. */
+  static Run finish(Image.Writer out, Cells slabs, Sensors sensors) {
+    long[] trailer = Image.buffer(TRAILER_WORDS);
+    trailer[0] = FORMAT;
+    trailer[2] = Pairs.of(Dictionary.write(sensors, out), sensors.size());
+    trailer[1] = Pairs.of(out.offset(), slabs.size());
+    slabs.write(out);
+    out.block(trailer, TRAILER_WORDS);
+    return new Run(out.finish());
+  }
+
+  public MemorySegment bytes() {
+    return image.bytes();
+  }
+
+  @Override
+  public int rows() {
+    return rows;
+  }
+
+  @Override
+  public Box bounds() {
+    return bounds;
+  }
+
+  /** When the fullest slab begins: the run's place in time, whatever its stragglers. */
+  public long typicalMillis() {
+    int fullest = 0;
+    for (int slab = 1; slab < slabs.size(); slab++) {
+      fullest = slabs.count(slab) > slabs.count(fullest) ? slab : fullest;
+    }
+    return slabs.timeMin(fullest);
+  }
+
+  public @Nullable Filter filter() {
+    return filter;
+  }
+
+  /** Gives or takes the filter, which only saves time. */
+  public void setFilter(@Nullable Filter newFilter) {
+    filter = newFilter;
+  }
+
+  /** Whether searching for repeats without a filter has cost about as much as building one. */
+  public boolean wantsFilter() {
+    return filter == null && unfilteredProbes > rows / 16;
+  }
+
+  @Override
+  public void aggregate(Search search) {
+    search.add(this);
+  }
+
+  @Override
+  public void markHeld(Arrivals arrivals) {
+    int count = arrivals.chooseWithin(bounds);
+    Filter known = filter;
+    if (known != null) {
+      count = known.keepLikely(arrivals.hashes(), arrivals.chosen(), count);
+    }
+    if (known == null || unfilteredProbes != 0) {
+      unfilteredProbes = known == null ? Math.min(rows, unfilteredProbes + count) : 0;
+    }
+    if (count > 0) {
+      new Probe(this, arrivals).mark(count);
+    }
+  }
+
+  @Override
+  public void copyTo(Draft draft) {
+    draft.add(this);
+  }
+
+  @Override
+  public Iterator<Rows> scan(Box box) {
+    var leaves = new Leaves(this, box);
+    var sensor = new Dictionary.Reader();
+    return Stream.generate(leaves::next)
+        .takeWhile(Objects::nonNull)
+        .map(leaf -> rowsIn(Objects.requireNonNull(leaf), box, sensor))
+        .iterator();
+  }
+
+  private Rows rowsIn(Leaf leaf, Box box, Dictionary.Reader sensor) {
+    long[] lons = leaf.decode(Leaf.LON);
+    long[] values = leaf.decode(Leaf.VALUE);
+    long[] lats = leaf.decode(Leaf.LAT);
+    long[] times = leaf.decode(Leaf.TIME);
+    long[] codes = leaf.decode(Leaf.SENSOR);
+    var found = new RowsBuilder(leaf.rows());
+    for (int row = 0; row < leaf.rows(); row++) {
+      int lon = (int) lons[row];
+      int lat = (int) lats[row];
+      if (box.contains(lon, lat, times[row])) {
+        sensor.seek(sensors, (int) codes[row]);
+        found.add(
+            sensor.bytes(), sensor.from(), sensor.length(), times[row], lat, lon, values[row]);
+      }
+    }
+    return found.build();
+  }
+
+  Image image() {
+    return image;
+  }
+
+  Cells slabs() {
+    return slabs;
+  }
+
+  Dictionary sensors() {
+    return sensors;
+  }
+}

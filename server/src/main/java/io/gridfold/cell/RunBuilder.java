@@ -1,0 +1,101 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges parts into a run. Rows are divided in time into slabs, and each slab in place into a tree
+ * of full leaves. Stragglers, far earlier or later than the rest, get slabs of their own, so that
+ * they do not stretch every cell's time range. One thread uses it.
+ */
+public final class RunBuilder {
+  private static final int TIME_SAMPLE = 256;
+
+  private final Draft draft;
+  private final Shape shape;
+  private final Splitter splitter;
+  private final Image.Writer out;
+  private final LeafWriter leaves;
+
+  private RunBuilder(Draft draft, Shape shape) {
+    this.draft = draft;
+    this.shape = shape;
+    splitter = new Splitter(draft);
+    Sensors sensors = draft.sensors();
+    int sensorWords = sensors.offset(sensors.size()) / 8 + sensors.size() / 4;
+    out = new Image.Writer(draft.size() + draft.size() / 2 + sensorWords + 64);
+    leaves = new LeafWriter(draft, out, Math.min(shape.leafRows(), draft.size()));
+  }
+
+  /** The parts' rows that lie in a box, or null if there are none. */
+  public static @Nullable Run merge(List<? extends Part> parts, Box kept, Shape shape) {
+    var draft = new Draft(parts, kept);
+    return draft.size() == 0 ? null : new RunBuilder(draft, shape).build();
+  }
+
+  private Run build() {
+    var slabs = new Cells(Cells.MAX);
+    int from = 0;
+    int until = draft.size();
+    if (until > shape.fanOut() * shape.leafRows()) {
+      long[] times = new long[TIME_SAMPLE];
+      Arrays.setAll(times, i -> draft.time((int) ((long) i * draft.size() / TIME_SAMPLE)));
+      Arrays.sort(times);
+      long early = times[TIME_SAMPLE / 32];
+      long late = times[TIME_SAMPLE - 1 - TIME_SAMPLE / 32];
+      long margin = (late - early) / 10;
+      from = splitter.splitAtTime(0, until, early - margin);
+      until = splitter.splitAtTime(from, until, late + margin + 1);
+    }
+    addSlab(0, from, slabs);
+    int count =
+        Math.clamp(Math.round((double) (until - from) / shape.slabRows()), 1, Cells.MAX - 2);
+    for (; count > 0; count--) {
+      int end = from + (until - from) / count;
+      splitter.splitInTime(from, end, until);
+      addSlab(from, end, slabs);
+      from = end;
+    }
+    addSlab(until, draft.size(), slabs);
+    Run run = Run.finish(out, slabs, draft.sensors());
+    run.setFilter(Filter.of(draft));
+    return run;
+  }
+
+  private void addSlab(int from, int until, Cells slabs) {
+    if (from < until) {
+      splitter.turnToPlace(from, until);
+      addCell(from, until, slabs);
+    }
+  }
+
+  private void addCell(int from, int until, Cells siblings) {
+    if (until - from <= shape.leafRows()) {
+      leaves.write(splitter.rows(), from, until, siblings);
+      return;
+    }
+    int childRows = shape.leafRows();
+    while ((long) childRows * shape.fanOut() < until - from) {
+      childRows *= shape.fanOut();
+    }
+    var children = new Cells(shape.fanOut());
+    addCells(from, until, childRows, children);
+    siblings.add(Summary.of(children), out.offset(), children.size(), 0);
+    children.write(out);
+  }
+
+  /** Splits a range at its median, to the nearest whole cell, until each piece is one cell. */
+  private void addCells(int from, int until, int cellRows, Cells siblings) {
+    int cells = Math.ceilDiv(until - from, cellRows);
+    if (cells == 1) {
+      addCell(from, until, siblings);
+    } else {
+      int middle = from + cells / 2 * cellRows;
+      splitter.splitInPlace(from, middle, until);
+      addCells(from, middle, cellRows, siblings);
+      addCells(middle, until, cellRows, siblings);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.gridfold.cell;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The buffers that one thread reuses from search to search. */
+final class Scratch {
+  private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
+
+  final Leaf leaf = new Leaf();
+  final Dictionary.Reader sensor = new Dictionary.Reader();
+  final long[][] masks = new long[4][Planes.strips(Shape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
+  final int[] leafRows = new int[Shape.MAX_LEAF_ROWS];
+  private final List<Cells> levels = new ArrayList<>();
+
+  private Scratch() {}
+
+  static Scratch get() {
+    return OF_THREAD.get();
+  }
+
+  /** The block for one depth of a descent. */
+  Cells level(int depth) {
+    if (depth == levels.size()) {
+      levels.add(new Cells(Cells.MAX));
+    }
+    return levels.get(depth);
+  }
+}

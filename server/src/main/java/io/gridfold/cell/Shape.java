@@ -1,0 +1,26 @@
+package io.gridfold.cell;
+
+/**
+ * How a run's rows are divided.
+ *
+ * @param leafRows a cell with more rows than this splits
+ * @param slabRows about how many rows, close in time, share one tree
+ */
+public record Shape(int leafRows, int slabRows) {
+  static final int MAX_LEAF_ROWS = 4096;
+
+  public Shape {
+    if (leafRows < 2 || leafRows > MAX_LEAF_ROWS) {
+      throw new IllegalArgumentException(
+          "leaf-rows must be from 2 to " + MAX_LEAF_ROWS + " but is " + leafRows);
+    }
+    if (slabRows < 1) {
+      throw new IllegalArgumentException("slab-rows must be 1 or more but is " + slabRows);
+    }
+  }
+
+  /** Siblings in a block. Tiny leaves get fewer, so that a few rows make a deep tree. */
+  int fanOut() {
+    return Math.min(Cells.MAX, leafRows);
+  }
+}

@@ -1,0 +1,72 @@
+package io.gridfold.store;
+
+import io.gridfold.cell.Part;
+import io.gridfold.cell.Run;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses what to merge. Only neighbours merge, so runs stay short in time, and only when the
+ * result is several times the largest of them, so a row is rewritten a logarithmic number of times.
+ */
+record MergePolicy(StoreSettings settings) {
+  private static final int MERGE_SEGMENTS = 4;
+
+  /** Runs in memory that are worth merging, or none. */
+  List<Run> runsToMerge(List<Run> runs) {
+    return choose(runs, settings.mergeRuns(), false);
+  }
+
+  /** Segments that are worth merging, or none. */
+  List<Run> segmentsToMerge(List<Segment> segments) {
+    List<Run> runs =
+        segments.stream()
+            .map(Segment::run)
+            .sorted(Comparator.comparingLong(Run::typicalMillis))
+            .toList();
+    return choose(runs, MERGE_SEGMENTS, true);
+  }
+
+  private List<Run> choose(List<Run> runs, int count, boolean sealed) {
+    for (int from = 0; from < runs.size(); from++) {
+      long rows = runs.get(from).rows();
+      long largest = rows;
+      int best = from;
+      for (int until = from + 2; until <= runs.size(); until++) {
+        rows += runs.get(until - 1).rows();
+        largest = Math.max(largest, runs.get(until - 1).rows());
+        if (rows > settings.segmentRows()) {
+          break;
+        }
+        boolean full =
+            until < runs.size() && rows + runs.get(until).rows() > settings.segmentRows();
+        boolean small = rows <= 2L * settings.tailRows();
+        if ((until - from >= count && largest * (count - 1) <= rows)
+            || (sealed && (small || (full && 3 * largest <= 2 * rows)))) {
+          best = until;
+        }
+      }
+      if (best > from) {
+        return runs.subList(from, best);
+      }
+    }
+    return List.of();
+  }
+
+  /** Divides parts, in order, into groups that each make one run. A big part stays alone. */
+  List<List<Part>> groups(List<? extends Part> parts) {
+    var groups = new ArrayList<List<Part>>();
+    long rows = settings.segmentRows();
+    for (Part part : parts) {
+      int weight = part.rows() > settings.segmentRows() / 2 ? settings.segmentRows() : part.rows();
+      if (rows + weight > settings.segmentRows()) {
+        groups.add(new ArrayList<>());
+        rows = 0;
+      }
+      groups.getLast().add(part);
+      rows += weight;
+    }
+    return groups;
+  }
+}

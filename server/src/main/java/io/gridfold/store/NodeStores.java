@@ -1,0 +1,87 @@
+package io.gridfold.store;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Meters;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens stores, and holds what they share. Any thread may call it. */
+final class NodeStores implements Stores {
+  final StoreSettings settings;
+  final Executor background;
+  final MergePolicy policy;
+  final Filters filters;
+
+  /** Shut while folding is paused. */
+  final Gate folding = new Gate();
+
+  /** Lets one store at a time unpack whole segments, which takes much memory. */
+  final Gate compacting = new Gate();
+
+  final LongConsumer repeatedRows;
+  final LongConsumer builtRows;
+  final LongConsumer cellSplits;
+  final LongConsumer seals;
+  final LongConsumer compactions;
+  final LongConsumer scrubbedBytes;
+  private final Disk disk;
+
+  NodeStores(Disk disk, Executor background, Meters meters, StoreSettings settings) {
+    this.disk = disk;
+    this.background = background;
+    this.settings = settings;
+    policy = new MergePolicy(settings);
+    filters = new Filters(settings.cacheBytes() / 2);
+    repeatedRows =
+        meters.counter("gridfold_store_repeated_rows_total", "Rows dropped as already held");
+    builtRows =
+        meters.counter("gridfold_store_built_rows_total", "Rows put in cells, or put again");
+    cellSplits = meters.counter("gridfold_cell_splits_total", "Cells split in two");
+    seals = meters.counter("gridfold_seals_total", "Checkpoints that wrote segments");
+    compactions = meters.counter("gridfold_compactions_total", "Merges and trims of segments");
+    scrubbedBytes =
+        meters.counter("gridfold_store_scrubbed_bytes_total", "Bytes of segments checked");
+  }
+
+  @Override
+  public TileStore create(String path, Consumer<DamagedFileException> onDamage) {
+    var folder = new Folder(disk, path);
+    folder.clear();
+    return new Store(this, folder, null, List.of(), onDamage);
+  }
+
+  @Override
+  public @Nullable TileStore open(String path, Consumer<DamagedFileException> onDamage) {
+    var folder = new Folder(disk, path);
+    Manifest manifest = folder.readManifest();
+    if (manifest == null) {
+      folder.clear();
+      return null;
+    }
+    List<Segment> segments = folder.load(manifest);
+    folder.sweep(manifest);
+    return new Store(this, folder, manifest, segments, onDamage);
+  }
+
+  @Override
+  public TileStore install(String path, byte[] bytes, Consumer<DamagedFileException> onDamage) {
+    var folder = new Folder(disk, path);
+    Manifest manifest = folder.decode(bytes);
+    List<Segment> segments = folder.load(manifest);
+    folder.commit(manifest);
+    return new Store(this, folder, manifest, segments, onDamage);
+  }
+
+  @Override
+  public void pauseFolding(boolean paused) {
+    if (paused) {
+      folding.shut();
+    } else {
+      folding.open();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.gridfold.store;
+
+import io.gridfold.cell.Part;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pages through the rows of some parts that lie in a box. One thread uses it at a time. */
+final class PartsCursor implements TileVersion.Cursor {
+  private final Iterator<Part> parts;
+  private final Box box;
+  private Iterator<Rows> batches = Collections.emptyIterator();
+  private Rows batch = Rows.NONE;
+  private int row;
+
+  PartsCursor(List<Part> parts, Box box) {
+    this.parts = parts.iterator();
+    this.box = box;
+  }
+
+  @Override
+  public @Nullable Rows next(int maxRows) {
+    var page = new RowsBuilder(0);
+    while (page.size() < Math.max(1, maxRows)) {
+      if (row < batch.size()) {
+        page.add(batch, row++);
+      } else if (batches.hasNext()) {
+        batch = batches.next();
+        row = 0;
+      } else if (parts.hasNext()) {
+        batches = parts.next().scan(box);
+      } else {
+        break;
+      }
+    }
+    return page.size() == 0 ? null : page.build();
+  }
+}

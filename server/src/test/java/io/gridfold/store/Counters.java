@@ -1,0 +1,30 @@
+package io.gridfold.store;
+
+import io.gridfold.env.Meters;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+
+/** Meters that add up whatever is recorded. */
+final class Counters implements Meters {
+  private final Map<String, Long> sums = new ConcurrentHashMap<>();
+
+  long get(String name) {
+    return sums.getOrDefault(name, 0L);
+  }
+
+  @Override
+  public LongConsumer counter(String name, String help) {
+    return amount -> sums.merge(name, amount, Long::sum);
+  }
+
+  @Override
+  public LongConsumer timer(String name, String help) {
+    return counter(name, help);
+  }
+
+  @Override
+  public LongConsumer gauge(String name, String help) {
+    return counter(name, help);
+  }
+}

@@ -1,0 +1,108 @@
+package io.gridfold.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** A store answers as brute force does, whatever its rows and however they are arranged. */
+class StoreTest {
+  private static final StoreSettings MEDIUM = new StoreSettings(100, 150, 3, 1500, 4000, 1 << 14);
+
+  @Property(tries = 200)
+  void tiny(@ForAll Feed.Kind kind, @ForAll long seed) {
+    verifyWhileGrowing(new Rig(StoreSettings.tiny(), kind, seed), 12);
+  }
+
+  @Property(tries = 18)
+  void medium(@ForAll Feed.Kind kind, @ForAll long seed) {
+    verifyWhileGrowing(new Rig(MEDIUM, kind, seed), 500);
+  }
+
+  @Property
+  void big(@ForAll Feed.Kind kind) {
+    var rig = new Rig(StoreSettings.standard(1 << 26), kind, 1);
+    rig.add(50_000);
+    rig.grow(10, 2_000);
+    rig.checkpoint();
+    rig.add(List.copyOf(rig.held));
+    rig.verify();
+  }
+
+  private static void verifyWhileGrowing(Rig rig, int mostRows) {
+    rig.verify();
+    rig.grow(15, mostRows);
+    TileVersion old = rig.add(mostRows * 4);
+    List<Reading> heldThen = List.copyOf(rig.held);
+    rig.verify();
+    rig.grow(25, mostRows);
+    rig.verify();
+    rig.add(List.copyOf(rig.held));
+    rig.checkpoint();
+    rig.verify();
+    assertEquals(0, rig.store.size().memoryBytes());
+    BruteForce.verify(old, heldThen, Box.ALL, rig.random);
+    assertEquals(List.of(), rig.damage);
+  }
+
+  @Property(tries = 60)
+  void retainingKeepsAllThatIsInTheBox(@ForAll Feed.Kind kind, @ForAll long seed) {
+    var rig = new Rig(StoreSettings.tiny(), kind, seed);
+    rig.add(1);
+    rig.grow(30, 20);
+    long cut = rig.checkpoint().cut();
+    Reading corner = new ArrayList<>(rig.held).get(rig.random.nextInt(rig.held.size()));
+    var box =
+        new Box(corner.lon(), 1 << 30, -900_000_000, corner.lat() + 1, corner.time(), Box.FOREVER);
+    rig.store.retain(box);
+    rig.settle();
+    long inside = rig.held.stream().filter(reading -> reading.in(box)).count();
+    assertTrue(3 * rig.store.size().rows() <= 4 * inside);
+    assertEquals(cut, rig.store.durable().cut());
+    rig.grow(10, 20);
+    BruteForce.verify(rig.store.current(), rig.held, box, rig.random);
+  }
+
+  @Example
+  void rowsStayInTailsWhileFoldingIsPaused() {
+    var rig = new Rig(StoreSettings.tiny(), Feed.Kind.TRAFFIC, 1);
+    rig.stores.pauseFolding(true);
+    rig.add(500);
+    rig.settle();
+    assertEquals(rig.held.size(), rig.store.size().unfoldedRows());
+    rig.verify();
+    rig.stores.pauseFolding(false);
+    rig.settle();
+    assertTrue(rig.store.size().unfoldedRows() < StoreSettings.tiny().tailRows());
+    rig.verify();
+  }
+
+  @Example
+  void aQuietTileKeepsFewFiles() {
+    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
+    for (int i = 0; i < 500; i++) {
+      rig.add(5);
+      rig.checkpoint();
+    }
+    assertTrue(rig.disk.list("tile").size() <= 14, rig.disk.list("tile").toString());
+    rig.verify();
+  }
+
+  @Example
+  void coveredCellsAreNotScanned() {
+    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
+    rig.add(40_000);
+    rig.checkpoint();
+    var totals = new Totals(1);
+    var east = new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER);
+    rig.store.current().aggregate(Box.ALL, Buckets.of(east), totals);
+    assertTrue(totals.rowsScanned() < totals.count(0) / 10, totals.rowsScanned() + " scanned");
+  }
+}
