@@ -1,6 +1,8 @@
 package io.gridfold.cli;
 
-import io.gridfold.cli.local.LocalCommand;
+import io.gridfold.bench.BenchCommand;
+import io.gridfold.bench.FeedCommand;
+import  io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.security.InitCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -25,6 +27,8 @@ public final class Main {
     var commands = new LinkedHashMap<String, Supplier<Object>>();
     commands.put("local", () -> new LocalCommand());
     commands.put("init", () -> new InitCommand());
+    commands.put("feed", () -> new FeedCommand());
+    commands.put("bench", () -> new BenchCommand());
     return commands;
   }
 

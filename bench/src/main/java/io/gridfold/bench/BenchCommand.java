@@ -1,0 +1,174 @@
+package io.gridfold.bench;
+
+import io.gridfold.bench.cluster.LocalCluster;
+import io.gridfold.bench.cluster.Monitor;
+import io.gridfold.bench.cluster.Probe;
+import io.gridfold.bench.cluster.Processes;
+import io.gridfold.bench.http.Access;
+import io.gridfold.bench.http.Api;
+import io.gridfold.bench.http.HttpTarget;
+import io.gridfold.bench.http.Json;
+import io.gridfold.bench.load.Clock;
+import io.gridfold.bench.load.Traffic;
+import io.gridfold.bench.oracle.Verdict;
+import io.gridfold.bench.run.Drills;
+import io.gridfold.bench.run.Goal;
+import io.gridfold.bench.run.Meeting;
+import io.gridfold.bench.run.Plan;
+import io.gridfold.bench.run.Report;
+import io.gridfold.bench.run.Run;
+import io.gridfold.bench.run.Step;
+import io.gridfold.bench.run.StepResult;
+import io.gridfold.bench.run.Timeline;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code gridfold bench}. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    description = "Measures a cluster under the Kestrel workload, and checks its answers.")
+public final class BenchCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+  @Mixin private WorkloadOptions workload = new WorkloadOptions();
+  @Mixin private DrillOptions drill = new DrillOptions();
+  @Mixin private ClusterOptions local = new ClusterOptions();
+  @Mixin private AccessOptions remote = new AccessOptions();
+
+  @Option(
+      names = "--search",
+      description = "Find the highest query rate with p99 <= 50 ms and p99.9 <= 200 ms.")
+  private boolean search;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "This load machine's number, from 0, and how many there are (0/1).")
+  private String part = "0/1";
+
+  @Option(
+      names = "--meet",
+      paramLabel = "HOST:PORT",
+      description = "Where part 0 listens for the other parts.")
+  private @Nullable String meet;
+
+  @Option(
+      names = "--timeline",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "Also print a line this often.")
+  Duration timelineEvery = Duration.ZERO;
+
+  @Option(
+      names = "--json",
+      paramLabel = "FILE",
+      description = "Also write every figure to this file.")
+  private @Nullable Path json;
+
+  @Override
+  public Integer call() throws Exception {
+    PrintWriter out = spec.commandLine().getOut();
+    Report report = measure(out);
+    if (json != null) {
+      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(json, report);
+    }
+    report.verdict().examples().forEach(example -> out.println("WRONG: " + example));
+    out.println("\n" + report.summary());
+    return report.verdict().wrong() == 0 ? 0 : 1;
+  }
+
+  /** Runs the benchmark that the options describe, and writes its progress to {@code log}. */
+  public Report measure(PrintWriter log) throws Exception {
+    boolean ownCluster = remote.urls.isEmpty();
+    if (!ownCluster && drill.drills.stream().anyMatch(Drills.Drill::needsLocalCluster)) {
+      throw new IllegalArgumentException("the kill, pause and empty drills cannot take --url");
+    }
+    try (Meeting meeting = meeting(ownCluster);
+        LocalCluster cluster = ownCluster ? local.start() : null) {
+      List<URI> urls = cluster == null ? remote.urls : cluster.awaitNodes();
+      if (local.loadCores != null) {
+        Processes.pinSelf(local.loadCores);
+      }
+      workload.fleet.seed = meeting.agree(workload.fleet.seed);
+      Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
+      String dataset = "kestrel-" + plan.startMillis();
+      log.printf("seed %d, dataset %s%n", plan.world().seed(), dataset);
+      Access access = remote.access(urls, dataset);
+      try (var target = new HttpTarget(access, remote.connections);
+          var api = new Api(access)) {
+        var traffic = new Traffic(target, workload.patience());
+        return drive(plan, traffic, api, meeting, cluster, log);
+      }
+    }
+  }
+
+  private Meeting meeting(boolean ownCluster) throws IOException {
+    if (!part.matches("\\d{1,4}/\\d{1,4}") || (ownCluster && !part.equals("0/1"))) {
+      throw new IllegalArgumentException("--part looks like 0/3 and needs --url, not " + part);
+    }
+    String[] numbers = part.split("/", -1);
+    return new Meeting(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), meet);
+  }
+
+  private Report drive(
+      Plan plan,
+      Traffic traffic,
+      Api api,
+      Meeting meeting,
+      @Nullable LocalCluster cluster,
+      PrintWriter log)
+      throws Exception {
+    List<Step> rates = workload.steps(plan);
+    Monitor monitor = meeting.leads() ? new Probe(api, traffic.balancer()) : Monitor.NONE;
+    var run = new Run(plan, traffic, monitor, meeting, log);
+    Run.Preload preload = run.preload();
+    var timeline = new Timeline(traffic, monitor, timelineEvery, log);
+    if (workload.warmUp.isPositive()) {
+      run.step(workload.warmUp(plan));
+    }
+    var steps = new ArrayList<StepResult>();
+    if (search) {
+      steps.addAll(run.search(rates.getFirst(), Goal.KESTREL));
+    } else if (workload.duration.isPositive()) {
+      for (Step step : rates) {
+        steps.add(run.step(step));
+      }
+    }
+    var drills = new Drills(run, api, cluster, drill.settings(), rates.getFirst());
+    var drilled = new ArrayList<StepResult>();
+    for (Drills.Drill each : drill.drills) {
+      for (Step step : drills.steps(each)) {
+        drilled.add(run.step(step));
+      }
+    }
+    List<Timeline.Moment> moments = timeline.stop();
+    run.stopFeed();
+    long checkNanos = Clock.nanos();
+    Verdict verdict = run.check();
+    return new Report(
+        Report.FORMAT,
+        plan.world().seed(),
+        traffic.target().nodes(),
+        plan.cars(),
+        Goal.KESTREL,
+        preload,
+        steps,
+        drilled,
+        moments,
+        verdict,
+        Clock.secondsSince(checkNanos));
+  }
+}

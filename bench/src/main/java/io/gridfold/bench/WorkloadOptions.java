@@ -1,0 +1,168 @@
+package io.gridfold.bench;
+
+import io.gridfold.bench.load.Traffic;
+import io.gridfold.bench.run.Plan;
+import io.gridfold.bench.run.Step;
+import io.gridfold.bench.workload.QueryMix;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that shape a benchmark's load, whatever store takes it. */
+public final class WorkloadOptions {
+  private static final double KESTREL_QUERIES_PER_SECOND = 2_000;
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(6);
+
+  @Mixin public FleetOptions fleet = new FleetOptions();
+
+  @Option(
+      names = "--scale",
+      paramLabel = "N",
+      description = "Times 2 million cars and 2,000 queries a second (1).")
+  private double scale = 1;
+
+  @Option(
+      names = "--queries",
+      split = ",",
+      paramLabel = "RATE",
+      description = "Queries a second, a step for each (2000 times the scale).")
+  private List<Double> queryRates = new ArrayList<>();
+
+  @Option(
+      names = "--feed",
+      split = ",",
+      paramLabel = "RATE",
+      description = "Readings a second, a step for each; no fewer than the scale gives.")
+  private List<Double> feedRates = new ArrayList<>();
+
+  @Option(
+      names = "--preload",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "How much of the feed is stored first (19m).")
+  Duration preload = Duration.ofMinutes(19);
+
+  @Option(
+      names = "--history",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "Also store sparser readings over this long before that (0).")
+  Duration history = Duration.ZERO;
+
+  @Option(
+      names = "--history-readings",
+      paramLabel = "N",
+      description = "How many (1e9 times the scale).")
+  private double historyReadings;
+
+  @Option(
+      names = "--warm-up",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "Untimed load before the first step (30s).")
+  Duration warmUp = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--settle",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "The untimed start of each step (2s).")
+  Duration settle = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--duration",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "The timed length of each step (1m); 0 leaves only the drills.")
+  Duration duration = Duration.ofMinutes(1);
+
+  @Option(
+      names = "--window",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "The trailing window (10m).")
+  Duration window = Duration.ofMinutes(10);
+
+  @Option(
+      names = "--mix",
+      split = ",",
+      paramLabel = "WEIGHT",
+      description = "The weights of street, district, city and region boxes (50,35,14,1).")
+  private List<Double> mix = new ArrayList<>();
+
+  @Option(
+      names = "--saved",
+      paramLabel = "SHARE",
+      description = "The share of queries on saved boxes (0.7).")
+  private double saved = 0.7;
+
+  @Option(
+      names = "--series",
+      paramLabel = "SHARE",
+      description = "The share of queries that are sliding series (0.1).")
+  private double series = 0.1;
+
+  @Option(
+      names = "--check",
+      paramLabel = "N",
+      description = "About how many answers of each step are checked (100).")
+  private int checks = 100;
+
+  @Option(
+      names = "--write-timeout",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "When a write is sent to another node (2s).")
+  Duration writeTimeout = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--slow-write",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "From when a write may be in a cut before its own (25ms).")
+  Duration slowWrite = Duration.ofMillis(25);
+
+  public Plan plan(int nodes, long startMillis) {
+    return new Plan(
+        fleet.world(scale),
+        new QueryMix.Settings(
+            mix.isEmpty() ? List.of(50.0, 35.0, 14.0, 1.0) : mix, saved, series, window.toMillis()),
+        fleet.feed(nodes, true),
+        FleetOptions.cars(scale),
+        startMillis,
+        preload,
+        history,
+        Math.round(historyReadings > 0 ? historyReadings : 1e9 * scale),
+        settle,
+        checks);
+  }
+
+  public Traffic.Patience patience() {
+    return new Traffic.Patience(QUERY_TIMEOUT, writeTimeout, slowWrite);
+  }
+
+  /** A step for each pair of a feed rate and a query rate. */
+  public List<Step> steps(Plan plan) {
+    var steps = new ArrayList<Step>();
+    for (double feed : feedRates.isEmpty() ? List.of(plan.readingsPerSecond()) : feedRates) {
+      if (feed < plan.readingsPerSecond()) {
+        throw new IllegalArgumentException(
+            "--feed %.0f is below the %.0f readings a second of --scale %s"
+                .formatted(feed, plan.readingsPerSecond(), scale));
+      }
+      for (double queries :
+          queryRates.isEmpty() ? List.of(KESTREL_QUERIES_PER_SECOND * scale) : queryRates) {
+        steps.add(new Step("step", queries, feed, Step.Event.waiting(duration)));
+      }
+    }
+    return steps;
+  }
+
+  /** At the first step's query rate and the plan's own feed rate. */
+  public Step warmUp(Plan plan) {
+    double queries = steps(plan).getFirst().queriesPerSecond();
+    return new Step("warm-up", queries, plan.readingsPerSecond(), Step.Event.waiting(warmUp));
+  }
+}

@@ -1,0 +1,132 @@
+package io.gridfold.bench.cluster;
+
+import io.gridfold.bench.http.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A cluster started with {@code gridfold local}, whose nodes can be killed, paused and emptied. It
+ * ends when it is closed or when this JVM exits.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private final Path dir;
+  private final boolean temporary;
+  private final Process launcher;
+  private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private List<JsonNode> nodes = List.of();
+  private boolean closed;
+
+  /**
+   * Starts the launcher. Without a folder it makes one, and deletes it at the end.
+   *
+   * @param build whether the launcher may build its checkout first
+   */
+  public LocalCluster(Path launcherPath, boolean build, @Nullable Path folder, List<String> options)
+      throws IOException {
+    temporary = folder == null;
+    dir = folder == null ? Files.createTempDirectory("gridfold-bench") : folder;
+    if (Files.exists(dir.resolve("nodes.json"))) {
+      throw new IOException(dir + " holds a cluster already; a benchmark needs a new folder");
+    }
+    Files.createDirectories(dir);
+    var command = new ArrayList<>(List.of(launcherPath.toString(), "local", "--dir", "" + dir));
+    command.addAll(options);
+    launcher = spawn(command, build);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Waits until every node serves, and gives their URLs. */
+  public List<URI> awaitNodes() throws IOException, InterruptedException {
+    Path list = dir.resolve("nodes.json");
+    while (!Files.exists(list) || !Files.readString(list).strip().endsWith("]")) {
+      if (launcher.waitFor(100, TimeUnit.MILLISECONDS)) {
+        throw new IOException("the cluster did not start:\n" + Files.readString(log()));
+      }
+    }
+    nodes = Json.MAPPER.readTree(list).valueStream().toList();
+    for (int i = 0; i < nodes.size(); i++) {
+      processes.put(i, ProcessHandle.of(nodes.get(i).required("pid").longValue()).orElseThrow());
+    }
+    return nodes.stream().map(node -> URI.create(node.required("url").stringValue())).toList();
+  }
+
+  public void kill(int node) {
+    end(process(node));
+  }
+
+  public void pause(int node) throws IOException, InterruptedException {
+    Processes.signal("STOP", process(node));
+  }
+
+  public void resume(int node) throws IOException, InterruptedException {
+    Processes.signal("CONT", process(node));
+  }
+
+  public void empty(int node) throws IOException {
+    Path folder = Path.of(nodes.get(node).required("dir").stringValue());
+    Processes.deleteTree(folder);
+    Files.createDirectories(folder);
+  }
+
+  public void restart(int node) throws IOException {
+    var command = nodes.get(node).required("command").valueStream().map(JsonNode::stringValue);
+    processes.put(node, spawn(command.toList(), false).toHandle());
+  }
+
+  public boolean alive(int node) {
+    return process(node).isAlive();
+  }
+
+  public Path log() {
+    return dir.resolve("cluster.log");
+  }
+
+  private ProcessHandle process(int node) {
+    return Objects.requireNonNull(processes.get(node));
+  }
+
+  private Process spawn(List<String> command, boolean build) throws IOException {
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    if (!build) {
+      builder.environment().put("GRIDFOLD_NO_BUILD", "1");
+    }
+    return builder.redirectOutput(Redirect.appendTo(log().toFile())).start();
+  }
+
+  private static void end(ProcessHandle process) {
+    process.destroyForcibly();
+    process.onExit().join();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    Stream.concat(launcher.descendants(), processes.values().stream())
+        .toList()
+        .forEach(LocalCluster::end);
+    end(launcher.toHandle());
+    try {
+      if (temporary) {
+        Processes.deleteTree(dir);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.gridfold.bench.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.ChannelHealthChecker;
+import io.netty.channel.pool.FixedChannelPool;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kept-alive connections to one node, opened as they are needed, each with one request at a time.
+ * One event loop owns them, and any thread may send.
+ */
+final class Connections {
+  private static final int MOST_REPLY_BYTES = 1 << 20;
+  private static final int MOST_WAITING = 100_000;
+  private static final int WAIT_MILLIS = 10_000;
+
+  /** The client closes an idle connection first, so that no request races the server's close. */
+  private static final int IDLE_SECONDS = 15;
+
+  record Response(int status, byte[] body) {}
+
+  private final Access access;
+  private final URI url;
+  private final int port;
+  private final EventLoop loop;
+  private final FixedChannelPool pool;
+
+  Connections(Access access, URI url, EventLoop loop, int most) {
+    this.access = access;
+    this.url = url;
+    this.port = url.getPort() >= 0 ? url.getPort() : secure() ? 443 : 80;
+    this.loop = loop;
+    var bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, WAIT_MILLIS)
+            .remoteAddress(url.getHost(), port);
+    var handler =
+        new AbstractChannelPoolHandler() {
+          @Override
+          public void channelCreated(Channel channel) {
+            prepare(channel);
+          }
+        };
+    this.pool =
+        new FixedChannelPool(
+            bootstrap,
+            handler,
+            ChannelHealthChecker.ACTIVE,
+            FixedChannelPool.AcquireTimeoutAction.FAIL,
+            WAIT_MILLIS,
+            most,
+            MOST_WAITING);
+  }
+
+  private boolean secure() {
+    return "https".equals(url.getScheme());
+  }
+
+  private void prepare(Channel channel) {
+    if (secure()) {
+      SSLEngine engine = access.tls().createSSLEngine(url.getHost(), port);
+      engine.setUseClientMode(true);
+      var parameters = engine.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      engine.setSSLParameters(parameters);
+      channel.pipeline().addLast(new SslHandler(engine));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, 0, IDLE_SECONDS),
+            new HttpClientCodec(),
+            new HttpObjectAggregator(MOST_REPLY_BYTES),
+            new Receiver());
+  }
+
+  /** The body, which is CSV, is made on the event loop once a connection is free. */
+  CompletableFuture<Response> send(
+      HttpMethod method, String path, Supplier<ByteBuf> body, Duration timeout) {
+    var response = new CompletableFuture<Response>();
+    loop.execute(() -> {
+      Runnable expire =
+          () -> response.completeExceptionally(new TimeoutException("no reply in time"));
+      var timer = loop.schedule(expire, timeout.toNanos(), TimeUnit.NANOSECONDS);
+      var _ = response.whenComplete((_, _) -> timer.cancel(false));
+      var acquired = pool.acquire();
+      var _ =
+          acquired.addListener(_ -> {
+            if (!acquired.isSuccess()) {
+              response.completeExceptionally(acquired.cause());
+            } else if (response.isDone()) {
+              var _ = pool.release(acquired.getNow());
+            } else {
+              exchange(acquired.getNow(), request(method, path, body.get()), response);
+            }
+          });
+    });
+    return response;
+  }
+
+  private DefaultFullHttpRequest request(HttpMethod method, String path, ByteBuf body) {
+    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, body);
+    request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
+    access.headers().forEach(request.headers()::set);
+    if (body.isReadable()) {
+      request.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/csv");
+      HttpUtil.setContentLength(request, body.readableBytes());
+    }
+    return request;
+  }
+
+  private void exchange(Channel channel, Object request, CompletableFuture<Response> response) {
+    var _ =
+        response.whenComplete((_, failure) -> {
+          if (failure != null) {
+            var _ = channel.close();
+          }
+          // A task of its own, so that a long queue of waiting requests is no deep recursion.
+          loop.execute(() -> {
+            var _ = pool.release(channel);
+          });
+        });
+    Receiver receiver = channel.pipeline().get(Receiver.class);
+    // A closed channel has no handlers left, and the write fails.
+    if (receiver != null) {
+      receiver.waiting = response;
+    }
+    var _ =
+        channel
+            .writeAndFlush(request)
+            .addListener(written -> {
+              if (!written.isSuccess()) {
+                response.completeExceptionally(written.cause());
+              }
+            });
+  }
+
+  private static final class Receiver extends SimpleChannelInboundHandler<FullHttpResponse> {
+    @Nullable CompletableFuture<Response> waiting;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse reply) {
+      if (waiting != null) {
+        waiting.complete(
+            new Response(reply.status().code(), ByteBufUtil.getBytes(reply.content())));
+      }
+      if (!HttpUtil.isKeepAlive(reply)) {
+        var _ = context.close();
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof IdleStateEvent && (waiting == null || waiting.isDone())) {
+        var _ = context.close();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      exceptionCaught(context, new IOException("the connection was closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (waiting != null) {
+        waiting.completeExceptionally(cause);
+      }
+      var _ = context.close();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.gridfold.bench.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.gridfold.bench.workload.Batch;
+import io.gridfold.bench.workload.Reading;
+import io.gridfold.bench.workload.Text;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+
+/** Writes batches as CSV with RFC 3339 times. One thread owns it. */
+final class Csv {
+  private static final byte[] HEADER = "sensor,time,lat,lon,value\n".getBytes(US_ASCII);
+  private static final int DAY_MILLIS = 86_400_000;
+
+  private final Text text = new Text();
+  private long day = -1;
+  private byte[] date = {};
+
+  /** The bytes hold until the next call. */
+  ByteBuffer format(Batch batch) {
+    text.clear();
+    text.put(HEADER);
+    batch.forEach(this::row);
+    return text.bytes();
+  }
+
+  private void row(Reading reading) {
+    text.id(reading.sensor()).put(',');
+    time(reading.timeMillis());
+    degrees(reading.latE7());
+    degrees(reading.lonE7());
+    text.number(reading.speedTenths() / 10).put('.').digits(reading.speedTenths(), 1).put('\n');
+  }
+
+  private void time(long timeMillis) {
+    if (timeMillis / DAY_MILLIS != day) {
+      day = timeMillis / DAY_MILLIS;
+      date = (LocalDate.ofEpochDay(day) + "T").getBytes(US_ASCII);
+    }
+    int millis = (int) (timeMillis % DAY_MILLIS);
+    text.put(date).digits(millis / 3_600_000, 2).put(':').digits(millis / 60_000 % 60, 2).put(':');
+    text.digits(millis / 1_000 % 60, 2).put('.').digits(millis, 3).put('Z').put(',');
+  }
+
+  private void degrees(int e7) {
+    if (e7 < 0) {
+      text.put('-');
+    }
+    text.number(Math.abs(e7) / 10_000_000).put('.').digits(Math.abs(e7), 7).put(',');
+  }
+}

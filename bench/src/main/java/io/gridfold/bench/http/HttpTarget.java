@@ -1,0 +1,133 @@
+package io.gridfold.bench.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gridfold.bench.load.Reply;
+import io.gridfold.bench.load.Target;
+import io.gridfold.bench.workload.Batch;
+import io.gridfold.bench.workload.Query;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * A Gridfold cluster, over HTTP/1.1. Writes and queries have event loops of their own, so that
+ * making CSV never delays a query. With many nodes, each is served by one loop of each kind.
+ */
+public final class HttpTarget implements Target, AutoCloseable {
+  private static final ThreadLocal<Csv> CSV = ThreadLocal.withInitial(Csv::new);
+  private static final int MOST_LOOPS = 8;
+
+  /** The event loops for one kind of request, and their connections to each node. */
+  private record Lanes(EventLoopGroup group, List<List<Connections>> byNode) {
+    static Lanes open(String name, Access access, int connectionsPerNode) {
+      int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_LOOPS);
+      var group =
+          new MultiThreadIoEventLoopGroup(
+              loops, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+      int loopsPerNode = access.urls().size() >= 4 * loops ? 1 : loops;
+      int most = Math.ceilDiv(connectionsPerNode, loopsPerNode);
+      return new Lanes(
+          group,
+          access.urls().stream()
+              .map(url -> lanes(access, url, group, loopsPerNode, most))
+              .toList());
+    }
+
+    private static List<Connections> lanes(
+        Access access, URI url, EventLoopGroup group, int loops, int most) {
+      return Stream.generate(() -> new Connections(access, url, group.next(), most))
+          .limit(loops)
+          .toList();
+    }
+
+    Connections to(int node) {
+      List<Connections> lanes = byNode.get(node);
+      return lanes.get(ThreadLocalRandom.current().nextInt(lanes.size()));
+    }
+  }
+
+  private final Access access;
+  private final Lanes writes;
+  private final Lanes queries;
+
+  /** Opens up to {@code connectionsPerNode} for writes, and as many for queries. */
+  public HttpTarget(Access access, int connectionsPerNode) {
+    this.access = access;
+    this.writes = Lanes.open("writes", access, connectionsPerNode);
+    this.queries = Lanes.open("queries", access, connectionsPerNode);
+  }
+
+  @Override
+  public int nodes() {
+    return access.urls().size();
+  }
+
+  @Override
+  public CompletableFuture<Reply> write(int node, Batch batch, Duration timeout) {
+    return writes
+        .to(node)
+        .send(HttpMethod.POST, access.path("readings"), () -> csv(batch), timeout)
+        .thenApply(response -> acknowledgement(response, batch))
+        .exceptionally(HttpTarget::silent);
+  }
+
+  @Override
+  public CompletableFuture<Reply> query(int node, Query query, Duration timeout) {
+    String series =
+        query.series()
+            ? "&window=" + query.windowMillis() + "ms&step=" + Query.STEP_MILLIS + "ms"
+            : "";
+    String range = "&from=now-" + query.spanMillis() + "ms&to=now";
+    String path = access.path("aggregate?bbox=" + query.box().bbox() + range + series);
+    return queries
+        .to(node)
+        .send(HttpMethod.GET, path, () -> Unpooled.EMPTY_BUFFER, timeout)
+        .thenApply(HttpTarget::reply)
+        .exceptionally(HttpTarget::silent);
+  }
+
+  private static ByteBuf csv(Batch batch) {
+    ByteBuffer bytes = CSV.get().format(batch);
+    return ByteBufAllocator.DEFAULT.ioBuffer(bytes.remaining()).writeBytes(bytes);
+  }
+
+  private static Reply acknowledgement(Connections.Response response, Batch batch) {
+    if (response.status() == 200 && Json.number(response.body(), "accepted") != batch.rows()) {
+      return new Reply.Failed(
+          400, batch.rows() + " rows got " + new String(response.body(), UTF_8));
+    }
+    return reply(response);
+  }
+
+  private static Reply reply(Connections.Response response) {
+    byte[] body = response.body();
+    return response.status() == 200
+        ? new Reply.Done(Json.number(body, "cut"), () -> Json.windows(body))
+        : new Reply.Failed(response.status(), response.status() + " " + new String(body, UTF_8));
+  }
+
+  private static Reply silent(Throwable failure) {
+    return new Reply.Failed(Reply.Failed.SILENT, String.valueOf(failure.getMessage()));
+  }
+
+  @Override
+  public void close() {
+    for (Lanes lanes : List.of(writes, queries)) {
+      var _ = lanes.group().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
+}

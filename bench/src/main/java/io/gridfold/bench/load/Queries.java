@@ -1,0 +1,112 @@
+package io.gridfold.bench.load;
+
+import io.gridfold.bench.oracle.Answer;
+import io.gridfold.bench.workload.Query;
+import io.gridfold.bench.workload.QueryMix;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * Sends queries when they are due, however many are still unanswered, and times each from then. Any
+ * thread may use it.
+ */
+public final class Queries {
+  public static final String NODE = "node ";
+  private static final long SLOW_NANOS = 200_000_000;
+
+  private final Traffic traffic;
+  private final Sampler sampler;
+  private final List<String> nodeNames;
+  private final AtomicLong unanswered = new AtomicLong();
+  private final AtomicLong lastSlowEndNanos = new AtomicLong();
+
+  public Queries(Traffic traffic, Sampler sampler) {
+    this.traffic = traffic;
+    this.sampler = sampler;
+    this.nodeNames = IntStream.range(0, traffic.target().nodes()).mapToObj(i -> NODE + i).toList();
+  }
+
+  /** Sends the mix with Poisson arrivals, until the thread is interrupted. */
+  public void run(QueryMix mix, double perSecond) throws InterruptedException {
+    var random = ThreadLocalRandom.current();
+    long dueNanos = Clock.nanos();
+    while (perSecond > 0) {
+      dueNanos += (long) (random.nextExponential() * 1e9 / perSecond);
+      Query query = mix.next(dueNanos / 1_000_000, random);
+      Clock.sleepUntil(dueNanos);
+      send(query, dueNanos, traffic.tallies());
+    }
+  }
+
+  public void send(Query query, long dueNanos, List<Tally> tallies) {
+    int node = traffic.balancer().pick();
+    long floorCut = traffic.highestCut();
+    long sentNanos = Clock.nanos();
+    tallies.forEach(tally -> tally.time(sentNanos - dueNanos, Tally.SEND_DELAYS));
+    unanswered.incrementAndGet();
+    var _ =
+        traffic
+            .target()
+            .query(node, query, traffic.patience().query())
+            .thenAccept(reply -> {
+              long nanos = Clock.nanos() - dueNanos;
+              switch (reply) {
+                case Reply.Done done -> {
+                  traffic.sawCut("a query", node, floorCut, done.cut());
+                  sample(query, dueNanos / 1_000_000, nanos, done);
+                }
+                case Reply.Failed failed -> traffic.failed(node, failed);
+              }
+              if (traffic.balancer().healthySince(node, sentNanos)) {
+                count(query, node, nanos, reply, tallies);
+              }
+              unanswered.decrementAndGet();
+            });
+  }
+
+  private void sample(Query query, long askedMillis, long nanos, Reply.Done done) {
+    sampler.offer(
+        query,
+        nanos > SLOW_NANOS || traffic.troubled(),
+        () -> new Answer(query, askedMillis, done.cut(), done.windows().get()));
+  }
+
+  private void count(Query query, int node, long nanos, Reply reply, List<Tally> tallies) {
+    long counted = nanos;
+    if (reply instanceof Reply.Failed failed) {
+      counted = Math.max(nanos, traffic.patience().query().toNanos());
+      String how = failed.status() == Reply.Failed.SILENT ? "no reply" : "" + failed.status();
+      for (Tally tally : tallies) {
+        tally.add(Tally.MISSES, 1);
+        tally.add(Tally.MISSES + ": " + how, 1);
+        tally.add(nodeNames.get(node), 1);
+      }
+    }
+    if (counted > SLOW_NANOS) {
+      lastSlowEndNanos.accumulateAndGet(Clock.nanos(), Math::max);
+    }
+    for (Tally tally : tallies) {
+      tally.time(
+          counted,
+          Tally.QUERIES,
+          query.size().name().toLowerCase(Locale.ROOT),
+          query.saved() ? "saved" : "new",
+          query.series() ? "series" : "plain",
+          nodeNames.get(node));
+    }
+  }
+
+  /** When the last query that missed or took over 200 ms ended; 0 if none has. */
+  public long lastSlowEndNanos() {
+    return lastSlowEndNanos.get();
+  }
+
+  public void awaitAnswers() throws InterruptedException {
+    while (unanswered.get() > 0) {
+      Thread.sleep(5);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.gridfold.bench.load;
+
+import io.gridfold.bench.oracle.Answer;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** How one attempt ended. */
+public sealed interface Reply {
+  /**
+   * It worked.
+   *
+   * @param windows reads a query's windows; called only for the answers that are checked
+   */
+  record Done(long cut, Supplier<List<Answer.Window>> windows) implements Reply {}
+
+  /**
+   * It did not.
+   *
+   * @param status the HTTP status, or {@link #SILENT}
+   */
+  record Failed(int status, String cause) implements Reply {
+    /** No reply came. */
+    public static final int SILENT = 0;
+
+    boolean overloaded() {
+      return status == 429;
+    }
+
+    /** Whether sending it again would get the same reply. */
+    boolean permanent() {
+      return status >= 400 && status < 500 && status != 408 && !overloaded();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.gridfold.bench.load;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** Named latencies and counts, which add up over load machines. Any thread may use it. */
+public final class Tally {
+  public static final String QUERIES = "all";
+  public static final String ACKS = "ack";
+  public static final String ACK_GAPS = "ack gap";
+  public static final String SEND_DELAYS = "send delay";
+  public static final String ROWS = "rows";
+  public static final String MISSES = "misses";
+  public static final String RETRIES = "retries";
+
+  /** A tally as it travels between load machines. */
+  public record Encoded(Map<String, byte[]> latencies, Map<String, Long> counts) {}
+
+  /** A summary of one latency, to within 1%. */
+  public record Spread(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {}
+
+  private final Map<String, Histogram> latenciesMicros = new HashMap<>();
+  private final Map<String, Long> counts = new HashMap<>();
+
+  public synchronized void time(long nanos, String... names) {
+    for (String name : names) {
+      histogram(name).recordValue(Math.max(0, nanos / 1_000));
+    }
+  }
+
+  public synchronized void add(String name, long amount) {
+    counts.merge(name, amount, Long::sum);
+  }
+
+  public synchronized long count(String name) {
+    return counts.getOrDefault(name, 0L);
+  }
+
+  public synchronized Map<String, Long> counts() {
+    return new TreeMap<>(counts);
+  }
+
+  public synchronized Spread spread(String name) {
+    Histogram micros = histogram(name);
+    return new Spread(
+        micros.getTotalCount(),
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getValueAtPercentile(99.9) / 1e3,
+        micros.getMaxValue() / 1e3);
+  }
+
+  public synchronized Map<String, Spread> spreads() {
+    var spreads = new TreeMap<String, Spread>();
+    latenciesMicros.keySet().forEach(name -> spreads.put(name, spread(name)));
+    return spreads;
+  }
+
+  public synchronized Encoded encode() {
+    var encoded = new HashMap<String, byte[]>();
+    latenciesMicros.forEach((name, histogram) -> {
+      var buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+      int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+      encoded.put(name, Arrays.copyOf(buffer.array(), length));
+    });
+    return new Encoded(encoded, counts());
+  }
+
+  public synchronized void absorb(Encoded other) {
+    other.counts().forEach(this::add);
+    other.latencies().forEach((name, bytes) -> histogram(name).add(decode(bytes)));
+  }
+
+  private static Histogram decode(byte[] bytes) {
+    try {
+      return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0);
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("a load machine sent a damaged histogram", e);
+    }
+  }
+
+  private Histogram histogram(String name) {
+    return latenciesMicros.computeIfAbsent(name, _ -> new Histogram(2));
+  }
+}

@@ -1,0 +1,18 @@
+package io.gridfold.bench.load;
+
+import io.gridfold.bench.workload.Batch;
+import io.gridfold.bench.workload.Query;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A store under load. Any thread may call it, no call blocks, and every future completes normally
+ * at about its time-out at the latest.
+ */
+public interface Target {
+  int nodes();
+
+  CompletableFuture<Reply> write(int node, Batch batch, Duration timeout);
+
+  CompletableFuture<Reply> query(int node, Query query, Duration timeout);
+}

@@ -1,0 +1,93 @@
+package io.gridfold.bench.load;
+
+import io.gridfold.bench.workload.Batch;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** One request, sent to node after node until it is acknowledged. One attempt owns it at a time. */
+final class Write {
+  private static final long LONGEST_PAUSE_MILLIS = 250;
+
+  /**
+   * How a request ended.
+   *
+   * @param doubtful whether an earlier attempt may have put it into an earlier cut
+   */
+  record Acknowledgement(long cut, boolean doubtful) {}
+
+  private final Traffic traffic;
+  private final Batch batch;
+  private final Duration timeout;
+  private final BooleanSupplier abandoned;
+  private final List<Tally> tallies;
+  private final long floorCut;
+  private final long sentNanos = Clock.nanos();
+  private final CompletableFuture<Acknowledgement> outcome = new CompletableFuture<>();
+  private int failures;
+  private volatile boolean metDrill;
+
+  Write(Traffic traffic, Batch batch, Duration timeout, BooleanSupplier abandoned) {
+    this.traffic = traffic;
+    this.batch = batch;
+    this.timeout = timeout;
+    this.abandoned = abandoned;
+    this.tallies = traffic.tallies();
+    this.floorCut = traffic.highestCut();
+  }
+
+  /** A cut that existed before the first attempt, and so cannot hold this request. */
+  long floorCut() {
+    return floorCut;
+  }
+
+  /** Fails if the store says that the request itself is wrong, or if it is abandoned. */
+  CompletableFuture<Acknowledgement> send() {
+    traffic.unfinished().add(this);
+    attempt();
+    return outcome.whenComplete((_, _) -> traffic.unfinished().remove(this));
+  }
+
+  long sentNanos() {
+    return sentNanos;
+  }
+
+  /** Counts the time until now, unless part of it was spent on a node that a drill had hit. */
+  void timeSince(long dueNanos) {
+    if (!metDrill) {
+      long nanos = Clock.nanos() - dueNanos;
+      tallies.forEach(tally -> tally.time(nanos, Tally.ACKS));
+    }
+  }
+
+  private void attempt() {
+    int node = traffic.balancer().pick();
+    var _ = traffic.target().write(node, batch, timeout).thenAccept(reply -> ended(node, reply));
+  }
+
+  private void ended(int node, Reply reply) {
+    metDrill |= !traffic.balancer().healthySince(node, sentNanos);
+    switch (reply) {
+      case Reply.Done done -> {
+        traffic.sawCut("a write", node, floorCut, done.cut());
+        traffic.acknowledged(batch.slots());
+        boolean slow = Clock.nanos() - sentNanos >= traffic.patience().slowWrite().toNanos();
+        outcome.complete(new Acknowledgement(done.cut(), failures > 0 || slow));
+      }
+      case Reply.Failed failed when failed.permanent() || abandoned.getAsBoolean() ->
+          outcome.completeExceptionally(
+              new IllegalStateException("a write was refused: " + failed.cause()));
+      case Reply.Failed failed -> {
+        traffic.failed(node, failed);
+        traffic.tallies().forEach(tally -> tally.add(Tally.RETRIES, 1));
+        long pauseMillis =
+            Math.min(LONGEST_PAUSE_MILLIS, 25L * (failed.overloaded() ? failures + 1 : failures));
+        failures++;
+        CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS)
+            .execute(this::attempt);
+      }
+    }
+  }
+}

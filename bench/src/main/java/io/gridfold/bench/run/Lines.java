@@ -1,0 +1,119 @@
+package io.gridfold.bench.run;
+
+import static java.util.stream.Collectors.joining;
+
+import io.gridfold.bench.load.Queries;
+import io.gridfold.bench.load.Tally;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** Results as short lines of text. */
+public final class Lines {
+  static final String LEGEND = "latencies are p50/p99/p99.9/max in ms";
+  private static final List<String> KINDS =
+      List.of("new", "saved", "plain", "series", "street", "district", "city", "region");
+  private static final int WORST_NODES = 3;
+
+  private Lines() {}
+
+  /** Three significant digits, with M for millions. */
+  public static String number(double value) {
+    if (!Double.isFinite(value)) {
+      return "" + value;
+    }
+    if (value >= 1e6) {
+      return number(value / 1e6) + "M";
+    }
+    return new BigDecimal(value).round(new MathContext(3)).stripTrailingZeros().toPlainString();
+  }
+
+  public static String spread(Tally.Spread spread) {
+    return String.join(
+        "/",
+        millis(spread.p50Ms()),
+        millis(spread.p99Ms()),
+        millis(spread.p999Ms()),
+        millis(spread.maxMs()));
+  }
+
+  private static String millis(double value) {
+    return number(Math.rint(value * 10) / 10);
+  }
+
+  static String figures(Map<String, Double> figures) {
+    return figures.entrySet().stream()
+        .map(figure -> figure.getKey() + " " + number(figure.getValue()))
+        .collect(joining(", "));
+  }
+
+  static String step(StepResult step) {
+    Double lag = step.cluster().get("lag_p99_ms");
+    return "%s: %s q/s %s, %d missed; %s rows/s%s ack %s, stall %s%s%s"
+        .formatted(
+            step.name(),
+            number(step.answeredPerSecond()),
+            spread(step.latency(Tally.QUERIES)),
+            step.count(Tally.MISSES),
+            number(step.acknowledgedPerSecond()),
+            step.heldFeed() ? "" : " (of " + number(step.feedRate()) + ")",
+            spread(step.latency(Tally.ACKS)),
+            millis(step.latency(Tally.ACK_GAPS).maxMs()),
+            lag != null ? "; lag p99 " + number(lag) : "",
+            step.note().isEmpty() ? "" : "; " + step.note());
+  }
+
+  static String details(StepResult step) {
+    String kinds =
+        KINDS.stream()
+            .filter(kind -> step.latency(kind).count() > 0)
+            .map(kind -> kind + " " + spread(step.latency(kind)))
+            .collect(joining(", "));
+    String misses =
+        step.counts().entrySet().stream()
+            .filter(count -> count.getKey().startsWith(Tally.MISSES + ":"))
+            .map(count -> ", " + count.getKey() + " x" + count.getValue())
+            .collect(joining());
+    return "  %s\n  %s\n  cluster: %s\n  load: %s cores, send delay %s, %d write retries%s"
+        .formatted(
+            kinds,
+            nodes(step),
+            figures(step.cluster()),
+            number(step.loadCores()),
+            spread(step.latency(Tally.SEND_DELAYS)),
+            step.count(Tally.RETRIES),
+            misses);
+  }
+
+  /** The slowest nodes, and the nodes with no miss taken together. */
+  private static String nodes(StepResult step) {
+    List<String> slowestFirst =
+        step.latencies().keySet().stream()
+            .filter(key -> key.startsWith(Queries.NODE))
+            .sorted(Comparator.comparingDouble(node -> -step.latency(node).maxMs()))
+            .toList();
+    String worst =
+        slowestFirst.stream()
+            .limit(WORST_NODES)
+            .map(node ->
+                "%s %s%s"
+                    .formatted(
+                        node,
+                        spread(step.latency(node)),
+                        step.count(node) == 0 ? "" : " (" + step.count(node) + " missed)"))
+            .collect(joining(", "));
+    if (step.count(Tally.MISSES) == 0) {
+      return worst;
+    }
+    List<String> whole = slowestFirst.stream().filter(node -> step.count(node) == 0).toList();
+    return "%s; %d of %d nodes missed none, their worst p99 %s, max %s"
+        .formatted(
+            worst,
+            whole.size(),
+            slowestFirst.size(),
+            millis(whole.stream().mapToDouble(node -> step.latency(node).p99Ms()).max().orElse(0)),
+            millis(whole.stream().mapToDouble(node -> step.latency(node).maxMs()).max().orElse(0)));
+  }
+}

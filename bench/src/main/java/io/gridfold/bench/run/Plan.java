@@ -1,0 +1,34 @@
+package io.gridfold.bench.run;
+
+import io.gridfold.bench.load.Feed;
+import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.World;
+import java.time.Duration;
+
+/**
+ * The load of a run. Rates and counts are for all load machines together.
+ *
+ * @param startMillis when the run began, by part 0's clock
+ * @param preload how much of the feed before the start is loaded
+ * @param history a stretch before that, over which {@code historyReadings} are spread
+ * @param settle the untimed start of each step
+ * @param checksPerStep about how many of a step's answers are checked, and more when there is
+ *     trouble
+ */
+public record Plan(
+    World.Settings world,
+    QueryMix.Settings mix,
+    Feed.Settings feed,
+    int cars,
+    long startMillis,
+    Duration preload,
+    Duration history,
+    long historyReadings,
+    Duration settle,
+    int checksPerStep) {
+  public static final long PERIOD_MILLIS = 5_000;
+
+  public double readingsPerSecond() {
+    return cars * 1e3 / PERIOD_MILLIS;
+  }
+}

@@ -1,0 +1,91 @@
+package io.gridfold.bench.run;
+
+import io.gridfold.bench.oracle.Verdict;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Everything that a run found. It is also the JSON output.
+ *
+ * @param format the version of the JSON output
+ * @param steps the steps at steady rates, as against the {@code drills}
+ */
+public record Report(
+    int format,
+    long seed,
+    int nodes,
+    int cars,
+    Goal goal,
+    Run.Preload preload,
+    List<StepResult> steps,
+    List<StepResult> drills,
+    List<Timeline.Moment> timeline,
+    Verdict verdict,
+    double checkSeconds) {
+  public static final int FORMAT = 1;
+  private static final int MOST_CHARACTERS = 1_950;
+
+  /** The step with the highest query rate, and then feed rate, that met a goal. */
+  public static Optional<StepResult> best(List<StepResult> steps, Goal goal) {
+    return steps.stream()
+        .filter(step -> step.meets(goal))
+        .max(
+            Comparator.comparingDouble(StepResult::queryRate)
+                .thenComparingDouble(StepResult::feedRate));
+  }
+
+  /** Under 2,000 characters; the first steps' lines are left out if they do not fit. */
+  public String summary() {
+    String head =
+        "seed %d, %d nodes, %s cars; %s\npreload: %s readings in %s s, %s/s\n"
+            .formatted(
+                seed,
+                nodes,
+                Lines.number(cars),
+                Lines.LEGEND,
+                Lines.number((double) preload.readings()),
+                Lines.number(preload.seconds()),
+                Lines.number(preload.readings() / preload.seconds()));
+    var lines = new ArrayList<String>();
+    steps.forEach(step -> lines.add(Lines.step(step) + "\n"));
+    drills.forEach(drill -> lines.add(Lines.step(drill) + "\n"));
+    String tail = headline() + checked();
+    for (int leftOut = 0; ; leftOut++) {
+      String text =
+          head
+              + (leftOut == 0 ? "" : "(" + leftOut + " more steps above)\n")
+              + String.join("", lines.subList(leftOut, lines.size()))
+              + tail;
+      if (text.length() <= MOST_CHARACTERS || leftOut == lines.size()) {
+        return text;
+      }
+    }
+  }
+
+  private String headline() {
+    if (steps.isEmpty()) {
+      return "";
+    }
+    Optional<StepResult> best = best(steps, goal);
+    StepResult shown = best.orElse(steps.getLast());
+    return "%s %s: %s queries/s with %s readings/s\n%s\n"
+        .formatted(
+            best.isPresent() ? "best at" : "no step met",
+            best.isPresent() ? goal : goal + "; the last",
+            Lines.number(shown.queryRate()),
+            Lines.number(shown.feedRate()),
+            Lines.details(shown));
+  }
+
+  private String checked() {
+    return "answers checked in %s s: %d exact, %d within bounds, %d %s"
+        .formatted(
+            Lines.number(checkSeconds),
+            verdict.exact(),
+            verdict.withinBounds(),
+            verdict.wrong(),
+            verdict.wrong() == 0 ? "wrong" : "WRONG");
+  }
+}

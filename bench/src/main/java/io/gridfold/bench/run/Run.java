@@ -1,0 +1,215 @@
+package io.gridfold.bench.run;
+
+import io.gridfold.bench.cluster.Monitor;
+import io.gridfold.bench.cluster.Processes;
+import io.gridfold.bench.load.Background;
+import io.gridfold.bench.load.Clock;
+import io.gridfold.bench.load.Feed;
+import io.gridfold.bench.load.Queries;
+import io.gridfold.bench.load.Sampler;
+import io.gridfold.bench.load.Tally;
+import io.gridfold.bench.load.Traffic;
+import io.gridfold.bench.oracle.Answer;
+import io.gridfold.bench.oracle.Oracle;
+import io.gridfold.bench.oracle.Receipts;
+import io.gridfold.bench.oracle.Verdict;
+import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.World;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One benchmark against one store: {@link #preload}, any number of {@link #step}s while the feed
+ * runs on, {@link #stopFeed} and {@link #check}. Every part makes the same calls and gets the same,
+ * merged results. One thread owns it.
+ */
+public final class Run {
+  /** History that was loaded as fast as it was taken. */
+  public record Preload(long readings, double seconds) {}
+
+  record Share(
+      Tally.Encoded tally,
+      double seconds,
+      Map<String, Double> cluster,
+      double cores,
+      String note) {}
+
+  record Sent(List<Receipts> fleets) {}
+
+  private final Plan plan;
+  private final Traffic traffic;
+  private final Monitor monitor;
+  private final Meeting meeting;
+  private final PrintWriter log;
+  private final World world;
+  private final QueryMix mix;
+  private final Fleets fleets;
+  private final List<Background> liveFeeds = new ArrayList<>();
+  private final List<Supplier<Answer>> samples = new ArrayList<>();
+
+  public Run(Plan plan, Traffic traffic, Monitor monitor, Meeting meeting, PrintWriter log) {
+    this.plan = plan;
+    this.traffic = traffic;
+    this.monitor = monitor;
+    this.meeting = meeting;
+    this.log = log;
+    this.world = new World(plan.world());
+    this.mix = new QueryMix(world, plan.mix(), plan.startMillis());
+    this.fleets = new Fleets(traffic, world, meeting);
+  }
+
+  /**
+   * Sends the feed from its origin until it has caught up with the clock, and leaves it running.
+   */
+  public Preload preload() throws IOException, InterruptedException {
+    long startNanos = Clock.nanos();
+    long originMillis = plan.startMillis() - plan.preload().toMillis();
+    long historyMillis = plan.history().toMillis();
+    if (historyMillis > 0) {
+      long cars = Math.min(plan.cars(), plan.historyReadings());
+      long periodMillis = historyMillis * cars / plan.historyReadings();
+      Feed old = fleets.add(cars, periodMillis, originMillis - historyMillis, plan.feed());
+      fleets.load(old, () -> originMillis, log);
+      old.awaitHistory();
+    }
+    Feed feed = fleets.add(plan.cars(), Plan.PERIOD_MILLIS, originMillis, plan.feed());
+    fleets.load(feed, Clock::millis, log);
+    long readings = fleets.sentReadings();
+    liveFeeds.add(new Background("feed", feed::runLive));
+    feed.awaitHistory();
+    return meeting
+        .gather(new Preload(readings, Clock.secondsSince(startNanos)), Preload.class)
+        .stream()
+        .reduce((a, b) -> new Preload(a.readings + b.readings, Math.max(a.seconds, b.seconds)))
+        .orElseThrow();
+  }
+
+  public StepResult step(Step step) throws Exception {
+    long moreCars = Math.round(step.readingsPerSecond() * Plan.PERIOD_MILLIS / 1e3) - plan.cars();
+    long nowMillis = meeting.agree(Clock.millis());
+    var senders = new ArrayList<Background>();
+    if (moreCars > 0) {
+      Feed more = fleets.add(moreCars, Plan.PERIOD_MILLIS, nowMillis, plan.feed());
+      senders.add(new Background("more feed", more::runLive));
+    }
+    var sampler = new Sampler(Math.ceilDiv(plan.checksPerStep(), meeting.parts()));
+    var queries = new Queries(traffic, sampler);
+    double rate = step.queriesPerSecond() / meeting.parts();
+    senders.add(new Background("queries", () -> queries.run(mix, rate)));
+    Thread.sleep(plan.settle());
+
+    Supplier<Map<String, Double>> spending = monitor.start();
+    meeting.agree(0);
+    double cpuSeconds = Processes.cpuSeconds(ProcessHandle.current());
+    long startNanos = Clock.nanos();
+    Tally tally = traffic.openTally();
+    String note = step.event().happen(queries);
+    meeting.agree(0);
+    traffic.closeTally(tally);
+    double seconds = Clock.secondsSince(startNanos);
+    double cores = (Processes.cpuSeconds(ProcessHandle.current()) - cpuSeconds) / seconds;
+    long endNanos = Clock.nanos();
+    Map<String, Double> spent = spending.get();
+
+    for (Background sender : senders) {
+      sender.stop();
+    }
+    queries.awaitAnswers();
+    traffic.awaitWritesSentBefore(endNanos);
+    liveFeeds.forEach(Background::throwIfFailed);
+    samples.addAll(sampler.sample());
+    var share = new Share(tally.encode(), seconds, spent, cores, note);
+    StepResult result = merge(step, meeting.gather(share, Share.class));
+    log.println(Lines.step(result) + "\n" + Lines.details(result));
+    if (result.count(Tally.MISSES) + result.count(Tally.RETRIES) > 0) {
+      log.println("  last failure: " + traffic.lastFailure());
+    }
+    return result;
+  }
+
+  private static StepResult merge(Step step, List<Share> shares) {
+    var all = new Tally();
+    shares.forEach(share -> all.absorb(share.tally()));
+    Share lead = shares.getFirst();
+    return new StepResult(
+        step.name(),
+        step.queriesPerSecond(),
+        step.readingsPerSecond(),
+        lead.seconds(),
+        all.spreads(),
+        all.counts(),
+        lead.cluster(),
+        shares.stream().mapToDouble(Share::cores).sum(),
+        lead.note());
+  }
+
+  /** Runs steps like {@code first} until it knows the highest query rate that meets the goal. */
+  public List<StepResult> search(Step first, Goal goal) throws Exception {
+    var results = new ArrayList<StepResult>();
+    var search = new Search(first.queriesPerSecond());
+    while (!search.done()) {
+      results.add(step(first.at(search.rate())));
+      search.record(results.getLast().meets(goal));
+    }
+    return results;
+  }
+
+  public void stopFeed() throws InterruptedException {
+    for (Background feed : liveFeeds) {
+      feed.stop();
+    }
+    fleets.finish();
+  }
+
+  /** Checks the sampled answers of every step, after {@link #stopFeed}. */
+  public Verdict check() throws IOException, InterruptedException {
+    var answers = new ArrayList<Answer>();
+    for (Supplier<Answer> sample : samples) {
+      try {
+        answers.add(sample.get());
+      } catch (RuntimeException e) {
+        traffic.violated("an answer cannot be read: " + e.getMessage());
+      }
+    }
+    return check(answers);
+  }
+
+  public Verdict check(List<Answer> answers) throws IOException, InterruptedException {
+    List<Receipts> receipts =
+        meeting.gather(new Sent(fleets.receipts()), Sent.class).stream()
+            .flatMap(sent -> sent.fleets().stream())
+            .toList();
+    Verdict own = traffic.violations().plus(new Oracle(world, receipts).check(answers));
+    return meeting.gather(own, Verdict.class).stream().reduce(Verdict.NONE, Verdict::plus);
+  }
+
+  /** A third of the cars move into one district, and half of the queries follow them. */
+  void crowd() throws IOException, InterruptedException {
+    world.crowdFrom(meeting.agree(Clock.millis() + 1_000));
+  }
+
+  /** A feed of other cars' readings from two days ago. Every part must ask for it. */
+  Feed backfill() {
+    Feed.Settings live = plan.feed();
+    var bulk = new Feed.Settings(live.bulkRows(), live.bulkRows(), live.bulkWrites(), 0, true);
+    long originMillis = plan.startMillis() - Duration.ofDays(2).toMillis();
+    return fleets.add(plan.cars(), Plan.PERIOD_MILLIS, originMillis, bulk);
+  }
+
+  public QueryMix mix() {
+    return mix;
+  }
+
+  Traffic traffic() {
+    return traffic;
+  }
+
+  Meeting meeting() {
+    return meeting;
+  }
+}

@@ -1,0 +1,101 @@
+package io.gridfold.bench.run;
+
+import io.gridfold.bench.cluster.Monitor;
+import io.gridfold.bench.load.Background;
+import io.gridfold.bench.load.Clock;
+import io.gridfold.bench.load.Tally;
+import io.gridfold.bench.load.Traffic;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Prints this load machine's latencies and the cluster's state every few seconds. A line comes once
+ * its slowest query must have ended. Its own thread owns it until it is stopped.
+ */
+public final class Timeline {
+  private static final List<String> SHOWN =
+      List.of("lag_p99_ms", "cores", "max_anon_mib", "buffer_mib", "tiles");
+
+  /** The interval that ended {@code atSeconds} after the timeline began. */
+  public record Moment(
+      double atSeconds,
+      double rowsPerSecond,
+      Tally.Spread queries,
+      long misses,
+      Tally.Spread acks,
+      Map<String, Double> cluster) {}
+
+  private record Interval(
+      long endNanos, double seconds, Tally tally, Map<String, Double> cluster) {}
+
+  private final long startNanos = Clock.nanos();
+  private final Deque<Interval> unprinted = new ArrayDeque<>();
+  private final List<Moment> moments = new ArrayList<>();
+  private final PrintWriter out;
+  private final Background thread;
+
+  /** A timeline with an interval of zero stays empty. */
+  public Timeline(Traffic traffic, Monitor monitor, Duration every, PrintWriter out) {
+    this.out = out;
+    this.thread = new Background("timeline", () -> run(traffic, monitor, every));
+  }
+
+  private void run(Traffic traffic, Monitor monitor, Duration every) throws InterruptedException {
+    Tally tally = traffic.openTally();
+    long beginNanos = startNanos;
+    try {
+      while (every.isPositive()) {
+        Supplier<Map<String, Double>> spending = monitor.start();
+        Clock.sleepUntil(beginNanos + every.toNanos());
+        Tally ended = tally;
+        tally = traffic.openTally();
+        traffic.closeTally(ended);
+        long endNanos = Clock.nanos();
+        unprinted.add(new Interval(endNanos, (endNanos - beginNanos) / 1e9, ended, spending.get()));
+        beginNanos = endNanos;
+        printUntil(endNanos - traffic.patience().query().toNanos());
+      }
+    } finally {
+      traffic.closeTally(tally);
+    }
+  }
+
+  private void printUntil(long nanos) {
+    while (!unprinted.isEmpty() && unprinted.getFirst().endNanos() <= nanos) {
+      Interval interval = unprinted.removeFirst();
+      var moment =
+          new Moment(
+              (interval.endNanos() - startNanos) / 1e9,
+              interval.tally().count(Tally.ROWS) / interval.seconds(),
+              interval.tally().spread(Tally.QUERIES),
+              interval.tally().count(Tally.MISSES),
+              interval.tally().spread(Tally.ACKS),
+              interval.cluster());
+      moments.add(moment);
+      var shown = new LinkedHashMap<>(moment.cluster());
+      shown.keySet().retainAll(SHOWN);
+      out.printf(
+          "%5.0f s: %s q/s %s, %d missed; %s rows/s ack %s; %s%n",
+          moment.atSeconds(),
+          Lines.number(moment.queries().count() / interval.seconds()),
+          Lines.spread(moment.queries()),
+          moment.misses(),
+          Lines.number(moment.rowsPerSecond()),
+          Lines.spread(moment.acks()),
+          Lines.figures(shown));
+    }
+  }
+
+  public List<Moment> stop() throws InterruptedException {
+    thread.stop();
+    printUntil(Long.MAX_VALUE);
+    return moments;
+  }
+}

@@ -1,0 +1,36 @@
+package io.gridfold.bench.workload;
+
+/**
+ * An aggregate over the trailing window.
+ *
+ * @param saved whether the box is one that dashboards ask for again and again
+ * @param windows 1, or the length of a series whose windows start {@link #STEP_MILLIS} apart
+ */
+public record Query(Box box, Size size, boolean saved, long windowMillis, int windows) {
+  public static final long STEP_MILLIS = 60_000;
+
+  /** A class of boxes, by the length of their sides. */
+  public enum Size {
+    STREET(300, 1_000),
+    DISTRICT(1_000, 5_000),
+    CITY(5_000, 40_000),
+    REGION(100_000, 1_000_000);
+
+    final double leastMetres;
+    final double mostMetres;
+
+    Size(double leastMetres, double mostMetres) {
+      this.leastMetres = leastMetres;
+      this.mostMetres = mostMetres;
+    }
+  }
+
+  public boolean series() {
+    return windows > 1;
+  }
+
+  /** From the start of the first window to the end of the last. */
+  public long spanMillis() {
+    return windowMillis + (windows - 1) * STEP_MILLIS;
+  }
+}

@@ -1,0 +1,9 @@
+package io.gridfold.bench.workload;
+
+/**
+ * One report of one car.
+ *
+ * @param sensor differs between any two cars, and between the ids of a car that rotates them
+ * @param speedTenths tenths of a km/h
+ */
+public record Reading(long sensor, long timeMillis, int latE7, int lonE7, int speedTenths) {}

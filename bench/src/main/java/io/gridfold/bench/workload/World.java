@@ -1,0 +1,76 @@
+package io.gridfold.bench.workload;
+
+import java.util.Random;
+
+/**
+ * The cities and the habits of the cars in them. Equal settings give an equal world on every
+ * machine. Any thread may use it.
+ */
+public final class World {
+  private static final Box COUNTRY = new Box(60_000_000, 470_000_000, 140_000_000, 550_000_000);
+  private static final Box CONTINENT = new Box(-90_000_000, 370_000_000, 300_000_000, 600_000_000);
+
+  /**
+   * What defines a world.
+   *
+   * @param lateShare the share of readings that are sent late, by up to {@code lateByMillis}
+   * @param rotateIdsMillis how long a car keeps its id; 0 is for ever
+   */
+  public record Settings(
+      long seed, int cities, double lateShare, long lateByMillis, long rotateIdsMillis) {
+    public Settings {
+      if (cities < 1 || lateShare < 0 || lateShare > 1) {
+        throw new IllegalArgumentException(
+            "a world needs 1 city or more and a late share from 0 to 1, not %d and %s"
+                .formatted(cities, lateShare));
+      }
+    }
+  }
+
+  private final Settings settings;
+  private final City[] cityByDraw = new City[1 << 16];
+  private volatile long crowdFromMillis = Long.MAX_VALUE;
+
+  public World(Settings settings) {
+    this.settings = settings;
+    var random = new Random(settings.seed());
+    var cities = new City[settings.cities()];
+    for (int rank = 0; rank < cities.length; rank++) {
+      cities[rank] = City.random(rank, cities.length > 40 ? CONTINENT : COUNTRY, random);
+    }
+    var sizes = new Zipf(cities.length);
+    for (int draw = 0; draw < cityByDraw.length; draw++) {
+      cityByDraw[draw] = cities[sizes.rank((draw + 0.5) / cityByDraw.length)];
+    }
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  /**
+   * Moves a third of the cars into one district, for good. Call it once, with a time that no
+   * reading has reached yet, so that every reading stays what it was when it was sent.
+   */
+  public void crowdFrom(long timeMillis) {
+    crowdFromMillis = timeMillis;
+  }
+
+  public long crowdFromMillis() {
+    return crowdFromMillis;
+  }
+
+  /** A box 10 km across, in the middle of the largest city. */
+  public Box downtown() {
+    return largestCity().around(0, 0, 5_000);
+  }
+
+  /** The city for 16 random bits. */
+  City city(int draw) {
+    return cityByDraw[draw];
+  }
+
+  City largestCity() {
+    return cityByDraw[0];
+  }
+}

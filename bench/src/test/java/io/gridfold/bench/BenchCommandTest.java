@@ -1,0 +1,131 @@
+package io.gridfold.bench;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.bench.ListStore.Flaw;
+import io.gridfold.bench.http.Json;
+import io.gridfold.bench.load.Tally;
+import io.gridfold.bench.run.Goal;
+import io.gridfold.bench.run.Report;
+import io.gridfold.bench.run.StepResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine;
+
+class BenchCommandTest {
+  private static final String SMALL =
+      "--scale 0.0002 --preload 3m --window 1m --rows 4 --preload-rows 200 --queries 100"
+          + " --warm-up 0 --settle 0 --duration 1s --late 0.2 --repeats 0.2";
+
+  @TempDir Path dir;
+
+  private record Outcome(int exitCode, String output) {}
+
+  private static Outcome run(Object command, ListStore store, String options) {
+    var output = new StringWriter();
+    var writer = new PrintWriter(output, true);
+    String[] arguments = ("--url " + store.url() + " " + options).strip().split(" ", -1);
+    int exitCode = new CommandLine(command).setOut(writer).setErr(writer).execute(arguments);
+    return new Outcome(exitCode, output.toString());
+  }
+
+  private Report bench(ListStore store, String options, int expectedExitCode) throws IOException {
+    Path json = Files.createTempFile(dir, "report", ".json");
+    Outcome outcome = run(new BenchCommand(), store, SMALL + " --json " + json + options);
+    assertEquals(expectedExitCode, outcome.exitCode(), outcome.output());
+    return Json.MAPPER.readValue(json, Report.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "LOSES_REPLIES"})
+  void aRightStorePasses(Flaw flaw) throws IOException {
+    try (var store = new ListStore(flaw)) {
+      Report report = bench(store, "", 0);
+      assertTrue(report.verdict().exact() > 0, report.summary());
+      assertTrue(report.preload().readings() >= 400 * 36 - 200, report.summary());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DROPS_ROWS", "KEEPS_REPEATS", "ANSWERS_STALE"})
+  void aWrongAnswerFailsTheRun(Flaw flaw) throws IOException {
+    try (var store = new ListStore(flaw)) {
+      Report report = bench(store, " --mix 0,0,1,1", 1);
+      assertTrue(report.summary().endsWith("WRONG"), report.summary());
+      assertEquals(
+          flaw == Flaw.ANSWERS_STALE, report.verdict().examples().getFirst().contains("stale"));
+    }
+  }
+
+  @Test
+  void aRefusedQueryCountsAsATimeOut() throws IOException {
+    try (var store = new ListStore(Flaw.REFUSES_QUERIES)) {
+      StepResult step = bench(store, "", 0).steps().getFirst();
+      assertEquals(step.latency(Tally.QUERIES).count(), step.counts().get(Tally.MISSES));
+      assertTrue(step.latency(Tally.QUERIES).p50Ms() >= 6_000);
+      assertFalse(step.meets(Goal.KESTREL));
+    }
+  }
+
+  @Test
+  void answersStayCheckableThroughEveryKindOfFeed() throws IOException {
+    try (var store = new ListStore(Flaw.NONE)) {
+      String options =
+          " --feed 80,300 --rotate-ids 20s --history 10m --history-readings 4000"
+              + " --drill backfill,crowd --drill-time 1s --preload-writes 1 --timeline 1s";
+      Report report = bench(store, options, 0);
+      assertEquals(2, report.steps().size());
+      assertEquals(3, report.drills().size());
+      assertFalse(report.timeline().isEmpty());
+      assertTrue(report.verdict().exact() > 0);
+      assertTrue(report.summary().length() < 2_000);
+    }
+  }
+
+  @Test
+  void partsCheckEachOthersReadingsAndMergeTheirResults() throws Exception {
+    int port;
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    try (var store = new ListStore(Flaw.LOSES_REPLIES);
+        var threads = Executors.newCachedThreadPool()) {
+      String meet = " --meet 127.0.0.1:" + port;
+      var second = threads.submit(() -> bench(store, meet + " --part 1/2", 0));
+      Report first = bench(store, meet + " --part 0/2", 0);
+      assertEquals(first.seed(), second.get().seed());
+      assertEquals(first.steps(), second.get().steps());
+      assertTrue(first.verdict().exact() > 0);
+    }
+  }
+
+  @Test
+  void theFeedSendsEveryCarWithItsToken() throws IOException {
+    try (var store = new ListStore(Flaw.WANTS_TOKEN)) {
+      String options = "--scale 0.0001 --preload 30s --preload-rows 100 --rows 10 --duration 2s";
+      Outcome refused = run(new FeedCommand(), store, options);
+      assertEquals(1, refused.exitCode());
+      assertTrue(refused.output().contains("a token is needed"), refused.output());
+
+      Path token = Files.writeString(dir.resolve("token"), "sesame\n");
+      Outcome outcome = run(new FeedCommand(), store, options + " --token-file " + token);
+      assertEquals(0, outcome.exitCode(), outcome.output());
+      String row = "[0-9A-Z]{17},[-\\d]{10}T[:\\d]{8}\\.\\d{3}Z(,-?\\d+\\.\\d{7}){2},\\d+\\.\\d";
+      store.lines().forEach(line -> assertTrue(line.matches(row), line));
+      assertEquals(
+          200, store.lines().stream().map(line -> line.substring(0, 17)).distinct().count());
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.gridfold.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+
+/** The write and aggregate endpoints over a plain list, with a flaw to order. */
+final class ListStore implements AutoCloseable {
+  enum Flaw {
+    NONE,
+    /** Stores every third request and then says 503, which the API allows. */
+    LOSES_REPLIES,
+    DROPS_ROWS,
+    KEEPS_REPEATS,
+    ANSWERS_STALE,
+    REFUSES_QUERIES,
+    WANTS_TOKEN
+  }
+
+  private record Row(long timeMillis, long latE7, long lonE7, long tenths, long cut) {}
+
+  private final Flaw flaw;
+  private final HttpServer server;
+  private final Set<String> lines = new HashSet<>();
+  private final List<Row> rows = new ArrayList<>();
+  private long cut;
+
+  ListStore(Flaw flaw) throws IOException {
+    this.flaw = flaw;
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 512);
+    server.createContext("/v1/datasets/", this::serve);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.start();
+  }
+
+  String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  synchronized Set<String> lines() {
+    return Set.copyOf(lines);
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      String token = exchange.getRequestHeaders().getFirst("Authorization");
+      if (flaw == Flaw.WANTS_TOKEN && !"Bearer sesame".equals(token)) {
+        reply(exchange, 401, "{\"error\": {\"message\": \"a token is needed\"}}");
+      } else if (exchange.getRequestMethod().equals("POST")) {
+        List<String> sent = body.lines().skip(1).toList();
+        long added = write(sent);
+        int status = flaw == Flaw.LOSES_REPLIES && added % 3 == 0 ? 503 : 200;
+        reply(exchange, status, "{\"accepted\": %d, \"cut\": %d}".formatted(sent.size(), added));
+      } else {
+        int status = flaw == Flaw.REFUSES_QUERIES ? 429 : 200;
+        reply(exchange, status, aggregate(exchange.getRequestURI().getQuery()));
+      }
+    }
+  }
+
+  private static void reply(HttpExchange exchange, int status, String json) throws IOException {
+    byte[] bytes = json.getBytes(UTF_8);
+    exchange.sendResponseHeaders(status, bytes.length);
+    exchange.getResponseBody().write(bytes);
+  }
+
+  private synchronized long write(List<String> sent) {
+    cut++;
+    for (String line : flaw == Flaw.DROPS_ROWS ? sent.subList(1, sent.size()) : sent) {
+      if (lines.add(line) || flaw == Flaw.KEEPS_REPEATS) {
+        String[] field = line.split(",", -1);
+        long timeMillis = Instant.parse(field[1]).toEpochMilli();
+        rows.add(
+            new Row(timeMillis, fixed(field[2], 7), fixed(field[3], 7), fixed(field[4], 1), cut));
+      }
+    }
+    return cut;
+  }
+
+  private synchronized String aggregate(String query) {
+    Map<String, String> asked =
+        Arrays.stream(query.split("&", -1))
+            .map(pair -> pair.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+    long[] box =
+        Arrays.stream(asked.get("bbox").split(",", -1)).mapToLong(e -> fixed(e, 7)).toArray();
+    long at = flaw == Flaw.ANSWERS_STALE ? cut - 2 : cut;
+    List<Row> inBox =
+        rows.stream()
+            .filter(row -> row.cut <= at && row.lonE7 >= box[0] && row.latE7 >= box[1])
+            .filter(row -> row.lonE7 <= box[2] && row.latE7 <= box[3])
+            .toList();
+    long now = System.currentTimeMillis();
+    long length = millis(asked.getOrDefault("window", asked.get("from")));
+    long step = millis(asked.getOrDefault("step", "1ms"));
+    var windows = new StringJoiner(",", "{\"cut\": " + at + ", \"windows\": [", "]}");
+    for (long from = now - millis(asked.get("from")); from + length <= now; from += step) {
+      windows.add(window(inBox, from, from + length));
+    }
+    return windows.toString();
+  }
+
+  private static String window(List<Row> inBox, long from, long to) {
+    LongSummaryStatistics all =
+        inBox.stream()
+            .filter(row -> row.timeMillis >= from && row.timeMillis < to)
+            .mapToLong(Row::tenths)
+            .summaryStatistics();
+    boolean empty = all.getCount() == 0;
+    return """
+    {"from": "%s", "to": "%s", "count": %d, "sum": %s, "avg": %s, "min": %s, "max": %s}\
+    """
+        .formatted(
+            Instant.ofEpochMilli(from),
+            Instant.ofEpochMilli(to),
+            all.getCount(),
+            BigDecimal.valueOf(all.getSum(), 1),
+            empty ? null : all.getAverage() / 10,
+            empty ? null : BigDecimal.valueOf(all.getMin(), 1),
+            empty ? null : BigDecimal.valueOf(all.getMax(), 1));
+  }
+
+  private static long fixed(String decimal, int places) {
+    return new BigDecimal(decimal).movePointRight(places).longValueExact();
+  }
+
+  private static long millis(String duration) {
+    return Long.parseLong(duration.replaceAll("\\D", ""));
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}
