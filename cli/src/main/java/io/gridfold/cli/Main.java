@@ -2,7 +2,7 @@ package io.gridfold.cli;
 
 import io.gridfold.bench.BenchCommand;
 import io.gridfold.bench.FeedCommand;
-import  io.gridfold.cli.local.LocalCommand;
+import io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.security.InitCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
