@@ -77,6 +77,8 @@ record BodyParser(
         throw e;
       }
       in.transferTo(OutputStream.nullOutputStream());
+    } catch (GzipBody.TooLong e) {
+      throw Body.tooLarge(HttpLimits.BODY_BYTES);
     } catch (IOException e) {
       throw HttpError.badRequest("the body is not whole gzip data: " + e.getMessage());
     }

@@ -173,9 +173,7 @@ final class Exchange {
     body = null;
     shared.meters.replied(status.code());
     replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, type).set(NOSNIFF_NAME, NOSNIFF);
-    if (!replyHeaders.contains(HttpHeaderNames.CACHE_CONTROL)) {
-      replyHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    }
+    replyHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (!keepAlive) {
       replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!request.protocolVersion().isKeepAliveDefault()) {

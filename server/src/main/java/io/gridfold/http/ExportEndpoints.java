@@ -6,6 +6,7 @@ import io.gridfold.input.Backup;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.input.CsvExport;
 import io.gridfold.reading.Box;
+import io.netty.handler.codec.http.HttpVersion;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +65,9 @@ record ExportEndpoints(Service service, InstantSource clock) {
       Exchange exchange,
       Supplier<CompletableFuture<Export>> opener,
       Function<Service.Catalog, Form> forms) {
+    if (exchange.request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      throw HttpError.badRequest("an export needs HTTP/1.1, in which a part cannot look whole");
+    }
     exchange.lease.resize(STREAM_BYTES);
     CompletableFuture<Export> opened = opener.get();
     exchange.onEnd(() -> {

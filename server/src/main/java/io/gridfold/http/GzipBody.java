@@ -9,6 +9,9 @@ import java.util.zip.ZipException;
 
 /** A gzip body's text, which may not expand past the limit of a body. One thread reads it. */
 final class GzipBody extends GZIPInputStream {
+  /** The text is longer than a body may be. */
+  static final class TooLong extends IOException {}
+
   private static final int BUFFER_BYTES = 16 << 10;
 
   private final long lastMemberBytes;
@@ -36,7 +39,7 @@ final class GzipBody extends GZIPInputStream {
     }
     textBytes += Math.max(count, 0);
     if (textBytes > HttpLimits.BODY_BYTES) {
-      throw Body.tooLarge(HttpLimits.BODY_BYTES);
+      throw new TooLong();
     }
     return count;
   }

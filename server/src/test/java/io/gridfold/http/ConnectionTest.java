@@ -1,0 +1,203 @@
+package io.gridfold.http;
+
+import static io.gridfold.http.TestNode.SPEED;
+import static io.gridfold.http.TestNode.eventually;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class ConnectionTest {
+  private static final String BODY = TestNode.HEADER + "a,1799136000000,1,2,3\n";
+  private static final String LENGTH = "Content-Length: " + BODY.length();
+  private static final Duration LONG = Duration.ofMinutes(1);
+
+  @AutoClose private final TestNode node = new TestNode(TestNode.LIMITS, 8 << 20);
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    node.service.gate = new CompletableFuture<>();
+    try (RawClient client = node.connect()) {
+      client.post(LENGTH).send(BODY);
+      for (int i = 0; i < 300; i++) {
+        client.get(SPEED + "/aggregate?from=" + i).get("/nothing" + i);
+      }
+      node.service.gate.complete(null);
+      client.reply().ok();
+      for (int i = 0; i < 300; i++) {
+        JsonNode window = client.reply().ok().at("/windows/0");
+        assertEquals(i, Instant.parse(window.get("from").asString()).toEpochMilli());
+        assertEquals(1, window.get("count").asInt());
+        client.reply().refused(404, "/nothing" + i);
+      }
+    }
+    eventually("all memory is free", () -> node.server.memoryInUseBytes() == 0);
+  }
+
+  @Test
+  void asksForABodyOnlyIfItWantsIt() throws IOException {
+    try (RawClient client = node.connect()) {
+      assertEquals(100, client.post(LENGTH + "\r\nExpect: 100-continue").reply().status());
+      client.send(BODY).reply().ok();
+      client.post("Content-Length: 99999999\r\nExpect: 100-continue").reply().refused(413, "limit");
+      assertEquals(0, client.drain());
+    }
+  }
+
+  @Test
+  void keepsTheConnectionAfterARefusalAndTakesChunks() throws IOException {
+    try (RawClient client = node.connect()) {
+      client.post(LENGTH + "\r\nContent-Encoding: br").reply().refused(415, "br");
+      client.send(BODY).post("Transfer-Encoding: chunked");
+      for (int i = 0; i < BODY.length(); i++) {
+        client.send("1\r\n" + BODY.charAt(i) + "\r\n");
+      }
+      assertEquals(1, client.send("0\r\n\r\n").reply().ok().get("accepted").asInt());
+      client.send("GET /healthz HTTP/1.0\r\n\r\n").reply().ok();
+      assertEquals(0, client.drain());
+    }
+  }
+
+  @Test
+  void storesNothingOfABodyThatBreaksOff() throws Exception {
+    try (RawClient client = node.connect()) {
+      client
+          .post("Transfer-Encoding: chunked")
+          .send(Integer.toHexString(BODY.length()) + "\r\n" + BODY + "\r\nzz\r\n");
+      client.reply().refused(400, "HTTP");
+    }
+    try (RawClient client = node.connect()) {
+      client.post(LENGTH + "0").send(BODY);
+      eventually("the body is held", () -> node.server.memoryInUseBytes() > 0);
+    }
+    eventually("all memory is free", () -> node.server.memoryInUseBytes() == 0);
+    assertEquals(Map.of(), node.service.readings);
+  }
+
+  @Test
+  void refusesLongLinesLongHeadersAndBrokenEscapes() throws IOException {
+    node.get("/?" + "x".repeat(9000)).refused(414, "8192");
+    node.get("/healthz", "Cookie", "x".repeat(17_000)).refused(431, "16384");
+    try (RawClient client = node.connect()) {
+      client.get(SPEED + "/aggregate?from=%zz").reply().refused(400, "escape");
+      client.post(LENGTH + "\r\nExpect: magic").send(BODY).reply().refused(417, "100-continue");
+    }
+  }
+
+  @Test
+  void cancelsAQueryButNotAWriteWhenTheClientGoes() throws Exception {
+    node.service.gate = new CompletableFuture<>();
+    try (RawClient writer = node.connect()) {
+      writer.post(LENGTH).send(BODY);
+      eventually("the write arrives", () -> node.service.held.size() == 1);
+    }
+    try (RawClient reader = node.connect()) {
+      reader.get(SPEED + "/aggregate");
+      eventually("the query arrives", () -> node.service.held.size() == 2);
+    }
+    eventually("the query is cancelled", () -> node.service.held.getLast().isCancelled());
+    assertFalse(node.service.held.getFirst().isDone());
+    assertTrue(node.server.memoryInUseBytes() > 0);
+    node.service.gate.complete(null);
+    eventually("all memory is free", () -> node.server.memoryInUseBytes() == 0);
+  }
+
+  @Test
+  void refusesWritesWhileItsMemoryIsFull() throws Exception {
+    String rows = "a,1799136000000,1,2,3\n".repeat(20_000);
+    node.write(rows.repeat(12)).refused(413, "--memory");
+    node.service.gate = new CompletableFuture<>();
+    var waiting = new ArrayList<RawClient>();
+    for (int i = 0; i < 5; i++) {
+      waiting.add(
+          node.connect()
+              .post("Content-Length: " + (TestNode.HEADER + rows).length())
+              .send(TestNode.HEADER + rows));
+      eventually("the write arrives", () -> node.service.held.size() == waiting.size());
+    }
+    node.write(rows).refused(429, "memory");
+    node.service.gate.complete(null);
+    for (RawClient client : waiting) {
+      client.reply().ok();
+      client.close();
+    }
+    node.write(rows).ok();
+  }
+
+  @Test
+  void timesOutSlowAndIdleClients() throws Exception {
+    Duration brief = Duration.ofMillis(300);
+    try (var impatient =
+            new TestNode(new HttpLimits(9, 9, brief, LONG, Duration.ofSeconds(2)), 8 << 20);
+        RawClient head = impatient.connect();
+        RawClient body = impatient.connect();
+        RawClient idle = impatient.connect()) {
+      head.send("GET /healthz HT");
+      body.post(LENGTH).send("sensor");
+      head.reply().refused(408, "too slowly");
+      body.reply().refused(408, "too slowly");
+      assertEquals(0, idle.drain());
+    }
+  }
+
+  @Test
+  void refusesAConnectionTooMany() throws Exception {
+    try (var small = new TestNode(new HttpLimits(1, 1, LONG, LONG, LONG), 8 << 20);
+        RawClient first = small.connect()) {
+      first.get("/healthz").reply().ok();
+      small.get("/healthz").refused(429, "1 connections");
+      first.get("/healthz").reply().ok();
+    }
+  }
+
+  @Test
+  void finishesARequestInFlightWhenItCloses() throws Exception {
+    node.service.gate = new CompletableFuture<>();
+    CompletableFuture<Void> closed;
+    try (RawClient busy = node.connect();
+        RawClient idle = node.connect()) {
+      idle.get("/healthz").reply().ok();
+      busy.post(LENGTH).send(BODY);
+      eventually("the write arrives", () -> node.service.held.size() == 1);
+      closed = CompletableFuture.runAsync(node.server::close, task -> new Thread(task).start());
+      assertEquals(0, idle.drain());
+      node.service.gate.complete(null);
+      busy.reply().ok();
+    }
+    closed.join();
+  }
+
+  @Test
+  void survivesMangledRequests() throws Exception {
+    var random = new SplittableRandom(6);
+    String whole =
+        "POST "
+            + SPEED
+            + "/readings?tz=UTC HTTP/1.1\r\nHost: localhost\r\nOrigin: http://localhost\r\nContent-Type: text/csv\r\nConnection: close\r\n"
+            + LENGTH
+            + "\r\n\r\n"
+            + BODY;
+    for (int round = 0; round < 1000; round++) {
+      var text = new StringBuilder(whole);
+      for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
+        int at = random.nextInt(text.length());
+        text.replace(at, at + random.nextInt(3), String.valueOf((char) random.nextInt(256)));
+      }
+      try (RawClient client = node.connect()) {
+        int status = client.send(text + "\r\n".repeat(3000)).reply().status();
+        assertTrue(status < 500, status + " for " + text);
+      }
+    }
+    eventually("all memory is free", () -> node.server.memoryInUseBytes() == 0);
+  }
+}

@@ -1,0 +1,238 @@
+package io.gridfold.http;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.api.Export;
+import io.gridfold.api.MergeStage;
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Totals;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** A brute-force service in memory, whose answers a test can hold back or turn into refusals. */
+final class MemoryService implements Service {
+  record Reading(String sensor, long time, int lat, int lon, long value) {}
+
+  private static final int PAGE_ROWS = 1000;
+
+  final Map<String, Set<Reading>> readings = new TreeMap<>();
+  final List<String> calls = new CopyOnWriteArrayList<>();
+  final List<CompletableFuture<?>> held = new CopyOnWriteArrayList<>();
+  final AtomicInteger queries = new AtomicInteger();
+  final AtomicInteger pages = new AtomicInteger();
+  final AtomicInteger openExports = new AtomicInteger();
+  volatile Refusal refusal;
+  volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+  volatile int failingPage = -1;
+  volatile int exportRepeats = 1;
+  private final Map<String, Long> retention = new HashMap<>();
+  private long cut = 1;
+
+  private <T> CompletableFuture<T> answer(Supplier<T> work) {
+    CompletableFuture<T> future =
+        gate.thenApplyAsync(_ -> {
+          if (refusal != null) {
+            throw refusal;
+          }
+          synchronized (this) {
+            return work.get();
+          }
+        });
+    if (!gate.isDone()) {
+      held.add(future);
+    }
+    return future;
+  }
+
+  private Set<Reading> find(String dataset) {
+    if (!readings.containsKey(dataset)) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, "no dataset " + dataset);
+    }
+    return readings.get(dataset);
+  }
+
+  @Override
+  public CompletableFuture<Long> write(String dataset, Rows rows) {
+    return answer(() -> {
+      Set<Reading> set = readings.computeIfAbsent(dataset, _ -> new LinkedHashSet<>());
+      for (int i = 0; i < rows.size(); i++) {
+        set.add(
+            new Reading(
+                rows.sensor(i),
+                rows.timeMillis()[i],
+                rows.latE7()[i],
+                rows.lonE7()[i],
+                rows.valueE6()[i]));
+      }
+      return ++cut;
+    });
+  }
+
+  @Override
+  public CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts) {
+    queries.incrementAndGet();
+    return answer(
+        () -> new Answer(cut, parts.stream().map(part -> scan(find(dataset), part)).toList(), 1));
+  }
+
+  static Totals scan(Iterable<Reading> all, Buckets buckets) {
+    var totals = new Totals(buckets.count());
+    for (Reading r : all) {
+      if (buckets.bounds().contains(r.lon, r.lat, r.time)) {
+        int column = 0;
+        int row = 0;
+        int span = 0;
+        while (buckets.lonEdgesE7()[column + 1] <= r.lon) {
+          column++;
+        }
+        while (buckets.latEdgesE7()[row + 1] <= r.lat) {
+          row++;
+        }
+        while (buckets.timeEdgesMillis()[span + 1] <= r.time) {
+          span++;
+        }
+        totals.add(buckets.index(column, row, span), r.value);
+        totals.addWork(0, 1, 0);
+      }
+    }
+    return totals;
+  }
+
+  @Override
+  public CompletableFuture<Export> export(String dataset, List<Box> boxes) {
+    return answer(() -> open(List.of(dataset), boxes));
+  }
+
+  @Override
+  public CompletableFuture<Export> exportAll() {
+    return answer(() -> open(List.copyOf(readings.keySet()), List.of(Box.ALL)));
+  }
+
+  private Export open(List<String> names, List<Box> boxes) {
+    var all = new ArrayList<Export.Page>();
+    for (String name : names) {
+      var page = new RowsBuilder(0);
+      for (Box box : boxes) {
+        for (Reading r : find(name)) {
+          if (box.contains(r.lon, r.lat, r.time)
+              && page.add(r.sensor, r.time, r.lat, r.lon, r.value).size() == PAGE_ROWS) {
+            all.add(new Export.Page(name, page.build()));
+            page = new RowsBuilder(0);
+          }
+        }
+      }
+      all.add(new Export.Page(name, page.build()));
+    }
+    Catalog catalog = catalog();
+    openExports.incrementAndGet();
+    return new Export() {
+      private int next;
+
+      @Override
+      public Catalog catalog() {
+        return catalog;
+      }
+
+      @Override
+      public CompletableFuture<Optional<Page>> next() {
+        pages.incrementAndGet();
+        if (next == failingPage) {
+          return CompletableFuture.failedFuture(
+              new Refusal(Refusal.Reason.UNAVAILABLE, "a tile is away"));
+        }
+        return CompletableFuture.completedFuture(
+            next < all.size() * exportRepeats
+                ? Optional.of(all.get(next++ % all.size()))
+                : Optional.empty());
+      }
+
+      @Override
+      public void close() {
+        openExports.decrementAndGet();
+      }
+    };
+  }
+
+  private Catalog catalog() {
+    return new Catalog(
+        cut,
+        readings.keySet().stream()
+            .map(name -> new DatasetInfo(name, retention.getOrDefault(name, 0L), 0))
+            .toList());
+  }
+
+  @Override
+  public CompletableFuture<Catalog> datasets() {
+    return answer(this::catalog);
+  }
+
+  @Override
+  public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
+    return answer(() -> {
+      find(dataset);
+      retention.put(dataset, retentionMillis);
+      return ++cut;
+    });
+  }
+
+  @Override
+  public CompletableFuture<Long> delete(String dataset) {
+    return answer(() -> {
+      find(dataset);
+      readings.remove(dataset);
+      return ++cut;
+    });
+  }
+
+  @Override
+  public CompletableFuture<Long> drain(String node) {
+    calls.add("drain " + node);
+    return answer(() -> ++cut);
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> status() {
+    var node =
+        new ClusterStatus.NodeStatus(
+            "a", "http://127.0.0.1:1", "m", "", "up", "leader", 1, 3, 1, 5, 0, 0, 1 << 30);
+    var tile =
+        new ClusterStatus.TileStatus(
+            1,
+            "speed",
+            List.of(-180.0, -90.0, 180.0, 90.0),
+            0,
+            null,
+            5,
+            List.of("a"),
+            List.of("a"),
+            List.of());
+    return CompletableFuture.completedFuture(
+        new ClusterStatus(
+            "a", true, cut, 3, 100, List.of(node), 1, List.of(tile), List.of("One copy.")));
+  }
+
+  @Override
+  public boolean isReady() {
+    return refusal == null;
+  }
+
+  @Override
+  public void pauseMerging(MergeStage stage, Duration duration) {
+    calls.add("pause " + stage + " " + duration);
+  }
+}

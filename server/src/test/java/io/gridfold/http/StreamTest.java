@@ -1,0 +1,135 @@
+package io.gridfold.http;
+
+import static io.gridfold.http.TestNode.SPEED;
+import static io.gridfold.http.TestNode.eventually;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.input.BackupReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StreamTest {
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final String WATCH = SPEED + "/watch?window=10m&step=20ms";
+
+  @AutoClose
+  private final TestNode node = new TestNode(new HttpLimits(100, 20, LONG, LONG, LONG), 64 << 20);
+
+  @BeforeEach
+  void write() {
+    node.write("=cmd(),1799136000000,1.5,-2,0.25\n").ok();
+  }
+
+  private static void awaitEvent(RawClient client, String words) throws IOException {
+    for (int events = 0; !client.chunk().contains(words); events++) {
+      assertTrue(events < 1000, "no event with " + words);
+    }
+  }
+
+  @Test
+  void aWatchFollowsWritesAndSaysWhenItCannot() throws IOException {
+    try (RawClient client = node.connect()) {
+      assertEquals("text/event-stream", client.get(WATCH).reply().header("content-type"));
+      assertEquals(
+          "data: " + node.get(SPEED + "/aggregate?from=now-10m&to=now").text() + "\n",
+          client.chunk());
+      node.write("b,1799136000000,1,2,3\n").ok();
+      awaitEvent(client, "\"count\":2");
+      node.service.refusal = new Refusal(Refusal.Reason.UNAVAILABLE, "no majority");
+      awaitEvent(client, "event: error\ndata: {\"error\":{\"code\":\"unavailable\"");
+      node.get(WATCH).refused(503, "no majority");
+      node.service.refusal = null;
+      awaitEvent(client, "\"count\":2");
+    }
+    node.get("/v1/datasets/other/watch?window=1s").refused(404, "other");
+  }
+
+  @Test
+  void equalWatchesShareOneQueryUpToTheLimit() throws Exception {
+    var clients = new ArrayList<RawClient>();
+    for (int i = 0; i < 20; i++) {
+      clients.add(node.connect());
+      assertEquals(200, clients.getLast().get(WATCH).reply().status());
+    }
+    node.get(WATCH).refused(429, "20 watches");
+    node.service.gate = new CompletableFuture<>();
+    eventually("a tick", () -> !node.service.held.isEmpty());
+    node.get("/healthz").ok();
+    for (RawClient client : clients) {
+      client.close();
+    }
+    eventually("the tick's query is cancelled", () -> node.service.held.getFirst().isCancelled());
+    assertEquals(1, node.service.held.size());
+    node.service.gate.complete(null);
+    try (RawClient client = node.connect()) {
+      assertEquals(200, client.get(WATCH).reply().status());
+    }
+  }
+
+  @Test
+  void exportsCsvThatAWriteTakesBack() {
+    TestNode.Reply reply = node.get(SPEED + "/readings?bbox=-3,0,3,2");
+    assertEquals(TestNode.HEADER + "'=cmd(),2027-01-05T08:00:00.000Z,1.5,-2,0.25\n", reply.text());
+    assertEquals("2", reply.header("Gridfold-Cut"));
+    node.send("POST", "/v1/datasets/copy/readings", reply.text(), "Content-Type", "text/csv").ok();
+    assertEquals(node.service.readings.get("speed"), node.service.readings.get("copy"));
+    assertEquals(TestNode.HEADER, node.get(SPEED + "/readings?to=5").text());
+  }
+
+  @Test
+  void backsUpEveryDataset() throws IOException {
+    var reader = new BackupReader(new ByteArrayInputStream(node.get("/v1/backup").bytes()));
+    assertEquals(2, reader.catalog().cut());
+    assertEquals("=cmd()", reader.next().orElseThrow().rows().sensor(0));
+    assertEquals(Optional.empty(), reader.next());
+  }
+
+  @Test
+  void aPartOfAnExportNeverLooksWhole() throws InterruptedException {
+    node.service.failingPage = 0;
+    node.get(SPEED + "/readings").refused(503, "a tile is away");
+    node.service.failingPage = 1;
+    assertThrows(CompletionException.class, () -> node.get(SPEED + "/readings"));
+    try (RawClient client = node.connect()) {
+      client.send("GET " + SPEED + "/readings HTTP/1.0\r\n\r\n").reply().refused(400, "HTTP/1.1");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    eventually("the exports are closed", () -> node.service.openExports.get() == 0);
+  }
+
+  @Test
+  void anExportWaitsForItsReaderAndThenDropsIt() throws Exception {
+    try (var impatient =
+            new TestNode(
+                new HttpLimits(9, 9, Duration.ofSeconds(5), Duration.ofMillis(300), LONG),
+                64 << 20);
+        RawClient client = impatient.connect()) {
+      impatient
+          .write(
+              IntStream.range(0, 999)
+                  .mapToObj(i -> i + ",1799136000000,1,2,3\n")
+                  .collect(Collectors.joining()))
+          .ok();
+      impatient.service.exportRepeats = 1_000_000;
+      assertEquals(200, client.get(SPEED + "/readings").reply().status());
+      eventually("the export is closed", () -> impatient.service.openExports.get() == 0);
+      assertTrue(impatient.service.pages.get() < 2000, "pages fetched: " + impatient.service.pages);
+      assertEquals(0, impatient.server.memoryInUseBytes());
+    }
+  }
+}

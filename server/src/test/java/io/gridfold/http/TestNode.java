@@ -1,0 +1,176 @@
+package io.gridfold.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.Meters;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A real server on a free loopback port, over a {@link MemoryService}, and a client for it. */
+final class TestNode implements AutoCloseable {
+  static final Instant NOW = Instant.parse("2027-01-05T08:00:01.234Z");
+  static final String SPEED = "/v1/datasets/speed";
+  static final String HEADER = "sensor,time,lat,lon,value\n";
+  static final HttpLimits LIMITS = HttpLimits.forMemory(1 << 30);
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final Meters NO_METERS =
+      new Meters() {
+        @Override
+        public LongConsumer counter(String name, String help) {
+          return _ -> {};
+        }
+
+        @Override
+        public LongConsumer timer(String name, String help) {
+          return _ -> {};
+        }
+
+        @Override
+        public LongConsumer gauge(String name, String help) {
+          return _ -> {};
+        }
+      };
+
+  record Reply(int status, java.net.http.HttpHeaders headers, byte[] bytes) {
+    String text() {
+      return new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    JsonNode json() {
+      return JSON.readTree(bytes);
+    }
+
+    JsonNode ok() {
+      assertEquals(200, status, text());
+      return json();
+    }
+
+    String header(String name) {
+      return headers.firstValue(name).orElse(null);
+    }
+
+    void refused(int expectedStatus, String words) {
+      assertEquals(expectedStatus, status, text());
+      assertTrue(json().at("/error/code").isString(), text());
+      assertTrue(json().at("/error/message").asString().contains(words), text());
+    }
+  }
+
+  final MemoryService service = new MemoryService();
+  final HttpServer server;
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+
+  TestNode() {
+    this(Tokens.NONE, LIMITS, 256 << 20, InstantSource.fixed(NOW));
+  }
+
+  TestNode(HttpLimits limits, long memoryBytes) {
+    this(Tokens.NONE, limits, memoryBytes, InstantSource.fixed(NOW));
+  }
+
+  TestNode(Tokens tokens, HttpLimits limits, long memoryBytes, InstantSource clock) {
+    try {
+      server = new HttpServer(settings(loops, tokens, memoryBytes), service, limits, clock);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static HttpSettings settings(EventLoopGroup loops, Tokens tokens, long memoryBytes) {
+    return new HttpSettings(
+        "127.0.0.1",
+        0,
+        loops,
+        NioServerSocketChannel.class,
+        null,
+        tokens,
+        NO_METERS,
+        () -> "up 1\n",
+        memoryBytes,
+        null);
+  }
+
+  String url() {
+    return "http://127.0.0.1:" + server.port();
+  }
+
+  Reply get(String path, String... headers) {
+    return send("GET", path, new byte[0], headers);
+  }
+
+  Reply write(String rows) {
+    return send("POST", SPEED + "/readings", HEADER + rows, "Content-Type", "text/csv");
+  }
+
+  Reply send(String method, String path, String body, String... headers) {
+    return send(method, path, body.getBytes(StandardCharsets.UTF_8), headers);
+  }
+
+  Reply send(String method, String path, byte[] body, String... headers) {
+    var request =
+        HttpRequest.newBuilder(URI.create(url() + path))
+            .method(method, BodyPublishers.ofByteArray(body));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    HttpResponse<byte[]> response =
+        CLIENT
+            .sendAsync(request.build(), BodyHandlers.ofByteArray())
+            .orTimeout(60, TimeUnit.SECONDS)
+            .join();
+    return new Reply(response.statusCode(), response.headers(), response.body());
+  }
+
+  RawClient connect() throws IOException {
+    return new RawClient(server.port());
+  }
+
+  static byte[] gzip(byte[] bytes) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(packed)) {
+      out.write(bytes);
+    }
+    return packed.toByteArray();
+  }
+
+  static void eventually(String what, BooleanSupplier condition) throws InterruptedException {
+    for (int waits = 0; !condition.getAsBoolean(); waits++) {
+      assertTrue(waits < 6000, "never happened: " + what);
+      Thread.sleep(5);
+    }
+  }
+
+  @Override
+  public void close() {
+    service.gate.complete(null);
+    server.close();
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}
