@@ -72,10 +72,15 @@ final class Followers {
     }
     if (accept.settled()) {
       peer(from).countedMillis = loop.millis();
+    }
+    // A promoted learner counts once it holds its promotion, which is how a later start can tell.
+    if (accept.settled()
+        && (accept.index() >= state.effectiveGroupMembers().getLogIndex()
+            || state.committedGroupMembers().isVotingMember(RaftModels.endpoint(from)))) {
       raft.handle(RaftMessages.incoming(from, accept));
       return;
     }
-    // An unsettled follower is fed, but it matches only what is committed without it.
+    // Any other follower is fed, but it matches only what is committed without it.
     long match = Math.min(accept.index(), state.commitIndex());
     if (match > follower.matchIndex() || accept.index() >= follower.nextIndex()) {
       follower.matchIndex(Math.max(match, follower.matchIndex()));

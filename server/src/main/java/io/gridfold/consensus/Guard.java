@@ -22,11 +22,14 @@ final class Guard {
   private final Options options;
   private final long boot;
   private final Map<NodeId, BootAnswer> answers = new HashMap<>();
+
+  /** Where the logs of the other voters ended, once settled. */
+  private final Map<NodeId, Position> floors = new HashMap<>();
+
   private Group known;
   private boolean blank;
   private boolean settled;
   private int floorTerm;
-  private Position floor = Position.START;
 
   Guard(Options options, long boot, Group known, boolean blank) {
     this.options = options;
@@ -65,9 +68,16 @@ final class Guard {
 
   void hear(NodeId from, BootAnswer answer) {
     learn(answer.known());
-    if (!settled && answer.boot() == boot) {
+    if (answer.boot() != boot) {
+      return;
+    }
+    if (!settled) {
       answers.put(from, answer);
       floorTerm = Math.max(floorTerm, answer.term());
+    } else if (!blank) {
+      // Any answer since the start will do, and a log that has since been lost can never be
+      // matched.
+      floors.computeIfPresent(from, (_, end) -> answer.last().behind(end) ? answer.last() : end);
     }
   }
 
@@ -85,20 +95,26 @@ final class Guard {
       settled = true;
       for (NodeId elector : electors(latest)) {
         BootAnswer answer = answers.get(elector);
-        if (answer != null && floor.behind(answer.last())) {
-          floor = answer.last();
+        // A learner's copy commits nothing, and may be longer than that of anyone who can lead.
+        if (answer != null
+            && (known.voters().contains(elector) || answer.latest().voters().contains(elector))) {
+          floors.put(elector, answer.last());
         }
       }
       answers.clear();
     }
-    if (settled && !last.behind(floor)) {
+    if (settled && reachesFloor(last)) {
       blank = false;
     }
   }
 
   /** Whether this member may back a candidate, itself included, whose log ends there. */
   boolean mayVote(int term, Position last) {
-    return settled && term > floorTerm && !last.behind(floor);
+    return settled && term > floorTerm && reachesFloor(last);
+  }
+
+  private boolean reachesFloor(Position last) {
+    return floors.values().stream().noneMatch(last::behind);
   }
 
   /** The committed electors, and those of any change that one of them has begun. */

@@ -113,6 +113,8 @@ final class Member implements RaftLoop.Listener, Transport {
   void start() {
     loop.execute(() -> {
       log.sync();
+      // A lone founder leads as soon as it starts, and must have settled by then.
+      rollCall.review();
       var _ = raft.start();
       tick();
     });

@@ -1,0 +1,146 @@
+package io.gridfold.sim.consensus;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.consensus.ConsensusMessage.RaftAccept;
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
+import io.gridfold.sim.world.Host;
+import io.gridfold.sim.world.SimNetwork;
+import io.gridfold.sim.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Hosts that run nothing but consensus, and a client that proposes to whoever claims to lead. */
+final class Cluster {
+  static final long ELECTION_NANOS = 300 * MILLIS;
+
+  final World world;
+  final History history;
+  final List<Host> hosts;
+  final List<NodeId> founders;
+  int snapshotEvery = 20;
+  int snapshotBytes = 64;
+  List<NodeId> absent = List.of();
+  SimNetwork.Filter filter = (_, _, _) -> true;
+  private final Map<Host, Tape> tapes = new HashMap<>();
+  private long nextCommand;
+
+  Cluster(long seed, int founderCount, int hostCount) {
+    world = new World(seed);
+    history = new History(world);
+    for (int i = 0; i < hostCount; i++) {
+      world.addHost("n" + i);
+    }
+    hosts = world.hosts();
+    founders = ids(hosts.subList(0, founderCount));
+    world.network().setFilter(this::observe);
+  }
+
+  static List<NodeId> ids(List<Host> hosts) {
+    return hosts.stream().map(Host::id).sorted().toList();
+  }
+
+  private boolean observe(Host from, Host to, Message message) {
+    if (message instanceof RaftAppend append) {
+      history.led(from, append.term());
+    } else if (message instanceof RaftAccept accept && accept.settled()) {
+      tape(from).counted = true;
+    }
+    return filter.passes(from, to, message);
+  }
+
+  Tape tape(Host host) {
+    return tapes.get(host);
+  }
+
+  Cluster startAll() {
+    hosts.forEach(this::start);
+    return this;
+  }
+
+  void start(Host host) {
+    if (host.isUp()) {
+      return;
+    }
+    var tape = new Tape(host, history, snapshotBytes);
+    tapes.put(host, tape);
+    List<NodeId> given = founders.contains(host.id()) ? founders : List.of();
+    var options = new Consensus.Options(host.id(), given, ELECTION_NANOS, snapshotEvery, absent);
+    host.start(env -> {
+      tape.consensus = Consensus.start(env, options, tape);
+      env.network()
+          .listen((from, message) -> tape.consensus.receive(from, (ConsensusMessage) message));
+    });
+  }
+
+  List<Host> leaders() {
+    return hosts.stream().filter(host -> host.isUp() && tape(host).leads()).toList();
+  }
+
+  Host leader() {
+    await("a leader", () -> leaders().size() == 1);
+    return leaders().getFirst();
+  }
+
+  /** The founders besides this one. */
+  List<Host> others(Host host) {
+    return hosts.stream().filter(h -> !h.equals(host) && founders.contains(h.id())).toList();
+  }
+
+  CompletableFuture<Boolean> propose(Host host) {
+    return tape(host).propose(nextCommand++);
+  }
+
+  /** Keeps up to two commands in flight on each leader. */
+  void offer() {
+    for (Host leader : leaders()) {
+      if (tape(leader).inFlight < 2) {
+        var _ = propose(leader);
+      }
+    }
+  }
+
+  /** Commits this many commands more, one at a time. */
+  void commit(int count) {
+    long endNanos = world.nowNanos() + 30 * SECONDS;
+    for (int done = 0; done < count; ) {
+      assertTrue(world.nowNanos() < endNanos, "no progress");
+      Host leader = leader();
+      CompletableFuture<Boolean> result = propose(leader);
+      await("a result", () -> result.isDone() || !leader.isUp());
+      done += result.getNow(false) ? 1 : 0;
+    }
+  }
+
+  /** Asks for these voters until every one of them shows them. */
+  void seat(List<Host> voters) {
+    List<NodeId> wanted = ids(voters);
+    BooleanSupplier seated = () -> voters.stream().allMatch(v -> tape(v).voters.equals(wanted));
+    for (int tries = 0; tries < 150; tries++) {
+      leaders().forEach(leader -> tape(leader).consensus.seat(wanted));
+      if (world.runUntil(seated, 200 * MILLIS)) {
+        return;
+      }
+    }
+    throw new AssertionError("no progress: never seated " + wanted);
+  }
+
+  void awaitCaughtUp(List<Host> members) {
+    await(
+        members + " to catch up",
+        () -> members.stream().allMatch(h -> tape(h).count == history.size() && tape(h).counted));
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    assertTrue(world.runUntil(condition, 30 * SECONDS), "no progress: waited for " + what);
+  }
+}

@@ -1,0 +1,225 @@
+package io.gridfold.sim.consensus;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.consensus.ConsensusMessage.BootAnswer;
+import io.gridfold.consensus.Group;
+import io.gridfold.env.NodeId;
+import io.gridfold.sim.world.Host;
+import io.gridfold.sim.world.SimDisk;
+import io.gridfold.sim.world.SimNetwork.Weather;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One seeded run: random faults and seat changes under load, then healing, after which the group
+ * must commit, take its last seats, and hold the whole history on each of them.
+ */
+final class Storm {
+  private static final long STORM_NANOS = 15 * SECONDS;
+  private static final String LOG = "ledger/log";
+
+  final Cluster cluster;
+  private final World world;
+  private final Map<Host, List<SimDisk.Image>> images = new HashMap<>();
+
+  /** A group that is ever down to one voter keeps one copy, so its disks are left alone. */
+  private final int fewestVoters;
+
+  private List<Host> wanted;
+  private boolean raging = true;
+
+  /** The one host whose disk has lost something and which has not caught up since. */
+  private Host victim;
+
+  private int victimMustApply;
+  int damages;
+  boolean awaitsSalvage;
+
+  /**
+   * For each host that has not caught up since its disk was new or damaged, how far it must get.
+   */
+  private final Map<Host, Integer> behind = new HashMap<>();
+
+  /** Each host's latest answer to a start. */
+  private final Map<Host, BootAnswer> answers = new HashMap<>();
+
+  Storm(long seed) {
+    int founders = seed % 10 == 0 ? 1 : seed % 10 == 1 ? 2 : 3;
+    cluster = new Cluster(seed, founders, founders + (int) (seed / 10 % 4));
+    world = cluster.world;
+    fewestVoters = Math.min(founders, 2);
+    wanted = cluster.hosts.subList(0, founders);
+    cluster.snapshotEvery = world.pick(List.of(3, 20, 200));
+    world.network().setEncoding(seed % 7 == 0);
+    cluster.hosts.forEach(host -> behind.put(host, 1));
+    cluster.filter =
+        (from, _, message) -> {
+          if (message instanceof BootAnswer answer) {
+            answers.put(from, answer);
+          }
+          return true;
+        };
+  }
+
+  /**
+   * A disk may be lost while another voter has never caught up. Then a majority has no log, and the
+   * group must wait. Their own word is not enough: the storm must have seen them stay behind.
+   */
+  private boolean mustWaitForSalvage() {
+    if (damages == 0 || world.runUntil(() -> !cluster.leaders().isEmpty(), 30 * SECONDS)) {
+      return false;
+    }
+    List<NodeId> voters =
+        answers.values().stream()
+            .map(BootAnswer::known)
+            .max(Comparator.comparingLong(Group::index))
+            .orElseThrow()
+            .voters();
+    long lost =
+        behind.keySet().stream()
+            .filter(
+                h -> voters.contains(h.id()) && answers.containsKey(h) && answers.get(h).blank())
+            .count();
+    return lost > voters.size() / 2;
+  }
+
+  void run() {
+    for (Host host : cluster.hosts) {
+      images.put(host, new ArrayList<>(List.of(host.disk().snapshot())));
+      host.setClockRate(world.random().nextDouble(0.9, 1.1));
+      host.onStop(
+          () -> world.after(upTo(world.chance(0.7) ? 100 : 2_000), () -> cluster.start(host)));
+      world.after(upTo(300), () -> cluster.start(host));
+    }
+    repeat(world.pick(List.of(8, 30, 200)), cluster::offer);
+    repeat(world.pick(List.of(150, 600, 2_000)), this::strike);
+    repeat(200, this::chores);
+    world.runFor(STORM_NANOS);
+    heal();
+    if (mustWaitForSalvage()) {
+      awaitsSalvage = true;
+      return;
+    }
+    cluster.commit(3);
+    cluster.seat(wanted);
+    cluster.commit(3);
+    cluster.awaitCaughtUp(wanted);
+  }
+
+  private void chores() {
+    Host host = world.pick(cluster.hosts);
+    images.get(host).add(host.disk().snapshot());
+    cluster.leaders().forEach(l -> cluster.tape(l).consensus.seat(Cluster.ids(wanted)));
+    behind
+        .keySet()
+        .removeIf(
+            h -> h.isUp() && cluster.tape(h).counted && cluster.tape(h).count >= behind.get(h));
+    if (victim != null && victim.isUp() && hasRecovered(victim)) {
+      victim = null;
+    }
+  }
+
+  /** It has caught up, or it has no seat and is in no doubt about that. */
+  private boolean hasRecovered(Host host) {
+    Tape tape = cluster.tape(host);
+    if (tape.counted && tape.count >= victimMustApply) {
+      return true;
+    }
+    return !tape.voters.contains(host.id())
+        && (!tape.voters.isEmpty() || !cluster.founders.contains(host.id()))
+        && cluster.leaders().stream()
+            .map(cluster::tape)
+            .anyMatch(l -> l.count >= victimMustApply && !l.voters.contains(host.id()));
+  }
+
+  private void strike() {
+    List<Host> leaders = cluster.leaders();
+    Host host = world.pick(!leaders.isEmpty() && world.chance(0.4) ? leaders : cluster.hosts);
+    List<Host> other = List.of(world.pick(cluster.hosts));
+    switch (world.random().nextInt(17)) {
+      case 0 -> host.crash();
+      case 1 -> host.losePower();
+      case 2 -> host.crashAtStep(world.random().nextInt(1, 20), world.chance(0.7));
+      case 3 -> host.crashAtDiskCall(world.random().nextInt(1, 12), true);
+      case 4 -> undoLater(host::pause, host::resume);
+      case 5 -> undoLater(() -> world.network().isolate(List.of(host)), world.network()::heal);
+      case 6 -> undoLater(() -> world.network().block(List.of(host), other), world.network()::heal);
+      case 7 -> undoLater(() -> world.network().block(other, List.of(host)), world.network()::heal);
+      case 8 -> world.network().setWeather(world.chance(0.6) ? Weather.ROUGH : Weather.CALM);
+      case 9 ->
+          undoLater(() -> host.disk().fill(world.random().nextInt(600)), host.disk()::makeRoom);
+      case 10 -> host.disk().setFailNextSync(true);
+      case 11 -> cluster.hosts.stream().filter(_ -> world.chance(0.8)).forEach(Host::losePower);
+      case 12, 13 -> reseat();
+      default -> damage(host);
+    }
+  }
+
+  private void reseat() {
+    var shuffled = new ArrayList<>(cluster.hosts);
+    Collections.shuffle(shuffled, world.random());
+    int size = world.chance(0.7) ? 3 : world.random().nextInt(fewestVoters, 4);
+    wanted = shuffled.subList(0, Math.min(size, shuffled.size()));
+  }
+
+  private void damage(Host host) {
+    if (fewestVoters == 1 || (victim != null && !victim.equals(host))) {
+      return;
+    }
+    victim = host;
+    // Two more, since the commands that are in flight may have been committed on its word.
+    victimMustApply = cluster.history.size() + 3;
+    behind.put(host, victimMustApply);
+    damages++;
+    host.losePower();
+    List<SimDisk.Image> old = images.get(host);
+    switch (world.random().nextInt(5)) {
+      case 0 -> host.disk().wipe();
+      case 1 -> host.disk().flipBit(LOG);
+      case 2 -> host.disk().loseFile(LOG);
+      case 3 -> host.disk().rollBack(old.getLast());
+      default -> host.disk().rollBack(world.pick(old));
+    }
+  }
+
+  private void heal() {
+    raging = false;
+    world.network().heal();
+    world.network().setWeather(Weather.CALM);
+    for (Host host : cluster.hosts) {
+      host.resume();
+      host.disk().makeRoom();
+      host.disk().setFailNextSync(false);
+      host.crashAtStep(0, false);
+      cluster.start(host);
+    }
+    world.runFor(SECONDS);
+  }
+
+  private void undoLater(Runnable fault, Runnable undo) {
+    fault.run();
+    world.after(upTo(2_000), undo);
+  }
+
+  private void repeat(int gapMillis, Runnable action) {
+    world.after(
+        upTo(2 * gapMillis),
+        () -> {
+          if (raging) {
+            action.run();
+            repeat(gapMillis, action);
+          }
+        });
+  }
+
+  private long upTo(int millis) {
+    return world.random().nextLong(millis * MILLIS);
+  }
+}

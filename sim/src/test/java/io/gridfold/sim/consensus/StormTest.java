@@ -1,0 +1,67 @@
+package io.gridfold.sim.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Runs {@link Storm}s. For more, give {@code -Dconsensus.seeds=100000}, and optionally {@code
+ * -Dconsensus.first=N}; {@code -Dconsensus.trace=true} prints every message.
+ */
+final class StormTest {
+  private record Outcome(boolean failed, int commits, int terms, int damages, boolean waits) {}
+
+  @Test
+  void noFaultLosesACommitOrStopsTheGroupForGood() {
+    long first = Long.getLong("consensus.first", 0);
+    long count = Long.getLong("consensus.seeds", 300);
+    List<Outcome> outcomes =
+        LongStream.range(first, first + count).parallel().mapToObj(StormTest::run).toList();
+    System.out.printf(
+        "%d seeds: %d commits, %d terms, %d damaged disks, %d waiting for salvage%n",
+        count,
+        outcomes.stream().mapToLong(Outcome::commits).sum(),
+        outcomes.stream().mapToLong(Outcome::terms).sum(),
+        outcomes.stream().mapToLong(Outcome::damages).sum(),
+        outcomes.stream().filter(Outcome::waits).count());
+    assertEquals(0, outcomes.stream().filter(Outcome::failed).count(), "failing seeds, as printed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {90, 415, 438})
+  void seedsThatOnceFailedPass(int seed) {
+    var storm = new Storm(seed);
+    storm.run();
+    assertFalse(storm.awaitsSalvage);
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    var first = new Storm(32);
+    var second = new Storm(32);
+    first.run();
+    second.run();
+    assertEquals(first.cluster.world.fingerprint(), second.cluster.world.fingerprint());
+  }
+
+  private static Outcome run(long seed) {
+    var storm = new Storm(seed);
+    if (Boolean.getBoolean("consensus.trace")) {
+      storm.cluster.world.traceTo(System.out::println);
+    }
+    boolean failed = false;
+    try {
+      storm.run();
+    } catch (AssertionError failure) {
+      System.out.println("seed " + seed + " failed: " + failure.getMessage());
+      failed = true;
+    }
+    History history = storm.cluster.history;
+    return new Outcome(failed, history.size(), history.terms(), storm.damages, storm.awaitsSalvage);
+  }
+}
