@@ -99,12 +99,35 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <executions>
+          <execution>
+            <!-- After "package", so that the launcher's builds do not pay for it. -->
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/assembly/release.xml</descriptor>
+              </descriptors>
+              <finalName>gridfold-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
           <argLine>${vector.module} --enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <gridfold.launcher>${project.parent.basedir}/bin/gridfold</gridfold.launcher>
+            <gridfold.release>${project.build.directory}/gridfold-${project.version}.tar.gz</gridfold.release>
           </systemPropertyVariables>
           <environmentVariables>
             <GRIDFOLD_NO_BUILD>1</GRIDFOLD_NO_BUILD>

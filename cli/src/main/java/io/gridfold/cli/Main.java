@@ -2,6 +2,11 @@ package io.gridfold.cli;
 
 import io.gridfold.bench.BenchCommand;
 import io.gridfold.bench.FeedCommand;
+import io.gridfold.cli.admin.DeleteCommand;
+import io.gridfold.cli.admin.DrainCommand;
+import io.gridfold.cli.admin.RetentionCommand;
+import io.gridfold.cli.admin.StatusCommand;
+import io.gridfold.cli.local.DemoCommand;
 import io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.security.InitCommand;
 import java.io.UncheckedIOException;
@@ -25,8 +30,13 @@ public final class Main {
   // A constructor reference would load its class at once.
   private static Map<String, Supplier<Object>> commands() {
     var commands = new LinkedHashMap<String, Supplier<Object>>();
+    commands.put("demo", () -> new DemoCommand());
     commands.put("local", () -> new LocalCommand());
     commands.put("init", () -> new InitCommand());
+    commands.put("status", () -> new StatusCommand());
+    commands.put("drain", () -> new DrainCommand());
+    commands.put("retention", () -> new RetentionCommand());
+    commands.put("delete", () -> new DeleteCommand());
     commands.put("feed", () -> new FeedCommand());
     commands.put("bench", () -> new BenchCommand());
     return commands;

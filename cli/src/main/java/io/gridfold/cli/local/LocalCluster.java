@@ -159,7 +159,7 @@ final class LocalCluster implements AutoCloseable {
             });
   }
 
-  private synchronized void stop() {
+  synchronized void stop() {
     stopping = true;
     processes.forEach(Process::destroy);
     long deadline = System.nanoTime() + SECONDS.toNanos(STOP_SECONDS);

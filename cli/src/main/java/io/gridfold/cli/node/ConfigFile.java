@@ -40,8 +40,7 @@ final class ConfigFile {
         arguments.add("--" + key + "=" + value);
       }
     }
-    // The first of these is the word "node".
-    commandLine.expandedArgs().stream().skip(1).forEach(arguments::add);
+    commandLine.expandedArgs().stream().dropWhile("node"::equals).forEach(arguments::add);
     try {
       parser.parseArgs(arguments.toArray(String[]::new));
     } catch (ParameterException wrong) {

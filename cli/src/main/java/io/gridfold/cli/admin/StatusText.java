@@ -1,0 +1,83 @@
+package io.gridfold.cli.admin;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.api.ClusterStatus.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A cluster's status, for people. */
+final class StatusText {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  private StatusText() {}
+
+  static ClusterStatus read(JsonNode body) {
+    return JSON.treeToValue(body, ClusterStatus.class);
+  }
+
+  static String of(ClusterStatus status) {
+    var rows = new ArrayList<List<String>>();
+    rows.add(
+        List.of(
+            "node",
+            "health",
+            "ledger",
+            "machine",
+            "tiles",
+            "readings",
+            "sealed",
+            "free",
+            "lag ms",
+            "url"));
+    status.nodes().forEach(node -> rows.add(row(node)));
+    var lines = new ArrayList<String>();
+    lines.add(
+        "Cut %d, %d tiles, %s in the buffer, merge lag %d ms."
+            .formatted(
+                status.cut(), status.tileCount(), size(status.bufferBytes()), status.mergeLagMs()));
+    if (!status.fresh()) {
+      lines.add("This may be stale: " + status.node() + " cannot reach the ledger's leader.");
+    }
+    lines.add("");
+    lines.addAll(align(rows));
+    status.warnings().forEach(warning -> lines.add("Warning: " + warning));
+    return String.join("\n", lines.stream().map(line -> line.replaceAll("\\p{Cc}", " ")).toList());
+  }
+
+  private static List<String> row(NodeStatus node) {
+    return List.of(
+        node.name(),
+        node.health(),
+        node.ledger().equals("none") ? "-" : node.ledger(),
+        node.zone().isEmpty() ? node.machine() : node.zone() + "/" + node.machine(),
+        "" + node.tiles(),
+        "" + node.tileRows(),
+        size(node.sealedBytes()),
+        size(node.freeBytes()),
+        "" + node.mergeLagMs(),
+        node.url());
+  }
+
+  private static String size(long bytes) {
+    int power = Math.max(0, (63 - Long.numberOfLeadingZeros(bytes)) / 10);
+    return power == 0
+        ? bytes + " B"
+        : String.format(
+            Locale.ROOT, "%.1f %ciB", bytes / Math.pow(1024, power), "KMGTPE".charAt(power - 1));
+  }
+
+  private static List<String> align(List<List<String>> rows) {
+    var pattern = new StringBuilder();
+    for (int column = 0; column < rows.getFirst().size(); column++) {
+      int at = column;
+      int width = rows.stream().mapToInt(row -> row.get(at).length()).max().orElseThrow();
+      pattern.append("%-").append(width + 2).append('s');
+    }
+    return rows.stream().map(row -> pattern.toString().formatted(row.toArray()).strip()).toList();
+  }
+}

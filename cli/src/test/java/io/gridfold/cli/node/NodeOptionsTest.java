@@ -1,0 +1,124 @@
+package io.gridfold.cli.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class NodeOptionsTest {
+  @TempDir Path folder;
+
+  private static void assertRefused(String reason, Executable attempt) {
+    String message = assertThrows(IllegalArgumentException.class, attempt).getMessage();
+    assertTrue(message.contains(reason), message);
+  }
+
+  private static NodeOptions options(String line) {
+    return CommandLine.populateCommand(new NodeOptions(), line.split(" "));
+  }
+
+  private NodeOptions withFile(String text, String... commandLine) throws IOException {
+    Path file = Files.writeString(folder.resolve("node.conf"), text);
+    return ConfigFile.merge(file, new CommandLine(new NodeOptions()).parseArgs(commandLine));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "--name a --dir d | --founders, to start",
+        "--dir d --seed h:1 | needs --name",
+        "--name a:1 --dir d --seed h:1 | but got 'a:1'",
+        "--name a --dir d --founders a=h:1,b=h:2 | but got 2",
+        "--name a --dir d --seed h:1 --bind 0.0.0.0 --advertise h | needs TLS and tokens",
+        "--name a --dir d --seed h:1 --bind :: --advertise h | needs TLS and tokens",
+        "--name a --dir d --seed h:1 --bind 0.0.0.0 --insecure | needs --advertise",
+        "--name a --dir d --seed h:1 --insecure --security s | not both",
+        "--name a --dir d --seed h:1 --absent a | not this one"
+      })
+  void aWrongOrUnsafeLineIsRefused(String line, String reason) {
+    assertRefused(reason, () -> options(line).check());
+  }
+
+  @Test
+  void foundersAgreeInAnyOrder() throws IOException {
+    var config =
+        options("--name b --dir d --founders c=h:3,a=[::1]:1,b=h:2 --advertise ::1")
+            .toNodeConfig(4);
+    assertEquals(List.of(new NodeId("a"), new NodeId("b"), new NodeId("c")), config.founders());
+    assertEquals("http://[::1]:8400", config.url());
+  }
+
+  @Test
+  void theCommandLineWinsOverAFileAsPeopleSaveIt() throws IOException {
+    var options =
+        withFile(
+            """
+            \uFEFFname = a\s
+
+            # ports
+            port: 1
+            insecure=true
+            seed = h:1, g:2
+            give-up = 5m
+            fan-out = 7
+            """
+                .replace("\n", "\r\n"),
+            "--port=2",
+            "--set=fan-out=9");
+    assertEquals("a", options.name);
+    assertEquals(2, options.port);
+    assertTrue(options.insecure);
+    assertEquals(List.of(new NodeId("h:1"), new NodeId("g:2")), options.toNodeConfig(1).seeds());
+    assertEquals(Map.of("give-up", "5m", "fan-out", "9"), options.thresholds);
+  }
+
+  @Test
+  void theExampleFileIsValid() throws IOException {
+    var options = withFile(Files.readString(Path.of("../deploy/node.conf")));
+    options.check();
+    assertEquals(3, options.toNodeConfig(1).founders().size());
+  }
+
+  @Test
+  void aFilesMistakesAreNamed() {
+    assertRefused("unknown key 'prot'", () -> withFile("prot = 1"));
+    assertRefused("'--port'", () -> withFile("port = eighty"));
+    assertRefused("no quotes", () -> withFile("dir = \"/data\""));
+    assertRefused("no comment", () -> withFile("dir = /data # the big disk"));
+  }
+
+  @Test
+  void thresholdsTakeUnits() {
+    var changes = Map.of("give-up", "10s", "buffer-bytes", "2GiB", "leaf-rows", "1_024");
+    var thresholds = Thresholds.of(1 << 30, changes);
+    assertEquals(10 * Tuning.SECONDS, thresholds.tuning().giveUpNanos());
+    assertEquals(2L << 30, thresholds.tuning().bufferBytes());
+    assertEquals(1024, thresholds.store().leafRows());
+    assertEquals(Tuning.standard(1 << 30).downNanos(), thresholds.tuning().downNanos());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "give-up, 10, takes a duration",
+    "leaf-rows, 0, takes a number",
+    "page-bytes, 4g, too large",
+    "giveup, 10s, no threshold 'giveup'"
+  })
+  void aWrongThresholdIsNamed(String key, String value, String reason) {
+    assertRefused(reason, () -> Thresholds.of(1 << 30, Map.of(key, value)));
+  }
+}

@@ -1,0 +1,64 @@
+package io.gridfold.runtime.transport;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class FrameDecoderTest {
+  private static byte[] bytes(Frame frame) {
+    return ByteBufUtil.getBytes(
+        Unpooled.wrappedBuffer(frame.head(), ByteBuffer.wrap(frame.body())));
+  }
+
+  @Test
+  void framesSurviveAnyCutsInTheStream() {
+    var random = new Random(1);
+    var frames = new Frame[500];
+    var stream = Unpooled.buffer();
+    for (int i = 0; i < frames.length; i++) {
+      frames[i] = new Frame("Tag" + i, new byte[1 + random.nextInt(100)]);
+      random.nextBytes(frames[i].body());
+      stream.writeBytes(bytes(frames[i]));
+    }
+    var channel = new EmbeddedChannel(new FrameDecoder());
+    while (stream.isReadable()) {
+      int count = Math.min(stream.readableBytes(), 1 + random.nextInt(1 << random.nextInt(9)));
+      channel.writeInbound(Unpooled.copiedBuffer(stream.readSlice(count)));
+    }
+    for (Frame sent : frames) {
+      Frame got = channel.readInbound();
+      assertEquals(sent.tag(), got.tag());
+      assertArrayEquals(sent.body(), got.body());
+    }
+  }
+
+  @Test
+  void noFlippedBitGivesAFrame() {
+    byte[] sound = bytes(new Frame("Tag", new byte[] {1, 2, 3, 4, 5, 6, 7}));
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      byte[] damaged = sound.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      var channel = new EmbeddedChannel(new FrameDecoder());
+      assertThrows(
+          CorruptedFrameException.class,
+          () -> channel.writeInbound(Unpooled.wrappedBuffer(damaged, new byte[5000])));
+      assertNull(channel.readInbound());
+    }
+  }
+
+  @Test
+  void aStrangerCannotAskForMuchMemory() {
+    var channel = new EmbeddedChannel(new FrameDecoder());
+    var head = Unpooled.wrappedBuffer(new Frame("Hello", new byte[5000]).head());
+    assertThrows(CorruptedFrameException.class, () -> channel.writeInbound(head));
+  }
+}
