@@ -2,6 +2,7 @@ package io.gridfold.cli;
 
 import io.gridfold.bench.BenchCommand;
 import io.gridfold.bench.FeedCommand;
+import io.gridfold.chaos.ChaosCommand;
 import io.gridfold.cli.admin.DeleteCommand;
 import io.gridfold.cli.admin.DrainCommand;
 import io.gridfold.cli.admin.RetentionCommand;
@@ -39,6 +40,7 @@ public final class Main {
     commands.put("delete", () -> new DeleteCommand());
     commands.put("feed", () -> new FeedCommand());
     commands.put("bench", () -> new BenchCommand());
+    commands.put("chaos", () -> new ChaosCommand());
     return commands;
   }
 

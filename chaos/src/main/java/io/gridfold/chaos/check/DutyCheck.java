@@ -1,0 +1,95 @@
+package io.gridfold.chaos.check;
+
+import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event.Duty;
+import io.gridfold.chaos.history.Event.Read;
+import io.gridfold.chaos.history.Event.Request;
+import io.gridfold.chaos.history.Event.Write;
+import io.gridfold.chaos.history.Promise;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Holds nodes to what they owed while the nemesis knew which faults were in force. */
+final class DutyCheck {
+  /** The promised five seconds, and half a second for the trip and the client's own scheduling. */
+  static final long LIMIT_MICROS = 5_500_000;
+
+  private DutyCheck() {}
+
+  static void check(Duty duty, List<Request> all, Verdict verdict) {
+    List<Request> requests =
+        all.stream()
+            .filter(request -> duty.nodes().contains(request.call().node()))
+            .filter(request -> request.call().endMicros() >= duty.fromMicros())
+            .filter(request -> request.call().startMicros() <= duty.toMicros())
+            .toList();
+    List<Request> begun =
+        requests.stream()
+            .filter(request -> request.call().startMicros() >= duty.fromMicros())
+            .toList();
+    switch (duty.owed()) {
+      case ANSWER_QUERIES -> begun.forEach(request -> checkAnswered(duty, request, verdict));
+      case TAKE_WRITES -> checkWritesGoOn(duty, requests, verdict);
+      case REFUSE_ALL -> begun.forEach(request -> checkRefused(duty, request, verdict));
+      case SHED_WRITES -> begun.forEach(request -> checkShed(duty, request, verdict));
+    }
+  }
+
+  /** An export may break when a node that feeds it dies, so it is not owed. */
+  private static void checkAnswered(Duty duty, Request request, Verdict verdict) {
+    if (request instanceof Read read
+        && !read.query().kind().listsRows()
+        && read.call().endMicros() <= duty.toMicros()) {
+      verdict.check(Promise.QUERIES_GO_ON, read.call().answered(), evidence(duty, request));
+    }
+  }
+
+  private static void checkWritesGoOn(Duty duty, List<Request> requests, Verdict verdict) {
+    long[] acknowledged =
+        requests.stream()
+            .filter(request -> request instanceof Write && request.call().ok())
+            .mapToLong(request -> Math.min(request.call().endMicros(), duty.toMicros()))
+            .sorted()
+            .toArray();
+    for (int i = 0; i <= acknowledged.length; i++) {
+      long from = i == 0 ? duty.fromMicros() : acknowledged[i - 1];
+      long to = i == acknowledged.length ? duty.toMicros() : acknowledged[i];
+      verdict.check(
+          Promise.WRITES_GO_ON,
+          to - from <= LIMIT_MICROS,
+          () -> "no write was acknowledged from " + from + " to " + to + " us, under " + duty);
+    }
+  }
+
+  private static void checkRefused(Duty duty, Request request, Verdict verdict) {
+    Call call = request.call();
+    if (call.endMicros() <= duty.toMicros()) {
+      verdict.check(Promise.CUT_OFF_NODES_REFUSE, !call.answered(), evidence(duty, request));
+    }
+    if (call.startMicros() + LIMIT_MICROS <= duty.toMicros()) {
+      verdict.check(
+          Promise.REFUSALS_TAKE_FIVE_SECONDS_AT_MOST,
+          call.endMicros() - call.startMicros() <= LIMIT_MICROS,
+          evidence(duty, request));
+    }
+  }
+
+  private static void checkShed(Duty duty, Request request, Verdict verdict) {
+    Call call = request.call();
+    if (request instanceof Write && call.status() != 400 && call.endMicros() <= duty.toMicros()) {
+      verdict.check(
+          Promise.FULL_DISKS_REFUSE_WRITES,
+          call.status() == 429 && call.error().contains("disk"),
+          evidence(duty, request));
+    }
+  }
+
+  private static Supplier<String> evidence(Duty duty, Request request) {
+    return () ->
+        (request instanceof Read read ? read.query().kind() + " " + read.query().dataset() : "")
+            + " "
+            + request.call()
+            + " under "
+            + duty;
+  }
+}

@@ -1,0 +1,82 @@
+package io.gridfold.chaos.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.gridfold.chaos.fleet.Batch;
+import java.util.List;
+import java.util.Map;
+
+/** One line of a record. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** An event that is a request. */
+  sealed interface Request extends Event {
+    Call call();
+  }
+
+  /**
+   * The first line.
+   *
+   * @param startedMs the wall clock when the run's own clock read 0
+   * @param skewMs the most that a node's clock is ever off
+   */
+  record Start(int format, long seed, long startedMs, long skewMs) implements Event {}
+
+  /**
+   * One attempt to write a batch.
+   *
+   * @param sent the good rows in the body: the batch's, and repeats of acknowledged ones
+   * @param badLine the line of the body's one bad row, or 0
+   * @param skip whether the bad row was to be skipped
+   */
+  record Write(
+      Call call, Batch batch, int sent, int badLine, boolean skip, long accepted, long rejected)
+      implements Request {}
+
+  /**
+   * A query, an export, one event of a watch, or one dataset of a backup.
+   *
+   * @param beacons the batches whose beacons were listed, as pairs of a first id and an end
+   */
+  record Read(Call call, Query query, List<Part> parts, List<Integer> beacons) implements Request {}
+
+  /** The list of datasets, each with the time before which retention has dropped its readings. */
+  record Listing(Call call, Map<String, Long> horizonsMs) implements Request {}
+
+  /** One attempt to set a dataset's retention, where 0 turns it off. */
+  record Retain(Call call, String dataset, long retentionMs) implements Request {}
+
+  /** One attempt to delete a dataset. */
+  record Delete(Call call, String dataset) implements Request {}
+
+  /** One attempt to drain a node. */
+  record Drain(Call call, String node) implements Request {}
+
+  /** A step of the nemesis. */
+  record Fault(long atMicros, String text) implements Event {}
+
+  /** Every node is ready and every tile is healthy again, so long after a fault ended. */
+  record Healed(long atMicros, String fault, long tookMicros) implements Event {}
+
+  /** What some nodes owed their clients for a while, given the faults that were in force. */
+  record Duty(Owed owed, List<String> nodes, long fromMicros, long toMicros, String fault)
+      implements Event {}
+
+  /** The kinds of duty. */
+  enum Owed {
+    ANSWER_QUERIES,
+    TAKE_WRITES,
+    REFUSE_ALL,
+    SHED_WRITES
+  }
+
+  /** What the status page said, to show which mechanisms ran. */
+  record Sample(
+      long atMicros, String leader, int newestTile, int moving, int givenUp, long sealedRows)
+      implements Event {}
+
+  /** A broken promise that was plain on the spot, such as a node that never came back. */
+  record Incident(long atMicros, Promise promise, String text) implements Event {}
+
+  /** The last line, after the read-back. */
+  record End(long loadEndedMicros) implements Event {}
+}

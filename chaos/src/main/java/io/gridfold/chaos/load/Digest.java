@@ -1,0 +1,56 @@
+package io.gridfold.chaos.load;
+
+import io.gridfold.chaos.fleet.Row;
+import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event;
+import io.gridfold.chaos.history.Part;
+import io.gridfold.chaos.history.Query;
+import io.gridfold.chaos.history.Tally;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Boils streamed readings down to their tally and their beacons. Owned by the reading thread. */
+final class Digest {
+  static final String HEADER = "sensor,time,lat,lon,value";
+
+  private final Tally tally = new Tally();
+  private final BitSet beacons = new BitSet();
+
+  /** Takes a line of CSV. No sensor that was sent needs quotes. */
+  void add(String line) {
+    String[] fields = line.split(",", -1);
+    if (fields.length != 5) {
+      throw new IllegalArgumentException("not a reading: " + line);
+    }
+    var row =
+        new Row(
+            Row.sensorNamed(fields[0]),
+            Replies.millis(fields[1]),
+            Math.toIntExact(scaled(fields[2], 7)),
+            Math.toIntExact(scaled(fields[3], 7)),
+            scaled(fields[4], 6));
+    tally.add(row);
+    if (row.isBeacon()) {
+      beacons.set(Math.toIntExact(~row.sensor()));
+    }
+  }
+
+  Event.Read toEvent(Call call, Query query) {
+    if (!call.ok()) {
+      return new Event.Read(call, query, List.of(), List.of());
+    }
+    List<Integer> runs = new ArrayList<>();
+    for (int from = beacons.nextSetBit(0); from >= 0; from = beacons.nextSetBit(runs.getLast())) {
+      runs.add(from);
+      runs.add(beacons.nextClearBit(from));
+    }
+    var part = new Part(query.fromMs(), query.toMs(), 0, tally.summary(true));
+    return new Event.Read(call, query, List.of(part), runs);
+  }
+
+  private static long scaled(String decimal, int places) {
+    return new BigDecimal(decimal).movePointRight(places).longValueExact();
+  }
+}

@@ -1,0 +1,54 @@
+package io.gridfold.chaos.load;
+
+import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event;
+import io.gridfold.chaos.history.History;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** What an operator does to a running cluster, recorded. Any thread may call it. */
+public record Operator(Api api, History history) {
+  /** Sets the retention, or with 0 turns it off. */
+  void retain(Target node, String dataset, int seconds) {
+    String body = "{\"retention\": " + (seconds == 0 ? "null" : "\"" + seconds + "s\"") + "}";
+    var request =
+        api.request(node, "/v1/datasets/" + dataset + "/retention")
+            .header("Content-Type", "application/json")
+            .PUT(BodyPublishers.ofString(body));
+    history.add(new Event.Retain(api.json(node, request).call(), dataset, seconds * 1_000L));
+  }
+
+  Call delete(Target node, String dataset) {
+    Call call = api.json(node, api.request(node, "/v1/datasets/" + dataset).DELETE()).call();
+    history.add(new Event.Delete(call, dataset));
+    return call;
+  }
+
+  public boolean drain(Target node, String name) {
+    var request = api.request(node, "/v1/nodes/" + name + "/drain").POST(BodyPublishers.noBody());
+    Call call = api.json(node, request).call();
+    history.add(new Event.Drain(call, name));
+    return call.ok();
+  }
+
+  public Status status(Target node) {
+    return new Status(api.status(node).body());
+  }
+
+  void sample(Target node) {
+    Status status = status(node);
+    if (status.isFresh()) {
+      List<JsonNode> nodes = status.nodes();
+      List<JsonNode> tiles = status.tiles();
+      history.add(
+          new Event.Sample(
+              history.nowMicros(),
+              String.join("", status.named("ledger", "leader")),
+              tiles.stream().mapToInt(tile -> tile.path("id").asInt(0)).max().orElse(0),
+              (int) tiles.stream().filter(tile -> !tile.path("incoming").isEmpty()).count(),
+              status.named("health", "given_up").size(),
+              nodes.stream().mapToLong(each -> each.path("sealed_rows").asLong(0)).sum()));
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.gridfold.chaos.load;
+
+import static io.gridfold.chaos.load.Body.decimal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gridfold.chaos.fleet.Box;
+import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event;
+import io.gridfold.chaos.history.History;
+import io.gridfold.chaos.history.Part;
+import io.gridfold.chaos.history.Query;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Asks one node one question, and records the answer. Any thread may call it. */
+record Readers(Api api, History history) {
+  Call ask(Target node, Query query) {
+    List<Part> parts = new ArrayList<>();
+    Call call =
+        api.send(
+            node,
+            api.request(node, path(query, query.cols() > 0 ? "grid" : "aggregate") + span(query)),
+            (_, body) -> {
+              JsonNode reply = Api.JSON.readTree(body.readAllBytes());
+              parts.addAll(Replies.parts(query, reply));
+              return reply.required("cut").longValue();
+            });
+    history.add(new Event.Read(call, query, parts, List.of()));
+    return call;
+  }
+
+  Call export(Target node, Query query) {
+    var digest = new Digest();
+    Call call =
+        api.send(
+            node,
+            api.request(node, path(query, "readings") + span(query)),
+            (response, body) -> {
+              BufferedReader lines = lines(body);
+              String header = lines.readLine();
+              if (!Digest.HEADER.equals(header)) {
+                throw new IllegalArgumentException("an export began with " + header);
+              }
+              for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                digest.add(line);
+              }
+              return cutOf(response);
+            });
+    history.add(digest.toEvent(call, query));
+    return call;
+  }
+
+  /** Lists the datasets, and says whether that worked. */
+  boolean list(Target node) {
+    Map<String, Long> horizonsMs = new HashMap<>();
+    Call call =
+        api.send(
+            node,
+            api.request(node, "/v1/datasets"),
+            (_, body) -> {
+              JsonNode reply = Api.JSON.readTree(body.readAllBytes());
+              for (JsonNode dataset : reply.required("datasets")) {
+                horizonsMs.put(
+                    dataset.required("name").stringValue(), dataset.path("horizon_ms").asLong(0));
+              }
+              return reply.required("cut").longValue();
+            });
+    history.add(new Event.Listing(call, horizonsMs));
+    return call.ok();
+  }
+
+  /** Follows a watch for some events, each of which is recorded as an answer of its own. */
+  void watch(Target node, Query query, long stepMs, int events) {
+    String span = "&window=" + (query.toMs() - query.fromMs()) + "ms&step=" + stepMs + "ms";
+    long openedMicros = history.nowMicros();
+    long[] dueMicros = {openedMicros};
+    Call whole =
+        api.send(
+            node,
+            api.request(node, path(query, "watch") + span),
+            (_, body) -> {
+              BufferedReader lines = lines(body);
+              for (int i = 0; i < events; i++) {
+                history.add(event(node, query, nextData(lines), openedMicros, dueMicros[0]));
+                dueMicros[0] = history.nowMicros() + stepMs * 1_000;
+              }
+              return Call.NO_CUT;
+            });
+    if (!whole.ok()) {
+      long startMicros = Math.min(dueMicros[0], whole.endMicros());
+      var call =
+          new Call(
+              node.name(),
+              startMicros,
+              whole.endMicros(),
+              whole.status(),
+              Call.NO_CUT,
+              whole.error());
+      history.add(new Event.Read(call, query, List.of(), List.of()));
+    }
+  }
+
+  private static JsonNode nextData(BufferedReader lines) throws IOException {
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      if (line.startsWith("data:")) {
+        return Api.JSON.readTree(line.substring("data:".length()));
+      }
+    }
+    throw new IOException("the watch ended");
+  }
+
+  /** An answer began no earlier than its own {@code now}, and an error no later than it was due. */
+  private Event event(Target node, Query query, JsonNode data, long openedMicros, long dueMicros) {
+    long endMicros = history.nowMicros();
+    if (data.has("error")) {
+      long startMicros = Math.min(dueMicros, endMicros);
+      var call = new Call(node.name(), startMicros, endMicros, 503, Call.NO_CUT, data.toString());
+      return new Event.Read(call, query, List.of(), List.of());
+    }
+    List<Part> parts = Replies.parts(query, data);
+    Event.Start start = history.start();
+    long nowMicros = (parts.getFirst().toMs() - start.skewMs() - start.startedMs()) * 1_000;
+    long startMicros = Math.clamp(nowMicros, openedMicros, endMicros);
+    var call =
+        new Call(node.name(), startMicros, endMicros, 200, data.required("cut").longValue(), "");
+    return new Event.Read(call, query, parts, List.of());
+  }
+
+  static long cutOf(HttpResponse<?> response) {
+    return response.headers().firstValueAsLong("Gridfold-Cut").orElseThrow();
+  }
+
+  static BufferedReader lines(InputStream body) {
+    return new BufferedReader(new InputStreamReader(body, UTF_8));
+  }
+
+  private static String path(Query query, String endpoint) {
+    Box box = query.box();
+    return "/v1/datasets/%s/%s?bbox=%s,%s,%s,%s"
+        .formatted(
+            query.dataset(),
+            endpoint,
+            decimal(box.westE7(), 7),
+            decimal(box.southE7(), 7),
+            decimal(box.eastE7(), 7),
+            decimal(box.northE7(), 7));
+  }
+
+  private static String span(Query query) {
+    String bounds =
+        query.relative()
+            ? "&from=now-" + (query.toMs() - query.fromMs()) + "ms&to=now"
+            : (query.fromMs() == 0 ? "" : "&from=" + query.fromMs())
+                + (query.toMs() == Query.OPEN ? "" : "&to=" + query.toMs());
+    return bounds
+        + (query.windowMs() > 0
+            ? "&window=" + query.windowMs() + "ms&step=" + query.stepMs() + "ms"
+            : "")
+        + (query.cols() > 0 ? "&cols=" + query.cols() + "&rows=" + query.rows() : "");
+  }
+}

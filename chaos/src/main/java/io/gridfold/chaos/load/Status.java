@@ -1,0 +1,54 @@
+package io.gridfold.chaos.load;
+
+import java.util.Collection;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** The body of {@code GET /v1/status}. It is missing, and not fresh, if the request failed. */
+public record Status(JsonNode body) {
+  public boolean isFresh() {
+    return body.path("fresh").asBoolean(false);
+  }
+
+  /** The nodes whose {@code field} has this value. */
+  public List<String> named(String field, String value) {
+    return nodes().stream()
+        .filter(node -> node.path(field).asString("").equals(value))
+        .map(node -> node.path("name").asString(""))
+        .toList();
+  }
+
+  /** Whether these nodes are up, and the ledger and every tile have three healthy copies. */
+  public boolean isWhole(Collection<String> names) {
+    int copies = Math.min(3, names.size());
+    List<String> up = named("health", "up");
+    List<String> leaders = named("ledger", "leader");
+    return isFresh()
+        && up.containsAll(names)
+        && leaders.size() == 1
+        && named("ledger", "member").stream().filter(up::contains).count() >= copies - 1
+        && tiles().stream().allMatch(tile -> tile.path("healthy").size() >= copies);
+  }
+
+  /** The status without its healthy tiles. */
+  public String troubles() {
+    return "fresh "
+        + isFresh()
+        + ", "
+        + nodes().stream()
+            .map(node -> node.path("name") + ":" + node.path("health") + ":" + node.path("ledger"))
+            .toList()
+        + " "
+        + body.path("warnings")
+        + " "
+        + tiles().stream().filter(tile -> tile.path("healthy").size() < 3).toList();
+  }
+
+  List<JsonNode> nodes() {
+    return body.path("nodes").valueStream().toList();
+  }
+
+  List<JsonNode> tiles() {
+    return body.path("tiles").valueStream().toList();
+  }
+}

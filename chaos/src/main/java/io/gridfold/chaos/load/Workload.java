@@ -1,0 +1,199 @@
+package io.gridfold.chaos.load;
+
+import io.gridfold.chaos.fleet.Box;
+import io.gridfold.chaos.fleet.Fleet;
+import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.History;
+import io.gridfold.chaos.history.Promise;
+import io.gridfold.chaos.history.Query;
+import io.gridfold.chaos.history.Query.Kind;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * All the clients, each kind at a fixed rate whatever the cluster does, each request on a virtual
+ * thread. City traffic goes to one dataset; smaller ones take awkward rows, retention and deletion.
+ */
+public final class Workload {
+  static final String TRAFFIC = "chaos-traffic";
+  private static final String AWKWARD = "chaos-awkward";
+  private static final String RETAINED = "chaos-retained";
+  private static final String DOOMED = "chaos-doomed-";
+  private static final int QUERIES_WAITING_PER_NODE = 256;
+
+  /** The size of the city traffic, and the seconds between backups, where 0 means none. */
+  public record Rates(int readingsPerSecond, int queriesPerSecond, int backupSeconds) {}
+
+  private final History history;
+  private final Targets targets;
+  private final Writers writers;
+  private final Readers readers;
+  private final Operator operator;
+  private final Backups backups;
+  private final Questions questions;
+  private final SplittableRandom seeds;
+  private final ExecutorService tasks = Executors.newVirtualThreadPerTaskExecutor();
+  private final Phaser running = new Phaser(1);
+  private final AtomicInteger doomed = new AtomicInteger();
+  private volatile boolean stopped;
+
+  public Workload(Api api, Targets targets, History history) {
+    long seed = history.start().seed();
+    var fleet = new Fleet(seed);
+    this.history = history;
+    this.targets = targets;
+    writers = new Writers(api, targets, history, fleet, this::spawn);
+    readers = new Readers(api, history);
+    operator = new Operator(api, history);
+    backups = new Backups(api, history);
+    questions = new Questions(fleet, seed);
+    seeds = new SplittableRandom(~seed);
+  }
+
+  /** The checker must know every reading in its datasets. */
+  public void requireUnusedCluster() {
+    if (readers
+        .ask(targets.any(), Query.of(Kind.AGGREGATE, TRAFFIC, Box.WORLD, 0, Query.OPEN))
+        .ok()) {
+      throw new IllegalStateException(
+          "the cluster holds an earlier run: delete its chaos-* datasets");
+    }
+  }
+
+  public void start(Rates rates) {
+    int rows = Math.clamp(rates.readingsPerSecond() / 40, 1, 1_000);
+    every(
+        (double) rates.readingsPerSecond() / rows,
+        random -> writers.write(TRAFFIC, rows, false, true, random));
+    every(5, random -> writers.write(AWKWARD, random.nextInt(1, 80), true, true, random));
+    every(5, random -> writers.write(RETAINED, random.nextInt(1, 200), false, true, random));
+    every(5, random -> writers.write(doomed(), random.nextInt(1, 40), true, false, random));
+    onAnyNode(
+        "query",
+        rates.queriesPerSecond(),
+        QUERIES_WAITING_PER_NODE,
+        (node, random) -> readers.ask(node, draw(TRAFFIC, random)));
+    onAnyNode(
+        "side query",
+        20,
+        32,
+        (node, random) -> readers.ask(node, draw(anyDataset(random), random)));
+    every(1, this::askEveryNode);
+    onAnyNode("census", 8, 4, (node, random) -> readers.export(node, census(random)));
+    onAnyNode("export", 1, 2, (node, random) -> readers.export(node, export(random)));
+    onAnyNode("watch", 1, 4, this::watch);
+    onAnyNode("listing", 8, 8, (node, _) -> readers.list(node));
+    onAnyNode("status", 1, 1, (node, _) -> operator.sample(node));
+    onAnyNode(
+        "retention",
+        0.1,
+        1,
+        (node, random) -> operator.retain(node, RETAINED, 10 * random.nextInt(5)));
+    every(0.1, _ -> deleteDoomed());
+    if (rates.backupSeconds() > 0) {
+      onAnyNode("backup", 1.0 / rates.backupSeconds(), 1, (node, _) -> backups.take(node));
+    }
+  }
+
+  /** Waits for every request to end. */
+  public void stop() {
+    stopped = true;
+    running.arriveAndAwaitAdvance();
+  }
+
+  /** Reads every dataset back in full. Call it after {@link #stop}, once the faults are over. */
+  public void readBack() {
+    new ReadBack(readers, targets, history).run(writers.datasets());
+  }
+
+  private String doomed() {
+    return DOOMED + doomed.get();
+  }
+
+  /** After a deletion that may still take effect, nothing more can be learned from that name. */
+  private synchronized void deleteDoomed() {
+    Call call = operator.delete(targets.any(), doomed());
+    if (!call.ok() && !call.refused()) {
+      doomed.incrementAndGet();
+    }
+  }
+
+  private String anyDataset(SplittableRandom random) {
+    return List.of(TRAFFIC, AWKWARD, RETAINED, doomed()).get(random.nextInt(4));
+  }
+
+  private Query draw(String dataset, SplittableRandom random) {
+    return questions.draw(
+        dataset,
+        !dataset.equals(TRAFFIC) && (!dataset.equals(RETAINED) || random.nextBoolean()),
+        history.nowMs(),
+        random);
+  }
+
+  private void askEveryNode(SplittableRandom random) {
+    Query query = draw(anyDataset(random), random);
+    targets.all().forEach(node -> spawn(() -> readers.ask(node, query)));
+  }
+
+  private Query census(SplittableRandom random) {
+    String dataset = random.nextBoolean() ? TRAFFIC : anyDataset(random);
+    long fromMs = history.nowMs() - (random.nextInt(10) == 0 ? 120_000 : 15_000);
+    return Query.of(Kind.EXPORT, dataset, Fleet.BEACONS, fromMs, Query.OPEN);
+  }
+
+  private Query export(SplittableRandom random) {
+    String dataset = anyDataset(random);
+    return dataset.equals(TRAFFIC)
+        ? Query.of(
+            Kind.EXPORT, dataset, questions.cityBox(random), history.nowMs() - 2_000, Query.OPEN)
+        : Query.of(Kind.EXPORT, dataset, Questions.roundBox(random), 0, Query.OPEN);
+  }
+
+  private void watch(Target node, SplittableRandom random) {
+    long windowMs = random.nextInt(1, 60) * 1_000L;
+    Query query = Query.of(Kind.WATCH, TRAFFIC, questions.cityBox(random), 0, windowMs);
+    readers.watch(node, query.endingNow(), 1_000, random.nextInt(1, 6));
+  }
+
+  private void onAnyNode(
+      String kind, double perSecond, int limit, BiConsumer<Target, SplittableRandom> request) {
+    every(perSecond, random -> targets.withAny(kind, limit, node -> request.accept(node, random)));
+  }
+
+  private void every(double perSecond, Consumer<SplittableRandom> request) {
+    SplittableRandom random = seeds.split();
+    spawn(() -> {
+      long dueNanos = System.nanoTime() + (long) (1e9 / perSecond);
+      while (!stopped) {
+        long earlyNanos = dueNanos - System.nanoTime();
+        if (earlyNanos > 0) {
+          LockSupport.parkNanos(Math.min(earlyNanos, 100_000_000));
+        } else {
+          SplittableRandom own = random.split();
+          spawn(() -> request.accept(own));
+          dueNanos += (long) (1e9 / perSecond);
+        }
+      }
+    });
+  }
+
+  private void spawn(Runnable task) {
+    running.register();
+    tasks.execute(() -> {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        history.incident(Promise.THE_RUN_PROVES_SOMETHING, "a client failed: " + e);
+      } finally {
+        running.arriveAndDeregister();
+      }
+    });
+  }
+}

@@ -1,0 +1,107 @@
+package io.gridfold.chaos.nemesis;
+
+import io.gridfold.chaos.history.Event.Owed;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Disks that are lost, old, damaged or full. Only one node at a time loses anything. */
+final class DiskFaults {
+  /** Spoils a stopped node's files, and says how. */
+  interface Damage {
+    String apply(Folder folder, SplittableRandom random) throws IOException;
+  }
+
+  private DiskFaults() {}
+
+  static void empty(Stage stage) throws IOException {
+    ProcessFaults.killOne(stage).folder.empty();
+    stage.waitSeconds(0, 3);
+  }
+
+  static void damage(Stage stage, Damage damage) throws IOException {
+    stage.note(damage.apply(ProcessFaults.killOne(stage).folder, stage.random));
+  }
+
+  static void rollBack(Stage stage) throws IOException {
+    NodeProcess victim = stage.victim();
+    stage.oweService(stage.allBut(victim));
+    remember(stage, victim);
+    stage.waitSeconds(1, 8);
+    stage.note("kill and roll back " + victim);
+    victim.kill();
+    victim.folder.rollBack();
+  }
+
+  /**
+   * One ledger member lags while the other two commit. The leader dies and the third returns with
+   * an old or empty disk, so the two that are left are a majority that has forgotten those commits.
+   */
+  static void hardCase(Stage stage) throws IOException {
+    NodeProcess leader = stage.leader();
+    List<NodeProcess> followers = stage.inLedger("member");
+    if (followers.size() < 2 || followers.contains(leader)) {
+      stage.note("skipped, as the ledger is changing");
+      return;
+    }
+    int lagging = stage.random.nextInt(2);
+    NodeProcess laggard = followers.get(lagging);
+    NodeProcess third = followers.get(1 - lagging);
+    boolean emptied = stage.random.nextInt(3) == 0;
+    stage.oweService(List.of());
+    remember(stage, third);
+    stage.note("isolate " + laggard);
+    stage.isolate(laggard, true, true);
+    stage.waitSeconds(2, 4);
+    stage.note("kill " + leader + "; " + (emptied ? "empty " : "roll back ") + third);
+    leader.kill();
+    third.kill();
+    third.folder.rollBack();
+    if (emptied) {
+      third.folder.empty();
+    }
+    stage.cluster.links.heal(true);
+    third.start();
+    stage.waitSeconds(6, 8);
+  }
+
+  private static void remember(Stage stage, NodeProcess node) throws IOException {
+    stage.note("copy the folder of " + node);
+    node.pause();
+    node.folder.remember();
+    node.resume();
+  }
+
+  static void fillAll(Stage stage) throws IOException {
+    stage.oweService(stage.allBut());
+    stage.owe(Owed.TAKE_WRITES, List.of());
+    stage.note("fill every disk to a quarter of its reserve");
+    for (NodeProcess node : stage.cluster.members) {
+      node.folder.fill(LocalCluster.RESERVE_BYTES / 4);
+    }
+    stage.waitSeconds(5, 6);
+    stage.owe(Owed.SHED_WRITES, stage.allBut());
+    stage.waitSeconds(3, 5);
+    stage.owe(Owed.SHED_WRITES, List.of());
+    stage.note("make room");
+    for (NodeProcess node : stage.cluster.members) {
+      node.folder.makeRoom();
+    }
+    stage.owe(Owed.TAKE_WRITES, stage.allBut());
+    stage.waitSeconds(6, 7);
+  }
+
+  /** Something else takes the last byte of one disk, the reserve included. */
+  static void fillOneToTheBrim(Stage stage) throws IOException {
+    NodeProcess victim = stage.victim();
+    stage.oweService(stage.allBut());
+    stage.owe(Owed.TAKE_WRITES, List.of());
+    stage.note("fill the disk of " + victim);
+    victim.folder.fill(0);
+    stage.waitSeconds(4, 10);
+    stage.note("make room");
+    victim.folder.makeRoom();
+    stage.owe(Owed.TAKE_WRITES, stage.allBut());
+    stage.waitSeconds(6, 7);
+  }
+}

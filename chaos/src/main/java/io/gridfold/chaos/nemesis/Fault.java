@@ -1,0 +1,74 @@
+package io.gridfold.chaos.nemesis;
+
+import java.io.IOException;
+import java.util.Locale;
+
+/** Every fault that the nemesis can play. Each begins on a whole cluster. */
+public enum Fault {
+  KILL,
+  PAUSE,
+  RESTART,
+  GIVE_UP,
+  KILL_ALL,
+  KILL_TWO,
+  SECOND_FAULT,
+  ISOLATE,
+  MUTE,
+  DEAFEN,
+  BRIDGE,
+  FLAP,
+  EMPTY,
+  ROLL_BACK,
+  FLIP_BITS,
+  LOSE_FILES,
+  TEAR_FILES,
+  HARD_CASE,
+  FULL_DISKS,
+  BRIMMING_DISK,
+  JOIN,
+  DRAIN;
+
+  boolean isPossibleOn(LocalCluster cluster) {
+    return switch (this) {
+      case FULL_DISKS, BRIMMING_DISK -> cluster.plan.diskSize() != null;
+      case JOIN -> cluster.canJoin();
+      case DRAIN -> cluster.members.size() > 3;
+      default -> true;
+    };
+  }
+
+  /** Leaves the network open and no node paused. The caller starts the nodes that are down. */
+  void play(Stage stage) throws IOException {
+    switch (this) {
+      case KILL -> ProcessFaults.kill(stage, 0.2, 5);
+      case GIVE_UP ->
+          ProcessFaults.kill(
+              stage, LocalCluster.GIVE_UP_SECONDS + 1, LocalCluster.GIVE_UP_SECONDS + 8);
+      case PAUSE -> ProcessFaults.pause(stage);
+      case RESTART -> ProcessFaults.restart(stage);
+      case KILL_ALL -> ProcessFaults.killAll(stage);
+      case KILL_TWO -> ProcessFaults.killTwo(stage);
+      case SECOND_FAULT -> ProcessFaults.secondFault(stage);
+      case JOIN -> ProcessFaults.join(stage);
+      case DRAIN -> ProcessFaults.drain(stage);
+      case ISOLATE -> NetworkFaults.cutOff(stage, true, true);
+      case MUTE -> NetworkFaults.cutOff(stage, true, false);
+      case DEAFEN -> NetworkFaults.cutOff(stage, false, true);
+      case BRIDGE -> NetworkFaults.bridge(stage);
+      case FLAP -> NetworkFaults.flap(stage);
+      case EMPTY -> DiskFaults.empty(stage);
+      case ROLL_BACK -> DiskFaults.rollBack(stage);
+      case FLIP_BITS -> DiskFaults.damage(stage, Folder::flipBits);
+      case LOSE_FILES -> DiskFaults.damage(stage, Folder::loseFiles);
+      case TEAR_FILES -> DiskFaults.damage(stage, Folder::tearFiles);
+      case HARD_CASE -> DiskFaults.hardCase(stage);
+      case FULL_DISKS -> DiskFaults.fillAll(stage);
+      case BRIMMING_DISK -> DiskFaults.fillOneToTheBrim(stage);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,95 @@
+package io.gridfold.chaos.nemesis;
+
+import io.gridfold.chaos.history.History;
+import io.gridfold.chaos.history.Promise;
+import io.gridfold.chaos.load.Pause;
+import io.gridfold.chaos.load.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node, which may be running, paused or down. Owned by the nemesis's thread. */
+final class NodeProcess {
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+
+  final int index;
+  final Target target;
+  final Folder folder;
+  private final ProcessBuilder builder;
+  private final History history;
+  private volatile @Nullable Process process;
+
+  NodeProcess(
+      int index, Target target, Folder folder, List<String> command, Path log, History history) {
+    this.index = index;
+    this.target = target;
+    this.folder = folder;
+    this.history = history;
+    builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    builder.environment().put("GRIDFOLD_NO_BUILD", "1");
+  }
+
+  void start() throws IOException {
+    if (process == null) {
+      process = builder.start();
+    }
+  }
+
+  /** Notes it if the node ended though nobody stopped it. */
+  boolean died() {
+    Process running = process;
+    if (running == null || running.isAlive()) {
+      return false;
+    }
+    history.incident(Promise.NODES_STAY_UP, this + " exited with " + running.exitValue());
+    process = null;
+    return true;
+  }
+
+  void kill() {
+    Process running = process;
+    if (running != null && !died()) {
+      process = null;
+      running.destroyForcibly().onExit().join();
+    }
+  }
+
+  void terminate() {
+    Process running = process;
+    if (running != null && !died()) {
+      running.destroy();
+      if (!Pause.until(STOP_LIMIT, () -> !running.isAlive())) {
+        history.incident(Promise.THE_CLUSTER_HEALS, this + " ignored SIGTERM for " + STOP_LIMIT);
+      }
+      process = null;
+      running.destroyForcibly().onExit().join();
+    }
+  }
+
+  void pause() throws IOException {
+    signal("STOP");
+    // A thread stops only when its system call returns.
+    Pause.millis(200);
+  }
+
+  void resume() throws IOException {
+    signal("CONT");
+  }
+
+  private void signal(String name) throws IOException {
+    Process running = process;
+    if (running != null && !died()) {
+      Shell.run("sh", "-c", "kill -s " + name + " " + running.pid());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return target.name();
+  }
+}
