@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a request's URL says.
  *
- * @param name the dataset or node in the path, or empty
+ * @param name the dataset, node or file in the path, or empty
  */
 record Parameters(String name, Map<String, String> values) {
   private static final Pattern DATASET = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
@@ -21,7 +21,7 @@ record Parameters(String name, Map<String, String> values) {
   /** Refuses a parameter that is unknown or repeated: ignoring it would answer another question. */
   static Parameters of(String rawName, QueryStringDecoder uri, @Nullable List<String> known) {
     if (known == null) {
-      return new Parameters("", Map.of());
+      return new Parameters(rawName, Map.of());
     }
     try {
       var values = new HashMap<String, String>();

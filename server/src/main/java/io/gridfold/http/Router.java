@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 
 /** Finds a request's route, checks its rights and parameters, and calls its endpoint. Immutable. */
 final class Router {
-  private static final List<String> NAMED_PREFIXES = List.of("/v1/datasets/", "/v1/nodes/");
+  private static final List<String> NAMED_PREFIXES =
+      List.of("/v1/datasets/", "/v1/nodes/", "/page/");
 
   private final Gate gate;
   private final Map<String, List<Route>> routesByPath;

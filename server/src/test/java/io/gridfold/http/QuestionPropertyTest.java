@@ -79,7 +79,7 @@ class QuestionPropertyTest {
         .flatMap(n -> Arbitraries.longs().between(-3, 3).map(off -> n * TURN / 8 + off));
   }
 
-  @Property(tries = 5000)
+  @Property(tries = 50_000)
   void eachReadingInABoxIsInTheOneRightCell(
       @ForAll("longitudes") long west,
       @ForAll("longitudes") long east,
@@ -92,7 +92,9 @@ class QuestionPropertyTest {
         east - west >= TURN ? east - west : wrap(east) - start + (wrap(east) < start ? TURN : 0);
     long along = lon - start + (lon < start ? TURN : 0);
     var expected = new ArrayList<Long>();
-    if (along <= width && lat >= 0 && lat <= 7) {
+    // Longitudes are stored as sent, so a box that ends at 180 does not hold -180.
+    boolean crosses = east - west >= TURN || wrap(east) < start;
+    if ((crosses || lon >= start) && along <= width && lat >= 0 && lat <= 7) {
       long column = along == width ? columns - 1 : along * columns / width;
       expected.add((long) Math.min(lat * 3 / 7, 2) * columns + column);
     }

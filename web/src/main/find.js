@@ -1,0 +1,49 @@
+// Finds where a dataset's readings are thickest, by asking for ever finer grids.
+import { grid } from "./api.js";
+
+const SIDE = 48;
+const ROUNDS = 4;
+const SMALLEST_DEGREES = 0.004;
+
+/** A cell with less than this share of the fullest one's readings is countryside, or a stray. */
+const THIN = 0.002;
+
+/**
+ * @param {string} dataset
+ * @param {import("./api.js").Query} time
+ * @param {AbortSignal} signal
+ * @returns {Promise<L.LatLngBounds | null>}
+ */
+export async function findData(dataset, time, signal) {
+  let [west, south, east, north] = [-180, -90, 180, 90];
+  for (let round = 0; round < ROUNDS && east - west > SMALLEST_DEGREES; round++) {
+    const bbox = [west, south, east, north].join();
+    const { cells } = await grid(dataset, { ...time, bbox, cols: SIDE, rows: SIDE }, signal);
+    if (cells.length === 0) return null;
+    const patch = fullestPatch(cells);
+    const cols = patch.map((cell) => cell.col);
+    const rows = patch.map((cell) => cell.row);
+    const [width, height] = [(east - west) / SIDE, (north - south) / SIDE];
+    [west, east] = [west + Math.min(...cols) * width, west + (Math.max(...cols) + 1) * width];
+    [south, north] = [south + Math.min(...rows) * height, south + (Math.max(...rows) + 1) * height];
+    if (patch.length > 2 * SIDE) break;
+  }
+  return L.latLngBounds([south, west], [north, east]);
+}
+
+/**
+ * The fullest cell and all that are joined to it.
+ * @param {import("./api.js").Cell[]} cells
+ */
+function fullestPatch(cells) {
+  const fullest = cells.reduce((best, cell) => (cell.count > best.count ? cell : best));
+  const thick = cells.filter((cell) => cell.count >= THIN * fullest.count);
+  const patch = new Set([fullest]);
+  for (const inside of patch) {
+    for (const cell of thick) {
+      if (Math.abs(cell.col - inside.col) <= 1 && Math.abs(cell.row - inside.row) <= 1)
+        patch.add(cell);
+    }
+  }
+  return [...patch];
+}

@@ -1,0 +1,27 @@
+// Figures and times as people read them, in the browser's language and zone.
+
+const FIGURE = new Intl.NumberFormat(undefined, { maximumFractionDigits: 2 });
+const SMALL = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 3 });
+
+/** @param {number | null} value */
+export function figure(value) {
+  if (value === null) return "–";
+  return (Math.abs(value) < 1 ? SMALL : FIGURE).format(value);
+}
+
+/** @param {number} count */
+export function bytes(count) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  const power = Math.min(Math.floor(Math.log2(Math.max(count, 1)) / 10), units.length - 1);
+  return `${SMALL.format(count / 1024 ** power)} ${units[power]}`;
+}
+
+/** @param {number} millis */
+export function moment(millis) {
+  return new Date(millis).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+}
+
+/** @param {number} metres */
+export function distance(metres) {
+  return metres < 1000 ? `${Math.round(metres)} m` : `${SMALL.format(metres / 1000)} km`;
+}
