@@ -7,6 +7,12 @@ import io.gridfold.cli.admin.DeleteCommand;
 import io.gridfold.cli.admin.DrainCommand;
 import io.gridfold.cli.admin.RetentionCommand;
 import io.gridfold.cli.admin.StatusCommand;
+import io.gridfold.cli.data.BackupCommand;
+import io.gridfold.cli.data.ExportCommand;
+import io.gridfold.cli.data.ImportCommand;
+import io.gridfold.cli.data.IngestCommand;
+import io.gridfold.cli.data.QueryCommand;
+import io.gridfold.cli.data.RestoreCommand;
 import io.gridfold.cli.local.DemoCommand;
 import io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.security.InitCommand;
@@ -41,6 +47,12 @@ public final class Main {
     commands.put("feed", () -> new FeedCommand());
     commands.put("bench", () -> new BenchCommand());
     commands.put("chaos", () -> new ChaosCommand());
+    commands.put("query", () -> new QueryCommand());
+    commands.put("import", () -> new ImportCommand());
+    commands.put("export", () -> new ExportCommand());
+    commands.put("ingest", () -> new IngestCommand());
+    commands.put("backup", () -> new BackupCommand());
+    commands.put("restore", () -> new RestoreCommand());
     return commands;
   }
 

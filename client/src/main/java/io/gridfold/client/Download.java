@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,13 @@ import org.jspecify.annotations.Nullable;
  * (The JDK's own stream would wait for a paused node for ever.) One thread reads it.
  */
 public final class Download extends InputStream {
+  /** The node failed or fell silent. Another download may succeed. */
+  public static final class BrokenException extends IOException {
+    BrokenException(Throwable cause) {
+      super("the download broke off: " + cause.getMessage(), cause);
+    }
+  }
+
   private static final int SILENCE_SECONDS = 60;
   private static final int READ_AHEAD = 16;
 
@@ -72,7 +80,7 @@ public final class Download extends InputStream {
       if (buffers.hasNext()) {
         buffer = buffers.next();
       } else if (part.cause() != null) {
-        throw new IOException("the download broke off: " + part.cause().getMessage(), part.cause());
+        throw new BrokenException(part.cause());
       } else if (part.last()) {
         return false;
       } else {
@@ -88,7 +96,7 @@ public final class Download extends InputStream {
     try {
       Part next = parts.poll(SILENCE_SECONDS, TimeUnit.SECONDS);
       if (next == null) {
-        throw new IOException("the node sent nothing for " + SILENCE_SECONDS + " seconds");
+        throw new BrokenException(new TimeoutException("no data for " + SILENCE_SECONDS + " s"));
       }
       return next;
     } catch (InterruptedException e) {

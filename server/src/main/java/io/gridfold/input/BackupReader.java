@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
- * Reads a {@link Backup}, and throws {@link BadInputException} at any damage. The backup is whole
- * only once {@link #next} has given nothing. One thread uses it.
+ * Reads a {@link Backup}, and throws {@link BadInputException} at any damage. One thread uses it.
  */
 public final class BackupReader {
   private record Frame(byte kind, byte[] body) {}
@@ -54,15 +54,23 @@ public final class BackupReader {
     return catalog;
   }
 
-  /** The next page, or nothing at the end. */
+  /** Reads the rest. The backup is whole only if this returns. */
+  public void forEachPage(Consumer<Backup.Page> sink) throws IOException {
+    for (var page = next(); page.isPresent(); page = next()) {
+      sink.accept(page.get());
+    }
+  }
+
+  /** The next page, or nothing at the end of a whole backup. */
   public Optional<Backup.Page> next() throws IOException {
     Frame frame = frame();
-    if (frame.kind() == Backup.END) {
-      if (in.read() >= 0) {
-        throw damaged("more follows its end");
-      }
-      return Optional.empty();
+    if (frame.kind() == Backup.END && in.read() >= 0) {
+      throw damaged("more follows its end");
     }
+    return frame.kind() == Backup.END ? Optional.empty() : Optional.of(page(frame));
+  }
+
+  private Backup.Page page(Frame frame) {
     byte[] body = frame.body();
     int place = body.length < 4 ? -1 : ByteBuffer.wrap(body).getInt();
     if (frame.kind() != Backup.PAGE || place < 0 || place >= catalog.datasets().size()) {
@@ -70,7 +78,7 @@ public final class BackupReader {
     }
     try {
       var rows = RowsCodec.decode(Arrays.copyOfRange(body, 4, body.length));
-      return Optional.of(new Backup.Page(catalog.datasets().get(place).name(), rows));
+      return new Backup.Page(catalog.datasets().get(place).name(), rows);
     } catch (IllegalArgumentException e) {
       throw damaged(String.valueOf(e.getMessage()));
     }

@@ -55,13 +55,15 @@ final class CsvInput {
     }
   }
 
-  private void readTop(InputStream in) {
+  private void readTop(InputStream in) throws IOException {
     try {
       builder().ofCsvRecord(in).skipLines(top::take, Integer.MAX_VALUE);
     } catch (CsvParseException e) {
       if (!(e.getCause() instanceof EOFException)) {
         throw new BadInputException(InputFormat.CSV, top.linesAboveRows() + 1, Input.LINE_TOO_LONG);
       }
+      // A gzip stream that is cut short ends with the same exception, and now throws it again.
+      in.readNBytes(1);
     }
   }
 

@@ -39,9 +39,6 @@ final class JsonInput {
   private final int[] ranks = new int[Field.ALL.size()];
 
   JsonInput(InputOptions options, LongSupplier clockMillis, Batches batches) {
-    if (options.columns != null) {
-      throw new BadInputException("columns= is for CSV; name JSON keys with sensor=NAME and so on");
-    }
     this.options = options;
     this.batches = batches;
     draft = new RowDraft(options, '.', clockMillis, batches);

@@ -1,0 +1,142 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.client.GridfoldException;
+import io.gridfold.client.Pipeline;
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.Input;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.gridfold.reading.Rows;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Streams files into a dataset. Each file has one reading thread, and they share the senders. */
+@Command(
+    name = "import",
+    sortOptions = false,
+    description = "Load CSV, JSON or NDJSON files, plain or gzipped. It is safe to run twice.")
+@SuppressWarnings("NullAway.Init") // picocli fills the fields
+public final class ImportCommand implements Callable<Integer> {
+  private static final int FILES_AT_ONCE = 4;
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "A file, or - for standard input.")
+  private List<Path> files;
+
+  @Option(names = "--dataset", required = true, paramLabel = "NAME", description = "Where to load.")
+  private String dataset;
+
+  @Option(names = "--format", description = "csv, json or ndjson. Default: by the content.")
+  private @Nullable InputFormat format;
+
+  @Mixin private ReadOptions reading;
+
+  @Option(
+      names = "--on-error",
+      paramLabel = "ACTION",
+      description = "fail (the default) stops at a bad row; skip reports it and goes on.")
+  private String onError = "fail";
+
+  @Option(names = "--dry-run", description = "Check the files and store nothing.")
+  private boolean dryRun;
+
+  @Option(names = "--parallel", paramLabel = "N", description = "Requests in flight. Default: 8.")
+  private int parallel = Uploader.IN_FLIGHT;
+
+  @Mixin private ClusterOptions cluster;
+
+  private final AtomicLong skipped = new AtomicLong();
+
+  @Override
+  public Integer call() throws IOException {
+    InputOptions options = reading.toInputOptions(onError);
+    var sources = new Sources(files);
+    if (dryRun) {
+      var rows = new AtomicLong();
+      String read =
+          load(sources, options, batch -> rows.addAndGet(batch.size()), () -> {}, rows::get);
+      System.out.println("Checked " + read + skippedNote());
+      return 0;
+    }
+    try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
+      try {
+        String sent =
+            load(
+                sources,
+                options,
+                rows -> uploader.send(dataset, rows),
+                uploader::await,
+                uploader::acknowledgedRows);
+        String where = uploader.cut() == 0 ? "" : " into " + dataset + ", at cut " + uploader.cut();
+        System.out.println("Imported " + sent + where + skippedNote());
+        return 0;
+      } catch (GridfoldException e) {
+        throw new IOException(
+            e.getMessage()
+                + (uploader.hasSent()
+                    ? "\nEarlier rows may be stored. Running the import again is safe."
+                    : ""),
+            e);
+      }
+    }
+  }
+
+  private String load(
+      Sources sources,
+      InputOptions options,
+      Consumer<Rows> sink,
+      Runnable drain,
+      LongSupplier done) {
+    try (var progress = new Progress(done, sources::shareRead);
+        var readers = new Pipeline(FILES_AT_ONCE)) {
+      for (Path file : files) {
+        readers.submit(() -> read(sources, file, options, sink));
+      }
+      readers.await();
+      drain.run();
+      return progress.summary();
+    }
+  }
+
+  private void read(Sources sources, Path file, InputOptions options, Consumer<Rows> sink) {
+    String name = Sources.name(file);
+    try (var in = sources.open(file)) {
+      InputFormat found = format == null ? Sources.format(in) : format;
+      Consumer<Parsed> onBatch =
+          batch -> {
+            skipped.addAndGet(batch.rejected());
+            for (Parsed.BadRow row : batch.errors()) {
+              Progress.say(
+                  name
+                      + ": "
+                      + found.place(row.line())
+                      + ": "
+                      + ReadOptions.withFlags(row.message()));
+            }
+            sink.accept(batch.rows());
+          };
+      Input.stream(found, options, in, System::currentTimeMillis, Uploader.BATCH_ROWS, onBatch);
+    } catch (EOFException e) {
+      throw new BadInputException(name + ": the gzip data ends early, so the file is incomplete");
+    } catch (BadInputException | IOException e) {
+      throw new BadInputException(
+          name + ": " + ReadOptions.withFlags(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private String skippedNote() {
+    return skipped.get() == 0 ? "." : "; skipped " + Progress.count(skipped.get(), "bad row") + ".";
+  }
+}

@@ -1,0 +1,88 @@
+package io.gridfold.cli.data;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of {@code ingest kafka}, turned into a {@link KafkaIngest}. */
+@Command(
+    name = "kafka",
+    sortOptions = false,
+    description = "Store the CSV or JSON records of Kafka topics, each reading once.")
+@SuppressWarnings("NullAway.Init") // picocli fills the fields
+final class KafkaCommand implements Callable<Integer> {
+  @Option(names = "--dataset", required = true, paramLabel = "NAME", description = "Where to load.")
+  private String dataset;
+
+  @Option(names = "--topic", required = true, split = ",", description = "The topics to read.")
+  private List<String> topics;
+
+  @Option(
+      names = "--bootstrap-server",
+      paramLabel = "HOST:PORT",
+      description = "Brokers, unless the properties name them.")
+  private @Nullable String brokers;
+
+  @Option(names = "--group", description = "The consumer group. Default: gridfold-DATASET.")
+  private @Nullable String group;
+
+  @Option(
+      names = "--properties",
+      paramLabel = "FILE",
+      description = "Kafka consumer properties, such as those for TLS and SASL.")
+  private @Nullable Path propertiesFile;
+
+  @Option(names = "--exit-at-end", description = "Stop once no record is left to read.")
+  private boolean exitAtEnd;
+
+  @Mixin private ReadOptions reading;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--help", usageHelp = true, description = "Show this help.")
+  boolean help;
+
+  @Override
+  public Integer call() throws IOException {
+    var records = new RecordReader(reading.toInputOptions("skip"));
+    Properties properties = properties();
+    try (var uploader =
+        Uploader.connect(cluster, Uploader.IN_FLIGHT, ChronoUnit.FOREVER.getDuration())) {
+      new KafkaIngest(uploader, dataset, records).run(properties, topics, exitAtEnd);
+    }
+    return 0;
+  }
+
+  private Properties properties() throws IOException {
+    var properties = new Properties();
+    if (propertiesFile != null) {
+      try (var in = Files.newBufferedReader(propertiesFile)) {
+        properties.load(in);
+      }
+    }
+    if (brokers != null) {
+      properties.setProperty("bootstrap.servers", brokers);
+    }
+    if (group != null) {
+      properties.setProperty("group.id", group);
+    }
+    if (!properties.containsKey("bootstrap.servers")) {
+      throw new IOException("give --bootstrap-server, or bootstrap.servers in --properties");
+    }
+    properties.putIfAbsent("group.id", "gridfold-" + dataset);
+    properties.putIfAbsent("auto.offset.reset", "earliest");
+    properties.putIfAbsent("isolation.level", "read_committed");
+    properties.putIfAbsent("allow.auto.create.topics", "false");
+    properties.putIfAbsent("max.poll.records", "100000");
+    // Whatever the file says: a commit before the acknowledgement could lose readings.
+    properties.setProperty("enable.auto.commit", "false");
+    return properties;
+  }
+}

@@ -1,0 +1,91 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.InputOptions;
+import java.util.HashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A write's HTTP parameters as command-line options: {@code time_unit} is {@code --time-unit}. */
+@SuppressWarnings({"NullAway.Init", "UnusedVariable"}) // picocli fills the fields, and is asked
+final class ReadOptions {
+  private static final Pattern PARAMETER =
+      Pattern.compile("(?<= |^)(" + String.join("|", InputOptions.PARAMETERS) + ")=");
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--sensor", paramLabel = "NAME", description = "The sensor's column or key.")
+  private @Nullable String sensor;
+
+  @Option(names = "--time", paramLabel = "NAME", description = "The time's column or key.")
+  private @Nullable String time;
+
+  @Option(names = "--lat", paramLabel = "NAME", description = "The latitude's column or key.")
+  private @Nullable String lat;
+
+  @Option(names = "--lon", paramLabel = "NAME", description = "The longitude's column or key.")
+  private @Nullable String lon;
+
+  @Option(names = "--value", paramLabel = "NAME", description = "The value's column or key.")
+  private @Nullable String value;
+
+  @Option(names = "--constant", paramLabel = "N", description = "The value, if the input has none.")
+  private @Nullable String constant;
+
+  @Option(
+      names = "--columns",
+      paramLabel = "LIST",
+      description = "The columns of CSV with no header, as in sensor,time,lon,lat,,value.")
+  private @Nullable String columns;
+
+  @Option(names = "--time-unit", paramLabel = "UNIT", description = "s, ms, us or ns.")
+  private @Nullable String timeUnit;
+
+  @Option(
+      names = "--tz",
+      paramLabel = "ZONE",
+      description = "The zone of times that have none, such as Europe/Berlin.")
+  private @Nullable String tz;
+
+  @Option(
+      names = "--time-format",
+      paramLabel = "PATTERN",
+      description = "A java.time pattern, such as 'dd/MM/yyyy HH:mm'.")
+  private @Nullable String timeFormat;
+
+  @Option(
+      names = "--decimal",
+      paramLabel = "MARK",
+      description = "point or comma: settles values such as 1,234.")
+  private @Nullable String decimal;
+
+  InputOptions toInputOptions(String onError) {
+    var parameters = new HashMap<String, String>();
+    parameters.put("on_error", onError);
+    for (String name : InputOptions.PARAMETERS) {
+      OptionSpec option = spec.findOption(flag(name));
+      if (option != null && option.getValue() instanceof String given) {
+        parameters.put(name, given);
+      }
+    }
+    try {
+      return InputOptions.of(parameters);
+    } catch (BadInputException e) {
+      throw new ParameterException(spec.commandLine(), withFlags(e.reason()), e);
+    }
+  }
+
+  /** Spells the parameters that a message suggests as this command takes them. */
+  static String withFlags(String message) {
+    return PARAMETER.matcher(message).replaceAll(found -> flag(found.group(1)) + "=");
+  }
+
+  private static String flag(String parameter) {
+    return "--" + parameter.replace('_', '-');
+  }
+}

@@ -1,0 +1,103 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.input.InputFormat;
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPInputStream;
+
+/** A command's input files, plain or gzipped, and how much of them has been read. Thread-safe. */
+final class Sources {
+  /** The name of standard input, and of standard output. */
+  static final Path STANDARD = Path.of("-");
+
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int HEAD_BYTES = 1024;
+
+  private final AtomicLong readBytes = new AtomicLong();
+  private final double totalBytes;
+
+  /** Fails before any work is done if a file cannot be read. */
+  Sources(List<Path> files) throws IOException {
+    double total = 0;
+    for (Path file : files) {
+      if (!file.equals(STANDARD) && (!Files.isReadable(file) || Files.isDirectory(file))) {
+        throw new IOException(
+            file + (Files.exists(file) ? ": not a file that you may read" : ": no such file"));
+      }
+      total +=
+          !file.equals(STANDARD) && Files.isRegularFile(file)
+              ? (double) Files.size(file)
+              : Double.NaN;
+    }
+    totalBytes = total;
+  }
+
+  /** From 0 to 1, or NaN if there is a pipe among the files. */
+  double shareRead() {
+    return readBytes.doubleValue() / totalBytes;
+  }
+
+  /** The file's content, decompressed. */
+  BufferedInputStream open(Path file) throws IOException {
+    InputStream raw = file.equals(STANDARD) ? System.in : new FileInputStream(file.toFile());
+    var in = new BufferedInputStream(new Counted(raw), BUFFER_BYTES);
+    byte[] head = peek(in, 2);
+    return head.length == 2 && head[0] == 0x1f && head[1] == (byte) 0x8b
+        ? new BufferedInputStream(new GZIPInputStream(in, BUFFER_BYTES), BUFFER_BYTES)
+        : in;
+  }
+
+  static String name(Path file) {
+    return file.equals(STANDARD) ? "standard input" : file.toString();
+  }
+
+  static InputFormat format(BufferedInputStream in) throws IOException {
+    return format(peek(in, HEAD_BYTES));
+  }
+
+  /** Goes by the content, since a .json file holds NDJSON as often as an array. */
+  static InputFormat format(byte[] head) {
+    int first = 0;
+    for (int at = 0; at < head.length; at++) {
+      // This passes over blanks, a byte-order mark and the zeros of UTF-16.
+      if (head[at] > ' ') {
+        if (first == '[') {
+          return head[at] == '{' || head[at] == ']' ? InputFormat.JSON : InputFormat.CSV;
+        }
+        if (head[at] != '[') {
+          return head[at] == '{' ? InputFormat.NDJSON : InputFormat.CSV;
+        }
+        first = '[';
+      }
+    }
+    return InputFormat.CSV;
+  }
+
+  private static byte[] peek(BufferedInputStream in, int bytes) throws IOException {
+    in.mark(bytes);
+    byte[] head = in.readNBytes(bytes);
+    in.reset();
+    return head;
+  }
+
+  /** Only a buffered stream reads it, and that reads arrays alone. */
+  private final class Counted extends FilterInputStream {
+    Counted(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int read = in.read(into, offset, length);
+      readBytes.addAndGet(Math.max(read, 0));
+      return read;
+    }
+  }
+}

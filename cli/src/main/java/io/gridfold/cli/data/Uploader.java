@@ -1,0 +1,102 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.client.Gridfold;
+import io.gridfold.client.GridfoldException;
+import io.gridfold.client.Pipeline;
+import io.gridfold.client.WriteResult;
+import io.gridfold.input.CsvExport;
+import io.gridfold.reading.Rows;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Sends batches of rows to a cluster, several at once, and counts what is acknowledged.
+ * Thread-safe.
+ */
+final class Uploader implements AutoCloseable {
+  static final int BATCH_ROWS = 10_000;
+  static final int IN_FLIGHT = 8;
+
+  private static final long NOTICE_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Gridfold cluster;
+  private final Pipeline pipeline;
+  private final AtomicLong acknowledged = new AtomicLong();
+  private final AtomicLong cut = new AtomicLong();
+  private volatile boolean sent;
+
+  private Uploader(Gridfold cluster, int inFlight) {
+    this.cluster = cluster;
+    pipeline = new Pipeline(inFlight);
+  }
+
+  /** Fails at once if no node answers, since a wrong URL should not be retried for minutes. */
+  static Uploader connect(ClusterOptions options, int inFlight, Duration patience)
+      throws IOException {
+    var noticedNanos = new AtomicLong(System.nanoTime() - NOTICE_GAP_NANOS);
+    Gridfold cluster =
+        options
+            .builder()
+            .retryWritesFor(patience)
+            .onRetry(failure -> notice(failure, noticedNanos))
+            .build();
+    cluster.download("/healthz").close();
+    return new Uploader(cluster, inFlight);
+  }
+
+  Gridfold cluster() {
+    return cluster;
+  }
+
+  /** Waits while too many batches are unacknowledged. */
+  void send(String dataset, Rows rows) {
+    if (rows.size() > 0) {
+      sent = true;
+      pipeline.submit(() -> write(dataset, rows));
+    }
+  }
+
+  /** Returns once everything sent so far is acknowledged. */
+  void await() {
+    pipeline.await();
+  }
+
+  boolean hasSent() {
+    return sent;
+  }
+
+  long acknowledgedRows() {
+    return acknowledged.get();
+  }
+
+  /** A cut that holds everything acknowledged so far. */
+  long cut() {
+    return cut.get();
+  }
+
+  @Override
+  public void close() {
+    pipeline.close();
+  }
+
+  private void write(String dataset, Rows rows) {
+    byte[] header = CsvExport.header();
+    byte[] page = CsvExport.page(rows);
+    byte[] body = ByteBuffer.allocate(header.length + page.length).put(header).put(page).array();
+    WriteResult result = cluster.write(dataset, "text/csv", body, Map.of());
+    acknowledged.addAndGet(result.accepted());
+    cut.accumulateAndGet(result.cut(), Math::max);
+  }
+
+  private static void notice(GridfoldException failure, AtomicLong noticedNanos) {
+    long last = noticedNanos.get();
+    long now = System.nanoTime();
+    if (now - last >= NOTICE_GAP_NANOS && noticedNanos.compareAndSet(last, now)) {
+      Progress.say("retrying: " + failure.getMessage());
+    }
+  }
+}

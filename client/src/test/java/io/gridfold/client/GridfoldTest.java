@@ -1,0 +1,183 @@
+package io.gridfold.client;
+
+import static io.gridfold.client.StubNode.reply;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class GridfoldTest {
+  private static final Reading READING = new Reading("a", Instant.ofEpochMilli(5), 1, 2, 3.5);
+  private static final StubNode.Script ACCEPT = reply(200, "{'accepted':1,'cut':7}");
+  private static final StubNode.Script BUSY = reply(503, "{'error':{'message':'no majority'}}");
+  private static final StubNode.Script ANSWER =
+      reply(
+          200,
+          "{'cut':9,'stats':{},'windows':[{'from':'1970-01-01T00:00:00.000Z','to':null,'count':2,"
+              + "'sum':123456789012345678.000001,'avg':1.5,'min':1,'max':2}]}");
+
+  private final List<StubNode> nodes = new ArrayList<>();
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(StubNode::close);
+  }
+
+  @Test
+  void aQueryPassesAPausedNode() throws IOException {
+    Gridfold client = cluster(StubNode.PAUSED, ANSWER).token("secret\n").build();
+    Query query = Query.of("speed").box(-1e-7, 2, 3, 4).with("from", "2027-01-05T08:00:00+01:00");
+    Answer.Window window = client.aggregate(query).windows().get(0);
+    assertEquals(new BigDecimal("123456789012345678.000001"), window.sum());
+    assertNull(window.to());
+    StubNode.Seen seen = nodes.get(1).seen.get(0);
+    assertEquals("Bearer secret", seen.authorization());
+    assertTrue(seen.target().contains("from=2027-01-05T08%3A00%3A00%2B01%3A00"), seen.target());
+    assertTrue(seen.target().contains("bbox=-0.0000001"), seen.target());
+  }
+
+  @Test
+  void aWriteGoesOnPastDeadPausedAndBusyNodes() throws IOException {
+    StubNode.Script dies = (exchange, request) -> exchange.close();
+    Gridfold client = cluster(dies, StubNode.PAUSED, BUSY, ACCEPT).build();
+    assertEquals(7, client.write("speed", List.of(READING)).cut());
+  }
+
+  @Test
+  void aWriteIsRetriedUntilTheClusterRecoversOrTimeIsUp() throws IOException {
+    var calls = new AtomicInteger();
+    ClientBuilder builder =
+        cluster((exchange, seen) ->
+            (calls.incrementAndGet() < 5 ? BUSY : ACCEPT).answer(exchange, seen));
+    Gridfold impatient = builder.retryWritesFor(Duration.ZERO).build();
+    var failure =
+        assertThrows(GridfoldException.class, () -> impatient.write("s", List.of(READING)));
+    assertEquals("no majority", failure.getMessage());
+    assertEquals(
+        7, builder.retryWritesFor(Duration.ofHours(1)).build().write("s", List.of(READING)).cut());
+    assertEquals(5, calls.get());
+  }
+
+  @Test
+  void aWrongRequestIsNotRetried() throws IOException {
+    Gridfold client = cluster(reply(400, "{'error':{'message':'line 2: bad'}}")).build();
+    var failure = assertThrows(GridfoldException.class, () -> client.write("s", List.of(READING)));
+    assertFalse(failure.isTransient());
+    assertEquals(1, nodes.get(0).seen.size());
+  }
+
+  @Test
+  void anotherServersSuccessIsNoAcknowledgement() throws IOException {
+    Gridfold client = cluster(reply(200, "{}")).build();
+    assertThrows(GridfoldException.class, () -> client.write("s", List.of(READING)));
+  }
+
+  @Test
+  void anAdminCallReachesOneNodeAtMost() throws IOException {
+    Gridfold client = cluster(BUSY, ACCEPT).build();
+    assertThrows(GridfoldException.class, () -> client.request("DELETE", "/v1/datasets/s", null));
+    assertEquals(List.of(), nodes.get(1).seen);
+  }
+
+  @Test
+  void aBrokenDownloadNeverLooksWhole() throws IOException {
+    var breakNow = new Semaphore(0);
+    Gridfold client =
+        cluster(
+                (exchange, request) -> {
+                  exchange.getResponseHeaders().add("Gridfold-Cut", "12");
+                  exchange.sendResponseHeaders(200, 0);
+                  exchange.getResponseBody().write(new byte[1 << 20]);
+                  breakNow.acquire();
+                })
+            .build();
+    try (Download download = client.export(Query.of("speed"))) {
+      assertEquals(12, download.cut());
+      assertEquals(1 << 19, download.readNBytes(1 << 19).length);
+      nodes.get(0).close();
+      assertThrows(Download.BrokenException.class, download::readAllBytes);
+    }
+  }
+
+  @Test
+  void aWriterWaitsForTheClusterAndLosesNothing() throws Exception {
+    var acknowledgements = new Semaphore(0);
+    var arrivals = new Semaphore(0);
+    Gridfold client =
+        cluster(
+                (exchange, request) -> {
+                  arrivals.release();
+                  acknowledgements.acquire();
+                  ACCEPT.answer(exchange, request);
+                })
+            .build();
+    var settings = new BatchWriter.Settings(2, Duration.ofDays(1), 2, (reading, why) -> {});
+    var added = new AtomicInteger();
+    var adding =
+        CompletableFuture.runAsync(() -> {
+          try (BatchWriter writer = client.writer("speed", settings)) {
+            for (; added.get() < 9; added.incrementAndGet()) {
+              writer.add(READING);
+            }
+          }
+        });
+    arrivals.acquire(2);
+    assertTrue(added.get() <= 5, "two batches in flight and one waiting");
+    acknowledgements.release(5);
+    adding.get();
+    assertEquals(
+        9,
+        nodes.get(0).seen.stream()
+            .mapToInt(seen -> seen.body().split("sensor", -1).length - 1)
+            .sum());
+  }
+
+  @Test
+  void aWriterSendsALoneReadingAndReportsARejection() throws IOException {
+    Gridfold client =
+        cluster(
+                reply(
+                    200,
+                    "{'accepted':0,'cut':1,'rejected':1,'errors':[{'line':1,'message':'odd'}]}"))
+            .build();
+    var told = new CompletableFuture<String>();
+    var reported = new CopyOnWriteArrayList<Reading>();
+    var settings =
+        BatchWriter.Settings.DEFAULTS.withOnRejected((reading, why) -> {
+          reported.add(reading);
+          told.complete(why);
+        });
+    try (BatchWriter writer = client.writer("speed", settings)) {
+      writer.add(READING);
+      assertEquals("odd", told.join());
+    }
+    assertEquals(List.of(READING), reported);
+
+    BatchWriter strict = client.writer("speed");
+    strict.add(READING);
+    assertEquals(400, assertThrows(GridfoldException.class, strict::flush).status());
+    assertThrows(GridfoldException.class, () -> strict.add(READING));
+    assertThrows(GridfoldException.class, strict::close);
+  }
+
+  private ClientBuilder cluster(StubNode.Script... scripts) throws IOException {
+    for (StubNode.Script script : scripts) {
+      nodes.add(new StubNode(script));
+    }
+    return Gridfold.at(nodes.stream().map(StubNode::url).toList());
+  }
+}

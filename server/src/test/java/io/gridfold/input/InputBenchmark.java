@@ -1,0 +1,128 @@
+package io.gridfold.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.io.ByteArrayInputStream;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.Function;
+
+/** Times reading and writing on one thread. Run its main with the module's test class path. */
+final class InputBenchmark {
+  private static final int BODIES = 64;
+
+  private interface Job {
+    int run(int body) throws Exception;
+  }
+
+  private InputBenchmark() {}
+
+  public static void main(String[] args) throws Exception {
+    for (int size : new int[] {1000, 16, 1}) {
+      var random = new Random(size);
+      Rows[] rows = new Rows[BODIES];
+      Arrays.setAll(rows, _ -> cars(random, size));
+      byte[][] csv =
+          each(
+              rows,
+              some ->
+                  new String(CsvExport.header(), UTF_8) + new String(CsvExport.page(some), UTF_8));
+      byte[][] lines = each(rows, some -> json(some, "\n"));
+      byte[][] arrays = each(rows, some -> "[" + json(some, ",") + "]");
+      time("csv", size, body -> parse(InputFormat.CSV, csv[body]));
+      time("csv, streamed", size, body -> stream(csv[body], size));
+      time("csv, JDK parsers", size, body -> plain(csv[body], size));
+      time("ndjson", size, body -> parse(InputFormat.NDJSON, lines[body]));
+      time("json", size, body -> parse(InputFormat.JSON, arrays[body]));
+      time("csv export", size, body -> CsvExport.page(rows[body]).length);
+    }
+  }
+
+  private static void time(String name, int size, Job job) throws Exception {
+    double[] nanos = new double[9];
+    long work = 0;
+    for (int pass = 0; pass < nanos.length; pass++) {
+      long start = System.nanoTime();
+      int calls = 0;
+      while (calls % BODIES != 0 || System.nanoTime() - start < 200_000_000) {
+        work += job.run(calls++ % BODIES);
+      }
+      nanos[pass] = (double) (System.nanoTime() - start) / calls;
+    }
+    Arrays.sort(nanos);
+    System.out.printf(
+        "%-17s %4d rows: median %8.2f us a request, %5.0f ns a row; best %5.0f (%d)%n",
+        name, size, nanos[4] / 1000, nanos[4] / size, nanos[0] / size, work % 10);
+  }
+
+  private static int parse(InputFormat format, byte[] body) {
+    return Input.parse(format, InputOptions.DEFAULTS, body, Inputs.NOW).rows().size();
+  }
+
+  private static int stream(byte[] body, int size) throws Exception {
+    int[] rows = {0};
+    var in = new ByteArrayInputStream(body);
+    Input.stream(
+        InputFormat.CSV,
+        InputOptions.DEFAULTS,
+        in,
+        () -> Inputs.NOW,
+        size + 1,
+        batch -> rows[0] += batch.rows().size());
+    return rows[0];
+  }
+
+  /** The rival: a string for each cell, BigDecimal and java.time, with no checks. */
+  private static int plain(byte[] body, int size) {
+    var rows = new RowsBuilder(size);
+    for (var row : CsvReader.builder().ofNamedCsvRecord(new String(body, UTF_8))) {
+      rows.add(
+          row.getField("sensor"),
+          OffsetDateTime.parse(row.getField("time")).toInstant().toEpochMilli(),
+          (int) scaled(row.getField("lat"), 7),
+          (int) scaled(row.getField("lon"), 7),
+          scaled(row.getField("value"), 6));
+    }
+    return rows.size();
+  }
+
+  private static long scaled(String text, int scale) {
+    return new BigDecimal(text)
+        .movePointRight(scale)
+        .setScale(0, RoundingMode.HALF_EVEN)
+        .longValue();
+  }
+
+  private static Rows cars(Random random, int size) {
+    var rows = new RowsBuilder(size);
+    for (int row = 0; row < size; row++) {
+      rows.add(
+          "WVW" + random.nextLong(10_000_000_000_000L, 100_000_000_000_000L),
+          Inputs.NOW - random.nextInt(60_000),
+          random.nextInt(-600_000_000, 600_000_000),
+          random.nextInt(-1_800_000_000, 1_800_000_000),
+          100_000L * random.nextInt(1300));
+    }
+    return rows.build();
+  }
+
+  private static String json(Rows rows, String separator) {
+    String[] objects = new String(CsvExport.page(rows), UTF_8).lines().toArray(String[]::new);
+    Arrays.setAll(
+        objects,
+        row ->
+            "{\"sensor\":\"%s\",\"time\":\"%s\",\"lat\":%s,\"lon\":%s,\"value\":%s}"
+                .formatted((Object[]) objects[row].split(",", -1)));
+    return String.join(separator, objects);
+  }
+
+  private static byte[][] each(Rows[] rows, Function<Rows, String> text) {
+    return Arrays.stream(rows).map(text).map(Inputs::utf8).toArray(byte[][]::new);
+  }
+}

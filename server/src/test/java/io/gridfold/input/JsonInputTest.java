@@ -1,0 +1,76 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.InputFormat.JSON;
+import static io.gridfold.input.InputFormat.NDJSON;
+import static io.gridfold.input.Inputs.assertRefused;
+import static io.gridfold.input.Inputs.read;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JsonInputTest {
+  private static final String ROW =
+      "{\"sensor\":7,\"time\":1799136000250,\"lat\":52.52,\"lon\":-13.4,\"value\":47.5}";
+  private static final String CLEAN = "7 2027-01-05T08:00:00.250Z 525200000 -134000000 47500000";
+
+  @Test
+  void arraysAndLinesReadAlike() {
+    String other =
+        "{\"timestamp\":false,\"x\":{\"lat\":[1]},\"Value\":\"4.75e1\",\"lng\":-13.4,"
+            + "\"Latitude\":\"52.52\",\"time\":\"2027-01-05T08:00:00.25Z\",\"sensor\":\"7\"}";
+    assertEquals(List.of(CLEAN, CLEAN), read(JSON, "\ufeff [" + ROW + ",\n" + other + "]\n"));
+    assertEquals(List.of(CLEAN, CLEAN), read(NDJSON, "\ufeff" + ROW + "\r\n\r\n" + other));
+    assertEquals(List.of(), read(JSON, "[]"));
+    assertEquals(List.of(), read(JSON, ""));
+    assertEquals(List.of(), read(NDJSON, "\n"));
+  }
+
+  @Test
+  void numbersNeverPassThroughADouble() {
+    String row = ROW.replace(":7", ":18446744073709551615").replace("47.5", "999999999999.000001");
+    assertEquals(
+        List.of(
+            "18446744073709551615 2027-01-05T08:00:00.250Z 525200000 -134000000 999999999999000001"),
+        read(NDJSON, row));
+  }
+
+  @Test
+  void optionsApplyAndNoQuoteComesOffASensor() {
+    String row = ROW.replace("\"sensor\":7", "\"id\":\"'=7\"").replace("value", "other");
+    assertEquals(List.of("'=" + CLEAN), read(NDJSON, row, "sensor=id", "constant=47.5"));
+  }
+
+  @Test
+  void aBadRowGivesItsNumberAndCause() {
+    for (String[] fault :
+        new String[][] {
+          {"not 7.0", ROW.replace(":7", ":7.0")},
+          {"not null", ROW.replace("47.5", "null")},
+          {"object or array", ROW.replace("47.5", "[47.5]")},
+          {"value=NAME", ROW.replace("value", "speed")},
+          {"two keys", ROW.replace("}", ",\"lat\":1}")},
+          {"not valid text", ROW.replace(":7", ":\"\\ud800\"")},
+          {"JSON object", "[1]"},
+          {"not valid JSON", "{\"sensor\":}"},
+          {"limit", "{\"x\":" + "[".repeat(100_000)},
+        }) {
+      assertRefused(2, fault[0], JSON, "[" + ROW + ",\n\n" + fault[1] + "]");
+      assertRefused(3, fault[0], NDJSON, ROW + "\n\n" + fault[1]);
+    }
+    assertRefused(0, "array of objects", JSON, ROW);
+    assertRefused(2, "not valid JSON", JSON, "[" + ROW, "on_error=skip");
+    assertRefused(2, "more follows", JSON, "[" + ROW + "][" + ROW + "]");
+    assertRefused(1, "nothing else", NDJSON, ROW + ROW);
+    assertRefused(2, "1 MiB", NDJSON, ROW + "\n" + " ".repeat(Input.MAX_LINE_CHARS + 1));
+  }
+
+  @Test
+  void aBrokenLineSpoilsNoOther() {
+    String body =
+        "{\"lat\":99,\"x\":\"open\n" + ROW + "\n" + ROW.replace("52.52", "99") + "\n" + ROW;
+    Parsed parsed = Inputs.parse(NDJSON, Inputs.utf8(body), "on_error=skip");
+    assertEquals(List.of(CLEAN, CLEAN), Inputs.show(parsed.rows()));
+    assertEquals(List.of(1L, 3L), parsed.errors().stream().map(Parsed.BadRow::line).toList());
+  }
+}

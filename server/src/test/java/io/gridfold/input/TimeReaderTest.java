@@ -1,0 +1,73 @@
+package io.gridfold.input;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimeReaderTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2027-01-05T08:00:00.250Z | 2027-01-05 09:00:00.2509999999+01 |||
+          2027-01-05T08:00:00.250Z | 2027-01-05t08:00:00,25z || Asia/Tokyo |
+          2027-01-05T08:00:00Z | 2027-01-05 02:30:00 -0530 |||
+          2027-01-05T08:00:00Z | 2027-01-05 08:00:00 UTC |||
+          2027-07-05T08:00:00Z | 2027-07-05 10:00 || Europe/Berlin |
+          2016-12-31T23:59:59.500Z | 2016-12-31T23:59:60.5Z |||
+          1970-01-01T00:00:00Z | 1969-12-31T19:00:00-05:00 |||
+          2027-12-02T00:00:00Z | 2027-12-02T00:00:00Z |||
+          1973-03-03T09:46:40Z | 1e11 |||
+          2027-01-05T08:00:00.250Z | 1799136000.2509 | s ||
+          2027-01-05T08:00:00.250Z | 1799136000250999 | us ||
+          2027-01-05T08:00:00.250Z | 1799136000250999999 | ns ||
+          1970-01-01T00:00:00Z | 0 | ms ||
+          2027-01-05T08:00:00Z | 05/01/2027 09:00 || Europe/Berlin | dd/MM/yyyy HH:mm
+          2027-01-05T20:00:00Z | JAN 5, 27 8:00 pm || UTC | MMM d, yy h:mm a
+          2027-01-05T08:00:00Z | 20270105090000+0100 || UTC | uuuuMMddHHmmssZ
+          2027-01-05T00:00:00Z | 5.1.2027 || UTC | d.M.yyyy
+          """)
+  void reads(Instant expected, String text, String unit, String tz, String pattern) {
+    assertEquals(expected.toEpochMilli(), read(text, unit, tz, pattern));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          time_unit=s | 1799136000 |||
+          time_unit= | 99999999999.9 |||
+          time_unit= | 1799136000250999 |||
+          24 hours | 2027-12-02T00:00:00.001Z |||
+          1970 | 1969-12-31T23:59:59.999Z |||
+          1970 | -0.1 | ms ||
+          tz= | 2027-01-05 08:00:00 |||
+          tz= | 05/01/2027 09:00 ||| dd/MM/yyyy HH:mm
+          skipped | 2027-03-28 02:30:00 || Europe/Berlin |
+          repeated | 2027-10-31 02:30:00 || Europe/Berlin |
+          repeated | 31.10.2027 02:30 || Europe/Berlin | dd.MM.yyyy HH:mm
+          time_format=dd/MM | 05/01/2027 09:00 || UTC |
+          not a valid | 2027-02-29T08:00:00Z |||
+          not a valid | 2027-01-05T08:00:60Z |||
+          not a valid | 30/02/2027 09:00 || UTC | dd/MM/yyyy HH:mm
+          does not fix | 05/01/2027 09:00 || UTC | dd/MM/yyyy hh:mm
+          does not fix | 05/01/2027 09:00 || UTC | dd/MM/YYYY HH:mm
+          not a time zone | 0 || Berlin |
+          not a java.time pattern | 0 ||| {
+          s, ms, us or ns | 0 | seconds ||
+          """)
+  void refuses(String cause, String text, String unit, String tz, String pattern) {
+    var refusal = assertThrows(BadInputException.class, () -> read(text, unit, tz, pattern));
+    assertTrue(refusal.getMessage().contains(cause), refusal.getMessage());
+  }
+
+  private static long read(String text, String unit, String tz, String pattern) {
+    return new TimeReader(unit, tz, pattern).read(text.toCharArray(), 0, text.length(), Inputs.NOW);
+  }
+}
