@@ -15,6 +15,8 @@ import java.util.List;
 final class Oracle {
   private static final int GROUP_ROWS = 1_000_000;
 
+  private record Task(long cut, Probe probe) {}
+
   private Oracle() {}
 
   static void settle(Fleet fleet, Collection<Arrival> arrivals, List<Claim> claims) {
@@ -32,33 +34,47 @@ final class Oracle {
       groups.getLast().add(arrival);
       rows += arrival.batch.rows();
     }
-    groups.parallelStream().forEach(group -> settleGroup(fleet, group, claims));
-  }
-
-  private static void settleGroup(Fleet fleet, List<Arrival> group, List<Claim> claims) {
-    // Late rows would stretch every node's span of time, so they get a tree of their own.
-    List<RowTree.Entry> late = new ArrayList<>();
-    List<RowTree.Entry> onTime = new ArrayList<>();
-    for (Arrival arrival : group) {
-      for (Row row : fleet.rows(arrival.batch)) {
-        (row.timeMs() < arrival.batch.timeMs() - Fleet.ON_TIME_MS ? late : onTime)
-            .add(new RowTree.Entry(row, arrival.presentFrom));
+    List<Claim> byPlace =
+        claims.stream()
+            .sorted(Comparator.comparingInt(claim -> claim.read().query().box().westE7()))
+            .toList();
+    List<Task> tasks = new ArrayList<>();
+    for (Claim claim : byPlace) {
+      for (Probe p : claim.probes()) {
+        tasks.add(new Task(claim.cut(), p));
       }
     }
-    List<RowTree> trees = List.of(new RowTree(onTime), new RowTree(late));
-    late.clear();
-    onTime.clear();
-    for (Claim claim : claims) {
-      if (claim.cut() < group.getFirst().presentFrom) {
-        continue;
-      }
-      for (Probe probe : claim.probes()) {
+    groups.parallelStream().forEach(group -> settleGroup(fleet, group, tasks));
+  }
+
+  private static void settleGroup(Fleet fleet, List<Arrival> group, List<Task> tasks) {
+    List<RowTree> trees = trees(fleet, group);
+    long firstCut = group.getFirst().presentFrom;
+    for (Task task : tasks) {
+      if (task.cut >= firstCut) {
         Tally sum = new Tally();
-        trees.forEach(tree -> tree.tally(probe, claim.cut(), sum));
-        synchronized (probe) {
-          probe.settled().add(sum);
+        for (RowTree tree : trees) {
+          tree.tally(task.probe, task.cut, sum);
+        }
+        synchronized (task.probe) {
+          task.probe.settled().add(sum);
         }
       }
     }
+  }
+
+  /** Late and back-dated rows would stretch every node's span of time, so they are kept apart. */
+  private static List<RowTree> trees(Fleet fleet, List<Arrival> group) {
+    List<List<RowTree.Entry>> byAge =
+        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (Arrival arrival : group) {
+      for (Row row : fleet.rows(arrival.batch)) {
+        long ageMs = arrival.batch.timeMs() - row.timeMs();
+        byAge
+            .get(ageMs <= Fleet.ON_TIME_MS ? 0 : ageMs <= Fleet.LATE_MS ? 1 : 2)
+            .add(new RowTree.Entry(row, arrival.presentFrom));
+      }
+    }
+    return byAge.stream().map(RowTree::new).toList();
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Rows in nested halves of the map, so that a scan can pass over what lies wholly outside or inside
- * a probe. It only saves time: a test holds it to the plain scan. Immutable.
+ * a probe. It only saves time: a test holds it to the plain scan. Owned by one thread.
  */
 final class RowTree {
   private static final int LEAF_ROWS = 96;
@@ -28,14 +28,31 @@ final class RowTree {
       long[] leaf) {}
 
   private final Node root;
+  private Box lastBox = Box.WORLD;
+  private Tally inLastBox;
 
   RowTree(List<Entry> entries) {
     root = build(entries);
+    inLastBox = root.all;
   }
 
   /** Adds to {@code sum} the rows in {@code probe} that count at {@code cut}. */
   void tally(Probe probe, long cut, Tally sum) {
-    tally(root, probe, cut, sum);
+    if (!isWithinSpan(root, probe, cut)) {
+      tally(root, probe, cut, sum);
+      return;
+    }
+    // Only the box matters now, and a run of probes often shares it.
+    if (!probe.box().equals(lastBox)) {
+      lastBox = probe.box();
+      inLastBox = new Tally();
+      tally(root, probe, cut, inLastBox);
+    }
+    sum.add(inLastBox);
+  }
+
+  private static boolean isWithinSpan(Node node, Probe probe, long cut) {
+    return node.lastCut <= cut && node.firstMs >= probe.fromMs() && node.lastMs < probe.toMs();
   }
 
   private static void tally(Node node, Probe probe, long cut, Tally sum) {
@@ -45,10 +62,7 @@ final class RowTree {
         || !probe.box().meets(node.box)) {
       return;
     }
-    if (node.lastCut <= cut
-        && node.firstMs >= probe.fromMs()
-        && node.lastMs < probe.toMs()
-        && probe.box().covers(node.box)) {
+    if (isWithinSpan(node, probe, cut) && probe.box().covers(node.box)) {
       sum.add(node.all);
       return;
     }

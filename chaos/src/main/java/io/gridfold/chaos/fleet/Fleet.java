@@ -20,6 +20,9 @@ public final class Fleet {
   /** No reading of city traffic is this much older than its batch, unless it is late. */
   public static final int ON_TIME_MS = 1_000;
 
+  /** Nor this much, unless it is back-dated by years. */
+  public static final int LATE_MS = 60_000;
+
   private static final int CITIES = 40;
   private static final int CARS = 2_000_000;
   private static final int CITY_RADIUS_E7 = DEGREE / 4;
@@ -69,7 +72,7 @@ public final class Fleet {
   public Row traffic(long car, long nowMs, SplittableRandom random) {
     int found = Arrays.binarySearch(cumulativeSize, random.nextDouble(cumulativeSize[CITIES - 1]));
     int city = found < 0 ? ~found : found;
-    long timeMs = nowMs - random.nextInt(random.nextInt(100) == 0 ? 60_000 : ON_TIME_MS);
+    long timeMs = nowMs - random.nextInt(random.nextInt(100) == 0 ? LATE_MS : ON_TIME_MS);
     if (random.nextInt(200_000) == 0) {
       timeMs -= 7_300 * DAY_MS;
     }
