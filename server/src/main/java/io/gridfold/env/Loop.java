@@ -1,6 +1,11 @@
 package io.gridfold.env;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One thread that runs tasks in the order given. State machines that it owns need no locks. */
 public interface Loop extends Executor {
@@ -18,5 +23,31 @@ public interface Loop extends Executor {
           task.run();
           every(periodNanos, task);
         });
+  }
+
+  /** Does some work on another executor, and hands its result back on this loop. */
+  default <T extends @Nullable Object> void offload(Executor executor, Supplier<T> work, Consumer<T> then) {
+    executor.execute(() -> {
+      T result = work.get();
+      execute(() -> then.accept(result));
+    });
+  }
+
+  /** Goes on, on this loop, when a future ends. An exception from either callback is not swallowed. */
+  default <T extends @Nullable Object> void after(CompletableFuture<T> future, Consumer<T> onResult, Consumer<Throwable> onFailure) {
+    var _ = future.whenComplete((result, failure) -> execute(() -> {
+      if (failure == null) {
+        onResult.accept(result);
+      } else {
+        onFailure.accept(failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure);
+      }
+    }));
+  }
+
+  /** As above, for a future whose failure stops the node. */
+  default <T extends @Nullable Object> void after(CompletableFuture<T> future, Consumer<T> onResult) {
+    after(future, onResult, failure -> {
+      throw new IllegalStateException(failure);
+    });
   }
 }

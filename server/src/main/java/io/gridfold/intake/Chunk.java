@@ -1,0 +1,17 @@
+package io.gridfold.intake;
+
+import java.util.List;
+
+/** One or more whole requests. */
+public record Chunk(List<Part> parts) {
+  /** Rows of one dataset, as {@link io.gridfold.reading.RowsCodec} writes them. */
+  public record Part(int dataset, byte[] rows) {}
+
+  public int bytes() {
+    int bytes = 0;
+    for (Part part : parts) {
+      bytes += part.rows.length;
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,115 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.Appended;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.StreamInfo;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands batches to random prefixes until one commits them. A batch that a slow prefix commits after
+ * all does no harm, because a dataset is a set. Owned by the main loop.
+ */
+final class Dispatcher {
+  private static final long SWEEP_NANOS = 20 * Tuning.MILLIS;
+  private static final long PROBE_NANOS = 100 * Tuning.MILLIS;
+  private static final long PATIENCE_NANOS = 700 * Tuning.MILLIS;
+
+  private static final class Flight {
+    final Batch batch;
+    @Nullable StreamInfo stream;
+    long sentAtNanos;
+    long patienceNanos = PATIENCE_NANOS;
+
+    Flight(Batch batch) {
+      this.batch = batch;
+    }
+  }
+
+  private final Context context;
+  private final BiConsumer<Batch, Long> onCommitted;
+  private final Map<Long, Flight> flights = new LinkedHashMap<>();
+  /** Streams that were slow lately, and until when they are passed over. */
+  private final Map<Integer, Long> slowUntilNanos = new HashMap<>();
+  private final Pacer sweeper;
+
+  /** {@code onCommitted} gets each batch and its cut, once the view has that cut. */
+  Dispatcher(Context context, BiConsumer<Batch, Long> onCommitted) {
+    this.context = context;
+    this.onCommitted = onCommitted;
+    sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
+  }
+
+  void dispatch(Batch batch) {
+    long id = context.peers().newId();
+    var flight = new Flight(batch);
+    flights.put(id, flight);
+    send(id, flight);
+    sweeper.later();
+  }
+
+  void onAppended(NodeId writer, Appended appended) {
+    Flight flight = flights.get(appended.batch());
+    if (flight == null) {
+      return;
+    }
+    if (appended.cut() > 0) {
+      flights.remove(appended.batch());
+      context.ledger().feed().await(appended.cut(), writer, () -> onCommitted.accept(flight.batch, appended.cut()));
+    } else if (flight.stream != null && flight.stream.id() == appended.stream()) {
+      flight.stream = null;
+    }
+  }
+
+  private void send(long id, Flight flight) {
+    var open = context.map().streams().stream().filter(StreamInfo::open).toList();
+    var quick = open.stream().filter(stream -> !context.peers().isSilent(stream.writer()) && !slowUntilNanos.containsKey(stream.id())).toList();
+    if (quick.isEmpty()) {
+      quick = open.stream().filter(stream -> !context.peers().isSilent(stream.writer())).toList();
+    }
+    var choices = quick.isEmpty() ? open : quick;
+    if (!choices.isEmpty()) {
+      StreamInfo stream = choices.get(context.env().random().nextInt(choices.size()));
+      flight.stream = stream;
+      flight.sentAtNanos = context.nowNanos();
+      context.peers().send(stream.writer(), flight.batch.append(id, stream.id()));
+    }
+  }
+
+  private void sweep() {
+    long now = context.nowNanos();
+    slowUntilNanos.values().removeIf(until -> now - until > 0);
+    flights.values().removeIf(flight -> flight.batch.all().allMatch(write -> write.done().isDone()));
+    flights.forEach((id, flight) -> {
+      if (isStuck(flight, now)) {
+        send(id, flight);
+      }
+      sweeper.later();
+    });
+  }
+
+  private boolean isStuck(Flight flight, long now) {
+    StreamInfo stream = flight.stream;
+    if (stream == null) {
+      return true;
+    }
+    long waited = now - flight.sentAtNanos;
+    if (waited < PROBE_NANOS + 2 * context.view().cutGapNanos()) {
+      return false;
+    }
+    if (waited > flight.patienceNanos) {
+      flight.patienceNanos *= 2;
+      slowUntilNanos.put(stream.id(), now + PATIENCE_NANOS);
+      return true;
+    }
+    context.peers().probe(stream.writer());
+    boolean closed = !(context.map().stream(stream.id()) instanceof StreamInfo current && current.open());
+    return closed || context.peers().silentNanos(stream.writer()) > 2 * Tuning.HEDGE_NANOS;
+  }
+}

@@ -1,0 +1,225 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
+import io.gridfold.intake.LogFile.Place;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.Context;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The chunks that this node holds, of all streams, in one run of files, so that one sync serves them
+ * all. The newest are also in memory. Owned by the main loop; one write at a time goes to the disk.
+ */
+public final class IntakeLog {
+  private static final Logger LOG = LoggerFactory.getLogger(IntakeLog.class);
+
+  /** {@code places} is empty if the disk was full. */
+  private record Written(@Nullable LogFile file, List<Place> places) {}
+
+  private final Context context;
+  private final Disk disk;
+  private final long memoryLimit;
+  private final Map<ChunkKey, Place> places = new HashMap<>();
+  private final Map<String, List<Place>> files = new TreeMap<>();
+  private final LinkedHashMap<ChunkKey, Chunk> recent = new LinkedHashMap<>();
+  private final Map<ChunkKey, List<Runnable>> syncing = new HashMap<>();
+  private final LongConsumer syncTimer;
+  private Map<ChunkKey, Chunk> queued = new LinkedHashMap<>();
+  private long queuedBytes;
+  private long recentBytes;
+  private long nextFile;
+  private @Nullable LogFile file;
+  private boolean writing;
+  private long damageCount;
+
+  public IntakeLog(Context context) {
+    this.context = context;
+    this.disk = context.env().disk();
+    this.memoryLimit = context.tuning().memoryBytes() / 64;
+    syncTimer = context.env().meters().timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
+  }
+
+  /** Reads what earlier starts left. Nothing else may be called until it is done. */
+  public void load(Runnable done) {
+    context.loop().offload(context.env().io(), () -> {
+      var found = new TreeMap<String, List<Place>>();
+      LogFile.list(disk).forEach(path -> found.put(path, LogFile.scan(disk, path)));
+      return found;
+    }, found -> {
+      found.forEach(this::index);
+      nextFile = found.isEmpty() ? 0 : LogFile.number(found.lastKey().substring(LogFile.FOLDER.length() + 1)) + 1;
+      done.run();
+    });
+  }
+
+  /** Whether the chunk is on the disk or on its way there. */
+  public boolean has(ChunkKey key) {
+    return places.containsKey(key) || syncing.containsKey(key);
+  }
+
+  boolean isDurable(ChunkKey key) {
+    return places.containsKey(key);
+  }
+
+  /** Goes up whenever a chunk that was held turns out to be lost. */
+  long damageCount() {
+    return damageCount;
+  }
+
+  /** Stores a chunk, and runs the task once it is synced. Drops it if the disk is full or far behind. */
+  void append(ChunkKey key, Chunk chunk, Runnable synced) {
+    if (places.containsKey(key)) {
+      synced.run();
+    } else if (syncing.containsKey(key)) {
+      syncing.get(key).add(synced);
+    } else if (queuedBytes < 4 * memoryLimit) {
+      syncing.put(key, new ArrayList<>(List.of(synced)));
+      queued.put(key, chunk);
+      queuedBytes += chunk.bytes();
+      if (recent.put(key, chunk) == null) {
+        recentBytes += chunk.bytes();
+      }
+      while (recentBytes > memoryLimit && recent.size() > 1) {
+        recentBytes -= recent.pollFirstEntry().getValue().bytes();
+      }
+      write();
+    }
+  }
+
+  /**
+   * Returns a reader of the chunks, for another thread to call. It leaves out those that are lacking
+   * or damaged, and stops once it has a few megabytes.
+   */
+  public Supplier<Map<ChunkKey, Chunk>> reader(List<ChunkKey> keys) {
+    var sources = new LinkedHashMap<ChunkKey, Supplier<@Nullable Chunk>>();
+    long room = 4L * context.tuning().pageBytes();
+    for (int i = 0; i < keys.size() && room > 0; i++) {
+      Chunk chunk = recent.get(keys.get(i));
+      Place place = places.get(keys.get(i));
+      if (chunk != null) {
+        sources.put(keys.get(i), () -> chunk);
+        room -= chunk.bytes();
+      } else if (place != null) {
+        sources.put(place.key(), () -> readOrForget(place));
+        room -= place.length();
+      }
+    }
+    return () -> {
+      var chunks = new LinkedHashMap<ChunkKey, Chunk>();
+      sources.forEach((key, source) -> chunks.compute(key, (_, _) -> source.get()));
+      return chunks;
+    };
+  }
+
+  /** Deletes the files that hold no needed chunk. */
+  void collect(Predicate<ChunkKey> needed) {
+    if (writing) {
+      // The file in hand may be about to get a needed chunk; only older ones are certain.
+      collect(files.isEmpty() ? List.of() : List.copyOf(files.keySet()).subList(0, files.size() - 1), needed);
+    } else {
+      collect(List.copyOf(files.keySet()), needed);
+    }
+  }
+
+  private void collect(List<String> paths, Predicate<ChunkKey> needed) {
+    for (String path : paths) {
+      List<Place> held = Objects.requireNonNull(files.get(path));
+      if (held.reversed().stream().noneMatch(place -> needed.test(place.key()))) {
+        files.remove(path);
+        held.forEach(place -> places.remove(place.key(), place));
+        LogFile open = file != null && file.path().equals(path) ? file : null;
+        file = open == null ? file : null;
+        context.env().background().execute(() -> {
+          if (open != null) {
+            open.close();
+          }
+          disk.delete(path);
+        });
+      }
+    }
+  }
+
+  /** Checks a random chunk of each file. */
+  void scrub() {
+    var sample = files.values().stream().filter(held -> !held.isEmpty()).map(held -> held.get(context.env().random().nextInt(held.size()))).toList();
+    if (!sample.isEmpty()) {
+      context.env().background().execute(() -> sample.forEach(this::readOrForget));
+    }
+  }
+
+  private @Nullable Chunk readOrForget(Place place) {
+    Chunk chunk = LogFile.read(disk, place);
+    if (chunk == null) {
+      context.loop().execute(() -> {
+        if (places.remove(place.key(), place)) {
+          LOG.warn("{} is damaged at byte {}; fetching that chunk from another replica", place.path(), place.offset());
+          damageCount++;
+        }
+      });
+    }
+    return chunk;
+  }
+
+  private void index(String path, List<Place> added) {
+    files.computeIfAbsent(path, _ -> new ArrayList<>()).addAll(added);
+    added.forEach(place -> places.put(place.key(), place));
+  }
+
+  private void write() {
+    if (writing || queued.isEmpty()) {
+      return;
+    }
+    writing = true;
+    Map<ChunkKey, Chunk> batch = queued;
+    queued = new LinkedHashMap<>();
+    queuedBytes = 0;
+    LogFile current = file;
+    long number = nextFile++;
+    long startedAtNanos = context.nowNanos();
+    context.loop().offload(context.env().io(), () -> writeBatch(current, number, batch), written -> {
+      syncTimer.accept(context.nowNanos() - startedAtNanos);
+      writing = false;
+      file = written.places.isEmpty() ? null : written.file;
+      if (written.file != null) {
+        index(written.file.path(), written.places);
+      }
+      for (ChunkKey key : batch.keySet()) {
+        List<Runnable> waiters = Objects.requireNonNull(syncing.remove(key));
+        if (places.containsKey(key)) {
+          waiters.forEach(Runnable::run);
+        }
+      }
+      write();
+    });
+  }
+
+  private Written writeBatch(@Nullable LogFile current, long number, Map<ChunkKey, Chunk> batch) {
+    LogFile target = current;
+    if (target != null && target.size() >= context.tuning().logFileBytes()) {
+      target.close();
+      target = null;
+    }
+    try {
+      target = target != null ? target : new LogFile(disk, number);
+      return new Written(target, target.append(batch));
+    } catch (DiskFullException _) {
+      if (target != null) {
+        target.close();
+      }
+      return new Written(target, List.of());
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.ChunkStored;
+import io.gridfold.intake.IntakeMessage.FetchChunks;
+import io.gridfold.intake.IntakeMessage.FetchedChunks;
+import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.peer.Peers;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * This node as a replica of streams: it stores their chunks, fetches the committed ones that it
+ * lacks, and lets go of the trimmed ones. Owned by the main loop.
+ */
+public final class IntakeReplica {
+  private static final long CHECK_NANOS = 200 * Tuning.MILLIS;
+  private static final int FETCH_CHUNKS = 256;
+
+  /** How far one stream has been checked. */
+  private static final class Check {
+    long heldBelow;
+    /** The stream's length at the previous check; newer chunks may still be on their way. */
+    long dueBelow;
+    boolean fetching;
+    int attempts;
+  }
+
+  private final Context context;
+  private final IntakeLog log;
+  private final BiConsumer<ChunkKey, Chunk> onArrival;
+  private final Map<Integer, Check> checks = new HashMap<>();
+  private long seenDamage;
+  private boolean whole;
+
+  public IntakeReplica(Context context, IntakeLog log, BiConsumer<ChunkKey, Chunk> onArrival) {
+    this.context = context;
+    this.log = log;
+    this.onArrival = onArrival;
+  }
+
+  public void start() {
+    check();
+    context.loop().every(CHECK_NANOS, this::check);
+    context.loop().every(Tuning.SECONDS, () -> {
+      log.collect(this::isNeeded);
+      log.scrub();
+    });
+  }
+
+  /** Whether the last check found every chunk that this node should hold. */
+  public boolean isWhole() {
+    return whole;
+  }
+
+  public void onStore(NodeId writer, StoreChunk store) {
+    if (isNeeded(store.key())) {
+      if (!log.has(store.key())) {
+        onArrival.accept(store.key(), store.chunk());
+      }
+      log.append(store.key(), store.chunk(), () -> context.peers().send(writer, new ChunkStored(store.key())));
+    }
+  }
+
+  public void onFetch(NodeId from, FetchChunks fetch) {
+    var reader = log.reader(fetch.keys());
+    context.env().heavy().execute(() -> context.peers().send(from, new FetchedChunks(fetch.call(), reader.get().entrySet().stream().map(found -> new StoreChunk(found.getKey(), found.getValue())).toList())));
+  }
+
+  /** Whether a chunk is in the buffer, or may yet be. */
+  private boolean isNeeded(ChunkKey key) {
+    StreamInfo stream = context.map().stream(key.stream());
+    if (stream == null) {
+      return key.stream() >= context.map().header().nextIds().stream();
+    }
+    var progress = context.cuts().progress(key.stream());
+    return key.index() >= progress.trimmed() && (stream.open() || key.index() < progress.length());
+  }
+
+  private void check() {
+    if (seenDamage != log.damageCount()) {
+      seenDamage = log.damageCount();
+      checks.values().forEach(check -> check.heldBelow = 0);
+    }
+    checks.keySet().removeIf(stream -> context.map().stream(stream) == null);
+    whole = true;
+    for (StreamInfo stream : context.map().streams()) {
+      if (stream.replicas().contains(context.self())) {
+        long length = context.cuts().progress(stream.id()).length();
+        Check check = checks.computeIfAbsent(stream.id(), _ -> {
+          var fresh = new Check();
+          fresh.dueBelow = length;
+          return fresh;
+        });
+        whole &= repair(stream, check);
+        check.dueBelow = length;
+      }
+    }
+  }
+
+  /** Fetches what is lacking, and says whether nothing is. */
+  private boolean repair(StreamInfo stream, Check check) {
+    check.heldBelow = Math.max(check.heldBelow, context.cuts().progress(stream.id()).trimmed());
+    while (check.heldBelow < check.dueBelow && log.isDurable(new ChunkKey(stream.id(), check.heldBelow))) {
+      check.heldBelow++;
+    }
+    var lacking = java.util.stream.LongStream.range(check.heldBelow, check.dueBelow).mapToObj(index -> new ChunkKey(stream.id(), index)).filter(key -> !log.has(key)).limit(FETCH_CHUNKS).toList();
+    var others = stream.replicas().stream().filter(node -> !node.equals(context.self())).toList();
+    if (!lacking.isEmpty() && !check.fetching && !others.isEmpty()) {
+      check.fetching = true;
+      NodeId source = context.bestFirst(others, check.attempts).getFirst();
+      context.peers().call(source, call -> new FetchChunks(call, lacking), FetchedChunks.class, Tuning.SECONDS, Peers.GiveUp.AT_TIMEOUT, reply -> {
+        check.fetching = false;
+        if (reply == null || reply.chunks().isEmpty()) {
+          check.attempts++;
+          return;
+        }
+        ChunkKey last = reply.chunks().getLast().key();
+        reply.chunks().forEach(found -> log.append(found.key(), found.chunk(), () -> {
+          if (found.key().equals(last) && context.map().stream(stream.id()) != null) {
+            repair(stream, check);
+          }
+        }));
+      });
+    }
+    return check.heldBelow >= check.dueBelow;
+  }
+}

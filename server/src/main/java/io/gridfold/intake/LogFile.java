@@ -1,0 +1,123 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Wire;
+import io.gridfold.ledger.ChunkKey;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of the buffer's files: a magic number and a version, then records. A record is its
+ * length, stream, index and the CRC32C of its chunk, a CRC32C of those four, and the chunk. Every
+ * method blocks on the disk.
+ */
+public final class LogFile {
+  static final String FOLDER = "intake";
+
+  private static final long MAGIC_AND_VERSION = 0x4746_494E_0000_0001L;
+  private static final int HEADER_BYTES = 24;
+
+  /** Where a chunk's record is. */
+  public record Place(ChunkKey key, String path, long offset, int length) {}
+
+  private final String path;
+  private final Disk.Output output;
+  private long size;
+
+  /** Starts a file. Its name is durable once this returns. */
+  LogFile(Disk disk, long number) {
+    path = String.format(java.util.Locale.ROOT, "%s/%016d.log", FOLDER, number);
+    output = disk.create(path);
+    disk.syncFolder(FOLDER);
+  }
+
+  static long number(String name) {
+    return Long.parseLong(name.substring(0, name.indexOf('.')));
+  }
+
+  /** The paths of a node's files, oldest first. */
+  public static List<String> list(Disk disk) {
+    return disk.list(FOLDER).stream().filter(name -> name.matches("\\d{16}\\.log")).map(name -> FOLDER + "/" + name).toList();
+  }
+
+  String path() {
+    return path;
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** Appends the chunks and syncs them. */
+  List<Place> append(Map<ChunkKey, Chunk> chunks) {
+    var places = new ArrayList<Place>();
+    if (size == 0) {
+      write(ByteBuffer.allocate(Long.BYTES).putLong(0, MAGIC_AND_VERSION));
+    }
+    chunks.forEach((key, chunk) -> {
+      byte[] bytes = Wire.encode(chunk);
+      places.add(new Place(key, path, size, bytes.length));
+      var record = ByteBuffer.allocate(HEADER_BYTES + bytes.length).putInt(bytes.length).putInt(key.stream()).putLong(key.index()).putInt(crc(bytes, 0, bytes.length));
+      write(record.putInt(crc(record.array(), 0, HEADER_BYTES - 4)).put(bytes).flip());
+    });
+    output.sync();
+    return places;
+  }
+
+  void close() {
+    output.close();
+  }
+
+  private void write(ByteBuffer bytes) {
+    size += bytes.remaining();
+    output.append(bytes);
+  }
+
+  /** The whole records of a file. A damaged chunk is skipped, and a damaged header ends the file. */
+  public static List<Place> scan(Disk disk, String path) {
+    var places = new ArrayList<Place>();
+    long size = disk.size(path);
+    for (long offset = Long.BYTES; offset + HEADER_BYTES <= size; ) {
+      byte[] bytes = disk.read(path, offset, HEADER_BYTES);
+      var header = ByteBuffer.wrap(bytes);
+      if (header.getInt(HEADER_BYTES - 4) != crc(bytes, 0, HEADER_BYTES - 4)) {
+        break;
+      }
+      var place = new Place(new ChunkKey(header.getInt(4), header.getLong(8)), path, offset, header.getInt(0));
+      if (readRecord(disk, place) != null) {
+        places.add(place);
+      }
+      offset += HEADER_BYTES + place.length;
+    }
+    return places;
+  }
+
+  /** The chunk, or null if it is damaged or gone. */
+  public static @Nullable Chunk read(Disk disk, Place place) {
+    byte[] record = readRecord(disk, place);
+    return record == null ? null : Wire.decode(Arrays.copyOfRange(record, HEADER_BYTES, record.length), Chunk.class);
+  }
+
+  private static byte @Nullable [] readRecord(Disk disk, Place place) {
+    try {
+      byte[] record = disk.read(place.path, place.offset, HEADER_BYTES + place.length);
+      var header = ByteBuffer.wrap(record);
+      boolean whole = header.getInt(HEADER_BYTES - 4) == crc(record, 0, HEADER_BYTES - 4) && header.getInt(HEADER_BYTES - 8) == crc(record, HEADER_BYTES, place.length);
+      return whole ? record : null;
+    } catch (DamagedFileException _) {
+      return null;
+    }
+  }
+
+  private static int crc(byte[] bytes, int offset, int length) {
+    var crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+}

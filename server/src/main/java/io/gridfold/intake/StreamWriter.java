@@ -1,0 +1,179 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.intake.IntakeMessage.Appended;
+import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage.Report;
+import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.TileSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The one writer of an open stream. It groups batches into chunks, sends each to the replicas, and
+ * reports it once a majority has synced it and every chunk before it. Owned by the main loop.
+ */
+final class StreamWriter {
+  private static final long REPEAT_NANOS = 100 * Tuning.MILLIS;
+
+  private record Sender(NodeId gateway, long batch) {}
+
+  private static final class Unconfirmed {
+    final ChunkRef ref;
+    final Chunk chunk;
+    final List<Sender> senders;
+    final Set<NodeId> synced = new HashSet<>();
+    long sentAtNanos;
+    long patienceNanos = REPEAT_NANOS;
+    boolean reported;
+
+    Unconfirmed(ChunkRef ref, Chunk chunk, List<Sender> senders) {
+      this.ref = ref;
+      this.chunk = chunk;
+      this.senders = senders;
+    }
+  }
+
+  private final Context context;
+  private final StreamInfo stream;
+  private final Map<Sender, Append> queued = new LinkedHashMap<>();
+  private final TreeMap<Long, Unconfirmed> uncommitted = new TreeMap<>();
+  private final Pacer chunker;
+  private final Pacer repeater;
+  private long nextIndex;
+  private long heldBytes;
+
+  StreamWriter(Context context, StreamInfo stream) {
+    this.context = context;
+    this.stream = stream;
+    chunker = new Pacer(context.loop(), context.view()::cutGapNanos, this::makeChunk);
+    repeater = new Pacer(context.loop(), () -> REPEAT_NANOS / 2, this::repeat);
+  }
+
+  void append(NodeId gateway, Append append) {
+    var sender = new Sender(gateway, append.batch());
+    if (heldBytes > context.tuning().memoryBytes() / 16) {
+      answer(sender, 0);
+    } else if (queued.putIfAbsent(sender, append) == null) {
+      heldBytes += append.bulkBytes();
+      chunker.soon();
+    }
+  }
+
+  void onStored(NodeId replica, long index) {
+    Unconfirmed chunk = uncommitted.get(index);
+    if (chunk != null && stream.replicas().contains(replica) && chunk.synced.add(replica)) {
+      report(false);
+    }
+  }
+
+  /** Answers for the chunks below an index: with the cut that added them, or 0 if it is not known. */
+  void settleBelow(long index, long cut) {
+    while (!uncommitted.isEmpty() && uncommitted.firstKey() < index) {
+      Unconfirmed chunk = uncommitted.pollFirstEntry().getValue();
+      heldBytes -= chunk.ref.bytes();
+      chunk.senders.forEach(sender -> answer(sender, cut));
+    }
+  }
+
+  /** Gives up everything that the stream did not commit. */
+  void close() {
+    settleBelow(nextIndex, 0);
+    queued.keySet().forEach(sender -> answer(sender, 0));
+    queued.clear();
+  }
+
+  private void answer(Sender sender, long cut) {
+    context.peers().send(sender.gateway, new Appended(sender.batch, stream.id(), cut));
+  }
+
+  private void makeChunk() {
+    var parts = new ArrayList<Chunk.Part>();
+    var senders = new ArrayList<Sender>();
+    var tiles = new BitSet();
+    int unknownFromTile = Integer.MAX_VALUE;
+    long room = 4L * context.tuning().pageBytes();
+    for (var waiting = queued.entrySet().iterator(); waiting.hasNext() && room > 0; waiting.remove()) {
+      var next = waiting.next();
+      Append append = next.getValue();
+      senders.add(next.getKey());
+      parts.addAll(append.requests().parts());
+      append.tiles().addTo(tiles);
+      unknownFromTile = Math.min(unknownFromTile, append.unknownFromTile());
+      room -= append.bulkBytes();
+    }
+    if (parts.isEmpty()) {
+      return;
+    }
+    var chunk = new Chunk(parts);
+    var made = new Unconfirmed(new ChunkRef(new ChunkKey(stream.id(), nextIndex), chunk.bytes(), TileSet.of(tiles), unknownFromTile), chunk, senders);
+    uncommitted.put(nextIndex++, made);
+    send(made);
+    repeater.later();
+    if (!queued.isEmpty()) {
+      chunker.soon();
+    }
+  }
+
+  private void send(Unconfirmed chunk) {
+    chunk.sentAtNanos = context.nowNanos();
+    var store = new StoreChunk(chunk.ref.key(), chunk.chunk);
+    for (NodeId replica : stream.replicas()) {
+      if (!chunk.synced.contains(replica) && (context.map().isUp(replica) || chunk.patienceNanos > REPEAT_NANOS)) {
+        context.peers().send(replica, store);
+      }
+    }
+  }
+
+  private boolean isDurable(Unconfirmed chunk) {
+    return chunk.synced.size() >= Seats.majority(stream.replicas().size());
+  }
+
+  /** Tells the leader of the durable chunks that it has not been told of, or of all of them. */
+  void report(boolean again) {
+    var refs = new ArrayList<ChunkRef>();
+    for (Unconfirmed chunk : uncommitted.values()) {
+      if (!isDurable(chunk)) {
+        break;
+      }
+      if (again || !chunk.reported) {
+        chunk.reported = true;
+        refs.add(chunk.ref);
+      }
+    }
+    NodeId leader = context.view().leader();
+    if (!refs.isEmpty() && leader != null) {
+      context.peers().send(leader, new Report(refs));
+    }
+  }
+
+  private void repeat() {
+    if (uncommitted.isEmpty()) {
+      return;
+    }
+    long now = context.nowNanos();
+    if (now - uncommitted.firstEntry().getValue().sentAtNanos > REPEAT_NANOS) {
+      report(true);
+    }
+    for (Unconfirmed chunk : uncommitted.values()) {
+      if (!isDurable(chunk) && now - chunk.sentAtNanos > chunk.patienceNanos) {
+        chunk.patienceNanos = Math.min(2 * chunk.patienceNanos, Tuning.SECONDS);
+        send(chunk);
+      }
+    }
+    repeater.later();
+  }
+}

@@ -1,0 +1,150 @@
+package io.gridfold.intake;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Refusal.Reason;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.Appended;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.ledger.Tiling;
+import io.gridfold.ledger.Wishes;
+import io.gridfold.reading.Rows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/**
+ * Takes clients' writes: admits or refuses each, gathers them into batches, and acknowledges them
+ * once a majority of the ledger's seats know their cut. Owned by the main loop.
+ */
+public final class WriteGateway {
+  private final Context context;
+  private final Wishes wishes;
+  private final Dispatcher dispatcher;
+  private final TrafficSampler sampler;
+  /** Every admitted request, oldest first, until those before it are answered too. */
+  private final ArrayDeque<Write> admitted = new ArrayDeque<>();
+  private final ArrayDeque<Write> queued = new ArrayDeque<>();
+  private final Map<String, List<Write>> awaitingDataset = new HashMap<>();
+  private final Pacer batcher;
+  private final Pacer sweeper;
+  private final LongConsumer rowsCounter;
+  private long admittedBytes;
+
+  public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler) {
+    this.context = context;
+    this.wishes = wishes;
+    this.sampler = sampler;
+    dispatcher = new Dispatcher(context, (batch, cut) -> context.ledger().freshness().confirm(cut, () -> acknowledge(batch, cut)));
+    batcher = new Pacer(context.loop(), () -> context.view().cutGapNanos() / 3, this::makeBatches);
+    sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
+    rowsCounter = context.env().meters().counter("gridfold_rows_acknowledged_total", "Rows that this node has acknowledged.");
+  }
+
+  public void write(String dataset, Rows rows, CompletableFuture<Long> done) {
+    var write = new Write(dataset, rows, context.nowNanos() + Tuning.REQUEST_NANOS, done);
+    forgetAnswered();
+    String pressure = context.map().header().pressure();
+    if (!pressure.isEmpty() && context.ledger().freshness().isInTouch()) {
+      done.completeExceptionally(new Refusal(Reason.OVERLOADED, pressure));
+    } else if (!admitted.isEmpty() && admittedBytes + write.bytes() > context.tuning().memoryBytes() / 10) {
+      done.completeExceptionally(context.ledger().freshness().isInTouch() ? new Refusal(Reason.OVERLOADED, "writes are arriving faster than the cluster can store them") : Wishes.noMajority());
+    } else {
+      admitted.add(write);
+      admittedBytes += write.bytes();
+      sweeper.later();
+      enqueue(write);
+    }
+  }
+
+  public void onAppended(NodeId writer, Appended appended) {
+    dispatcher.onAppended(writer, appended);
+  }
+
+  private void enqueue(Write write) {
+    queued.add(write);
+    batcher.soon();
+  }
+
+  private void makeBatches() {
+    while (!queued.isEmpty()) {
+      var writes = new TreeMap<Integer, List<Write>>();
+      var tilings = new HashMap<Integer, Tiling>();
+      for (long room = context.tuning().pageBytes(); room > 0 && !queued.isEmpty(); ) {
+        Write write = queued.remove();
+        Dataset dataset = context.view().isRegistered() ? context.map().dataset(write.dataset()) : null;
+        if (dataset == null) {
+          create(write);
+        } else {
+          writes.computeIfAbsent(dataset.id(), _ -> new ArrayList<>()).add(write);
+          tilings.put(dataset.id(), context.map().tiling(dataset.id()));
+          sampler.see(dataset.id(), write.rows());
+          room -= write.rows().heapBytes();
+        }
+      }
+      if (!writes.isEmpty()) {
+        int nextTile = context.map().header().nextIds().tile();
+        context.loop().offload(context.env().foreground(), () -> Batch.of(writes, tilings, nextTile), dispatcher::dispatch);
+      }
+    }
+  }
+
+  private void create(Write write) {
+    String name = write.dataset();
+    List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
+    waiting.add(write);
+    if (waiting.size() == 1) {
+      var created = new CompletableFuture<Long>();
+      Runnable retry = () -> {
+        awaitingDataset.remove(name);
+        waiting.stream().filter(other -> !other.done().isDone()).forEach(this::enqueue);
+      };
+      context.loop().after(created, _ -> retry.run(), failure -> {
+        if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+          waiting.forEach(other -> other.done().completeExceptionally(refusal));
+        }
+        retry.run();
+      });
+      wishes.wish(Wish.Kind.CREATE, name, 0, created);
+    }
+  }
+
+  private void acknowledge(Batch batch, long cut) {
+    batch.writes().forEach((dataset, writes) -> {
+      for (Write write : writes) {
+        if (context.map().dataset(dataset) != null) {
+          rowsCounter.accept(write.rows().size());
+          write.done().complete(cut);
+        } else if (!write.done().isDone()) {
+          // The dataset was deleted meanwhile, so the write comes after that and creates it anew.
+          enqueue(write);
+        }
+      }
+    });
+  }
+
+  private void forgetAnswered() {
+    while (!admitted.isEmpty() && admitted.element().done().isDone()) {
+      admittedBytes -= admitted.remove().bytes();
+    }
+  }
+
+  private void sweep() {
+    for (Write write : admitted) {
+      if (context.nowNanos() - write.deadlineNanos() < 0) {
+        sweeper.later();
+        break;
+      }
+      write.done().completeExceptionally(context.ledger().freshness().isInTouch() ? new Refusal(Reason.UNAVAILABLE, "the write was not confirmed in time; send it again") : Wishes.noMajority());
+    }
+    forgetAnswered();
+  }
+}

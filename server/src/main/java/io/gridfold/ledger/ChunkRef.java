@@ -1,0 +1,21 @@
+package io.gridfold.ledger;
+
+import java.util.BitSet;
+
+/**
+ * A chunk that is durable on a majority of its replicas, and the tiles that it may touch.
+ *
+ * @param unknownFromTile the lowest tile id that the map lacked when the rows were routed
+ */
+public record ChunkRef(ChunkKey key, int bytes, TileSet tiles, int unknownFromTile) {
+  /** Counts every tile that was made since the rows were routed as touched. */
+  ChunkRef knowingTilesBelow(int nextTile) {
+    if (unknownFromTile >= nextTile) {
+      return this;
+    }
+    var ids = new BitSet();
+    tiles.addTo(ids);
+    ids.set(unknownFromTile, nextTile);
+    return new ChunkRef(key, bytes, TileSet.of(ids), nextTile);
+  }
+}

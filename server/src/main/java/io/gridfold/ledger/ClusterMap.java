@@ -1,0 +1,125 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.NodeId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes, streams, datasets and tiles. Only ledger entries change it; its records are immutable. */
+public final class ClusterMap {
+  private final Map<NodeId, NodeInfo> nodes = new LinkedHashMap<>();
+  private final Map<Integer, StreamInfo> streams = new TreeMap<>();
+  private final Map<Integer, Dataset> datasets = new TreeMap<>();
+  private final Map<String, Dataset> datasetsByName = new HashMap<>();
+  private final Map<Integer, Tile> tiles = new LinkedHashMap<>();
+  private final Map<Integer, Tiling> tilings = new HashMap<>();
+  private Change.Header header = Change.Header.NONE;
+  private long changedAt;
+  private long nodesChangedAt;
+
+  ClusterMap() {}
+
+  public Change.Header header() {
+    return header;
+  }
+
+  /** The cut of the last change. */
+  public long changedAt() {
+    return changedAt;
+  }
+
+  /** No earlier than the last change to a node or a seat. */
+  public long nodesChangedAt() {
+    return Math.max(nodesChangedAt, header.seats().changedAt());
+  }
+
+  public Collection<NodeInfo> nodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public @Nullable NodeInfo node(NodeId id) {
+    return nodes.get(id);
+  }
+
+  public boolean isUp(NodeId id) {
+    NodeInfo node = nodes.get(id);
+    return node != null && node.isUp();
+  }
+
+  public Collection<StreamInfo> streams() {
+    return Collections.unmodifiableCollection(streams.values());
+  }
+
+  public @Nullable StreamInfo stream(int id) {
+    return streams.get(id);
+  }
+
+  public Collection<Dataset> datasets() {
+    return Collections.unmodifiableCollection(datasets.values());
+  }
+
+  public @Nullable Dataset dataset(int id) {
+    return datasets.get(id);
+  }
+
+  public @Nullable Dataset dataset(String name) {
+    return datasetsByName.get(name);
+  }
+
+  /** Oldest first. */
+  public Collection<Tile> tiles() {
+    return Collections.unmodifiableCollection(tiles.values());
+  }
+
+  public @Nullable Tile tile(int id) {
+    return tiles.get(id);
+  }
+
+  /** The shapes of a dataset's tiles, planned ones included. */
+  public Tiling tiling(int dataset) {
+    return tilings.computeIfAbsent(dataset, _ -> new Tiling(tiles.values().stream().map(Tile::shape).filter(shape -> shape.dataset() == dataset).toList()));
+  }
+
+  void apply(Change change) {
+    header = change.header();
+    changedAt = change.cut();
+    if (!change.nodes().isEmpty() || !change.removedNodes().isEmpty()) {
+      nodesChangedAt = changedAt;
+    }
+    change.nodes().forEach(node -> nodes.put(node.id(), node));
+    change.removedNodes().forEach(nodes::remove);
+    change.streams().forEach(stream -> streams.put(stream.id(), stream));
+    for (int id : change.removedDatasets()) {
+      datasetsByName.remove(Objects.requireNonNull(datasets.remove(id)).name());
+    }
+    for (Dataset dataset : change.datasets()) {
+      datasets.put(dataset.id(), dataset);
+      datasetsByName.put(dataset.name(), dataset);
+    }
+    for (Tile tile : change.tiles()) {
+      Tile before = tiles.put(tile.id(), tile);
+      if (before == null || !before.shape().equals(tile.shape())) {
+        tilings.remove(tile.shape().dataset());
+      }
+    }
+    for (int id : change.removedTiles()) {
+      tilings.remove(Objects.requireNonNull(tiles.remove(id)).shape().dataset());
+    }
+  }
+
+  void removeStreams(Predicate<StreamInfo> spent) {
+    streams.values().removeIf(spent);
+  }
+
+  /** The change that makes this map out of an empty one. */
+  Change image() {
+    return new Change(changedAt, header, List.copyOf(nodes()), List.of(), List.copyOf(streams()), List.copyOf(datasets()), List.of(), List.copyOf(tiles()), List.of());
+  }
+}

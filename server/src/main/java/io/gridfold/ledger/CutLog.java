@@ -1,0 +1,125 @@
+package io.gridfold.ledger;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/** The cuts since the trim point, and what they add up to for each stream and tile. */
+public final class CutLog {
+  /** The chunks that one cut added. */
+  public record Cut(long number, List<ChunkRef> chunks) {}
+
+  /** A stream's chunks from {@code trimmed} up to {@code length} are in the buffer. */
+  public record Progress(int stream, long trimmed, long length) {}
+
+  record Touch(int tile, long last, long trimmed) {}
+
+  record Image(List<Cut> cuts, List<Progress> streams, List<Touch> tiles) {}
+
+  private final List<Cut> cuts = new ArrayList<>();
+  private final Map<Integer, Progress> progress = new TreeMap<>();
+  private final Long2LongHashMap lastTouch = new Long2LongHashMap(-1);
+  private final Long2LongHashMap trimmedTouch = new Long2LongHashMap(-1);
+  private long bufferBytes;
+
+  CutLog() {}
+
+  CutLog(Image image) {
+    cuts.addAll(image.cuts);
+    cuts.forEach(cut -> cut.chunks.forEach(chunk -> bufferBytes += chunk.bytes()));
+    image.streams.forEach(stream -> progress.put(stream.stream, stream));
+    for (Touch touch : image.tiles) {
+      lastTouch.put(touch.tile, touch.last);
+      trimmedTouch.put(touch.tile, touch.trimmed);
+    }
+  }
+
+  /** The retained cuts after this one that added chunks. Valid until the next entry. */
+  public List<Cut> after(long cut) {
+    int at = Collections.binarySearch(cuts, new Cut(cut, List.of()), Comparator.comparingLong(Cut::number));
+    return cuts.subList(at >= 0 ? at + 1 : -at - 1, cuts.size());
+  }
+
+  public Progress progress(int stream) {
+    Progress known = progress.get(stream);
+    return known != null ? known : new Progress(stream, 0, 0);
+  }
+
+  /** The last cut that touched the tile, or 0. */
+  public long lastTouch(int tile) {
+    return Math.max(0, lastTouch.get(tile));
+  }
+
+  /** The last trimmed cut that touched the tile, or 0. A replica that lacks it must copy a peer. */
+  public long trimmedTouch(int tile) {
+    return Math.max(0, trimmedTouch.get(tile));
+  }
+
+  /** The size of one copy of the buffer. */
+  public long bufferBytes() {
+    return bufferBytes;
+  }
+
+  /** Takes the chunks that come next in open streams, and ignores the rest. */
+  void append(long number, List<ChunkRef> reported, ClusterMap map) {
+    var accepted = new ArrayList<ChunkRef>(reported.size());
+    for (ChunkRef report : reported) {
+      StreamInfo stream = map.stream(report.key().stream());
+      Progress before = progress(report.key().stream());
+      if (stream != null && stream.open() && report.key().index() == before.length) {
+        ChunkRef chunk = report.knowingTilesBelow(map.header().nextIds().tile());
+        progress.put(stream.id(), new Progress(stream.id(), before.trimmed, before.length + 1));
+        touch(lastTouch, chunk, number);
+        bufferBytes += chunk.bytes();
+        accepted.add(chunk);
+      }
+    }
+    if (!accepted.isEmpty()) {
+      cuts.add(new Cut(number, List.copyOf(accepted)));
+    }
+  }
+
+  void apply(Change change) {
+    for (Tile tile : change.tiles()) {
+      lastTouch.putIfAbsent(tile.id(), 0);
+      trimmedTouch.putIfAbsent(tile.id(), 0);
+    }
+    for (long tile : change.removedTiles()) {
+      lastTouch.remove(tile);
+      trimmedTouch.remove(tile);
+    }
+    List<Cut> trimmed = cuts.subList(0, cuts.size() - after(change.header().trim()).size());
+    for (Cut cut : trimmed) {
+      for (ChunkRef chunk : cut.chunks) {
+        int stream = chunk.key().stream();
+        progress.put(stream, new Progress(stream, chunk.key().index() + 1, progress(stream).length));
+        touch(trimmedTouch, chunk, cut.number);
+        bufferBytes -= chunk.bytes();
+      }
+    }
+    trimmed.clear();
+  }
+
+  /** Forgets a closed stream if none of its chunks is left, and says whether it did. */
+  boolean forgetIfSpent(StreamInfo stream) {
+    Progress left = progress(stream.id());
+    if (stream.open() || left.trimmed < left.length) {
+      return false;
+    }
+    progress.remove(stream.id());
+    return true;
+  }
+
+  Image image() {
+    var tiles = lastTouch.keySet().stream().map(Long::intValue).sorted().map(tile -> new Touch(tile, lastTouch(tile), trimmedTouch(tile))).toList();
+    return new Image(List.copyOf(cuts), List.copyOf(progress.values()), tiles);
+  }
+
+  private static void touch(Long2LongHashMap touches, ChunkRef chunk, long cut) {
+    chunk.tiles().forEach(tile -> touches.replace(tile, cut));
+  }
+}

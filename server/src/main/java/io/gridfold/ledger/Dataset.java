@@ -1,0 +1,18 @@
+package io.gridfold.ledger;
+
+import io.gridfold.reading.Box;
+
+/**
+ * A dataset. Its id is never used again, so rows on their way to a deleted one go nowhere.
+ *
+ * @param retentionMillis 0 keeps everything
+ * @param horizonMillis earlier readings do not count; it never goes back
+ */
+public record Dataset(int id, String name, long retentionMillis, long horizonMillis) {
+  public static final int MAX_COUNT = 1_000;
+
+  /** The part of a box that retention has left. */
+  public Box retained(Box box) {
+    return box.during(Math.max(box.fromMillis(), horizonMillis), box.untilMillis());
+  }
+}

@@ -1,0 +1,194 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.Env;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.env.Wire;
+import io.gridfold.ledger.LedgerMessage.Entries;
+import io.gridfold.ledger.LedgerMessage.Follow;
+import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import io.gridfold.peer.Peers;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the view current. Seats learn entries through Raft, other nodes subscribe to a parent, and
+ * anyone who needs a cut sooner fetches it from the node that spoke of it. Owned by the main loop.
+ */
+public final class Feed {
+  private static final long RENEW_NANOS = 500 * Tuning.MILLIS;
+  private static final long LEASE_NANOS = 3 * RENEW_NANOS;
+
+  private record Waiter(long cut, long order, long deadlineNanos, Runnable then) {}
+
+  private record Subscriber(long sentThrough, long untilNanos) {}
+
+  private final Env env;
+  private final Peers peers;
+  private final LedgerView view;
+  private final Relays relays;
+  private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::cut).thenComparingLong(Waiter::order));
+  private final Map<NodeId, Subscriber> subscribers = new LinkedHashMap<>();
+  private final Set<NodeId> wantImage = new LinkedHashSet<>();
+  private final Pacer pusher;
+  private final Pacer fetcher;
+  private final Pacer imageSender;
+  private @Nullable NodeId knowsMore;
+  private long overdueCut;
+  private long fetchedAtNanos;
+  private long addressesLearnedAt;
+
+  public Feed(Env env, Peers peers, LedgerView view, Relays relays) {
+    this.env = env;
+    this.peers = peers;
+    this.view = view;
+    this.relays = relays;
+    pusher = new Pacer(env.loop(), () -> 0, this::push);
+    fetcher = new Pacer(env.loop(), () -> view.cutGapNanos() / 2, this::fetch);
+    imageSender = new Pacer(env.loop(), () -> RENEW_NANOS / 2, this::sendImage);
+    fetchedAtNanos = env.loop().nanoTime();
+  }
+
+  /** Call this last, so that whoever waits for a cut runs after the view's other listeners. */
+  public void start() {
+    view.onAdvance(this::advance);
+    renew();
+    env.loop().every(RENEW_NANOS, this::renew);
+  }
+
+  /** Runs the task once the view has the cut, which the source has. Forgets it after a request's time. */
+  public void await(long cut, NodeId source, Runnable then) {
+    if (cut <= view.cut()) {
+      then.run();
+      return;
+    }
+    knowsMore = source;
+    if (waiters.isEmpty()) {
+      overdueCut = cut;
+    }
+    waiters.add(new Waiter(cut, peers.newId(), env.loop().nanoTime() + Tuning.REQUEST_NANOS, then));
+    fetcher.later();
+  }
+
+  public void onFollow(NodeId from, Follow follow) {
+    sendAfter(from, follow.afterCut());
+    if (follow.subscribe()) {
+      subscribers.put(from, new Subscriber(Math.max(follow.afterCut(), view.cut()), env.loop().nanoTime() + LEASE_NANOS));
+    }
+  }
+
+  public void onEntries(NodeId from, Entries message) {
+    if (!isOurs(message.clusterId())) {
+      return;
+    }
+    long cut = message.firstCut();
+    for (byte[] entry : message.entries()) {
+      view.learn(cut++, entry);
+    }
+    await(cut - 1, from, () -> {});
+  }
+
+  public void onImage(LedgerImage message) {
+    env.loop().offload(env.foreground(), () -> new LedgerState(Wire.decode(message.image(), LedgerState.Image.class)), state -> {
+      if (isOurs(message.clusterId())) {
+        view.learn(state);
+      }
+    });
+  }
+
+  private boolean isOurs(long clusterId) {
+    return clusterId() == 0 || clusterId() == clusterId;
+  }
+
+  private long clusterId() {
+    return view.map().header().clusterId();
+  }
+
+  private void advance() {
+    if (addressesLearnedAt != view.map().nodesChangedAt()) {
+      for (NodeInfo node : view.map().nodes()) {
+        if (node.incarnation() > addressesLearnedAt) {
+          env.network().learn(node.id(), node.address());
+        }
+      }
+      addressesLearnedAt = view.map().nodesChangedAt();
+    }
+    if (!subscribers.isEmpty()) {
+      pusher.soon();
+    }
+    while (!waiters.isEmpty() && waiters.element().cut <= view.cut()) {
+      waiters.remove().then.run();
+    }
+  }
+
+  private void renew() {
+    long now = env.loop().nanoTime();
+    subscribers.values().removeIf(subscriber -> now - subscriber.untilNanos > 0);
+    waiters.removeIf(waiter -> now - waiter.deadlineNanos > 0);
+    NodeId parent = relays.parent();
+    if (parent == null) {
+      relays.parents().forEach(any -> peers.send(any, new Follow(view.cut(), false)));
+      return;
+    }
+    boolean hearsRaft = view.isRegistered() && view.map().header().seats().contains(peers.self());
+    peers.send(parent, new Follow(view.cut(), !hearsRaft));
+    peers.probe(parent);
+    if (!view.isRegistered()) {
+      // The parent may be starting too, or cut off from the rest.
+      List<NodeId> parents = relays.parents();
+      peers.send(parents.get(env.random().nextInt(parents.size())), new Follow(view.cut(), false));
+    }
+  }
+
+  private void fetch() {
+    if (waiters.isEmpty() || knowsMore == null) {
+      return;
+    }
+    long now = env.loop().nanoTime();
+    if (view.cut() < overdueCut && now - fetchedAtNanos > Tuning.HEDGE_NANOS / 3) {
+      fetchedAtNanos = now;
+      NodeId parent = relays.parent();
+      peers.probe(knowsMore);
+      peers.send(peers.isSilent(knowsMore) && parent != null ? parent : knowsMore, new Follow(view.cut(), false));
+    }
+    overdueCut = waiters.element().cut;
+    fetcher.later();
+  }
+
+  private void push() {
+    subscribers.replaceAll((node, subscriber) -> {
+      sendAfter(node, subscriber.sentThrough);
+      return new Subscriber(Math.max(subscriber.sentThrough, view.cut()), subscriber.untilNanos);
+    });
+  }
+
+  private void sendAfter(NodeId to, long cut) {
+    if (cut >= view.cut()) {
+      return;
+    }
+    List<byte[]> entries = view.entriesAfter(cut);
+    if (entries != null && view.cut() - cut < 2_000) {
+      peers.send(to, new Entries(clusterId(), cut + 1, entries));
+    } else {
+      wantImage.add(to);
+      imageSender.soon();
+    }
+  }
+
+  private void sendImage() {
+    var image = view.image();
+    var nodes = List.copyOf(wantImage);
+    wantImage.clear();
+    env.foreground().execute(() -> {
+      var message = new LedgerImage(image.map().header().clusterId(), Wire.encode(image));
+      nodes.forEach(node -> peers.send(node, message));
+    });
+  }
+}

@@ -1,0 +1,220 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.Env;
+import io.gridfold.env.Loop;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.LedgerMessage.AskCut;
+import io.gridfold.ledger.LedgerMessage.TellCut;
+import io.gridfold.peer.Peers;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs fresh-cut rounds, one at a time, and answers those of other nodes. A round serves everyone
+ * who was waiting when it began. It needs a majority of the seats, but no leader; without one,
+ * waiters are forgotten after a request's time. Owned by the main loop.
+ */
+public final class Freshness {
+  private static final long IN_TOUCH_NANOS = 2_500 * Tuning.MILLIS;
+
+  /** A relayed waiter needs a round with the seats themselves, or two relays could ask each other. */
+  private record Waiter(long deadlineNanos, boolean relayed, LongConsumer then) {}
+
+  private final Loop loop;
+  private final Peers peers;
+  private final LedgerView view;
+  private final Feed feed;
+  private final Relays relays;
+  private final Pacer starter;
+  private final Pacer widener;
+  private final LongConsumer roundTimer;
+  private final Map<NodeId, Long> askedFor = new HashMap<>();
+  private ArrayDeque<Waiter> waiting = new ArrayDeque<>();
+  private ArrayDeque<Waiter> served = new ArrayDeque<>();
+  private @Nullable Round round;
+  private @Nullable NodeId quickest;
+  private boolean viaRelay;
+  private int attempts;
+  private long askedAtNanos;
+  private long confirmedCut;
+  private long confirmedAtNanos;
+
+  public Freshness(Env env, Peers peers, LedgerView view, Feed feed, Relays relays) {
+    this.loop = env.loop();
+    this.peers = peers;
+    this.view = view;
+    this.feed = feed;
+    this.relays = relays;
+    starter = new Pacer(loop, this::gapNanos, this::begin);
+    widener = new Pacer(loop, () -> Tuning.HEDGE_NANOS / 6, this::widen);
+    roundTimer = env.meters().timer("gridfold_fresh_round_seconds", "Time that a fresh-cut round takes.");
+  }
+
+  public void start() {
+    view.onAdvance(this::check);
+    loop.every(IN_TOUCH_NANOS / 5, () -> {
+      long now = loop.nanoTime();
+      waiting.removeIf(waiter -> now - waiter.deadlineNanos > 0);
+      served.removeIf(waiter -> now - waiter.deadlineNanos > 0);
+      if (confirmedCut == 0 || now - confirmedAtNanos > IN_TOUCH_NANOS / 4) {
+        fresh(_ -> {});
+      }
+    });
+  }
+
+  /** Gives a cut that the view has, and that is at least every cut confirmed anywhere before this call. */
+  public void fresh(LongConsumer then) {
+    enqueue(false, then);
+  }
+
+  /** Runs the task once a majority of the seats know a cut that the view has. */
+  public void confirm(long cut, Runnable then) {
+    if (cut <= confirmedCut) {
+      then.run();
+    } else {
+      fresh(_ -> then.run());
+    }
+  }
+
+  public long confirmedCut() {
+    return confirmedCut;
+  }
+
+  /** Whether a round has ended lately. */
+  public boolean isInTouch() {
+    return confirmedCut > 0 && loop.nanoTime() - confirmedAtNanos < IN_TOUCH_NANOS;
+  }
+
+  /** Only for a registered node: one that is not may know less than it once said. */
+  public void onAsk(NodeId from, AskCut ask) {
+    feed.await(ask.atLeast(), from, () -> {
+      if (ask.relay()) {
+        enqueue(true, cut -> peers.send(from, new TellCut(ask.round(), cut, true)));
+      } else {
+        peers.send(from, new TellCut(ask.round(), view.cut(), false));
+      }
+    });
+  }
+
+  public void onTell(NodeId from, TellCut tell) {
+    Round current = round;
+    if (current == null || current.id != tell.round()) {
+      return;
+    }
+    if (tell.relay()) {
+      feed.await(tell.cut(), from, () -> end(current, tell.cut()));
+      return;
+    }
+    current.onReply(from, tell.cut());
+    quickest = from;
+    feed.await(tell.cut(), from, this::check);
+  }
+
+  private long gapNanos() {
+    return Math.min((view.map().nodes().size() - 1) * 200_000L, 10 * Tuning.MILLIS);
+  }
+
+  private void enqueue(boolean relayed, LongConsumer then) {
+    waiting.add(new Waiter(loop.nanoTime() + Tuning.REQUEST_NANOS, relayed, then));
+    if (round == null) {
+      starter.soon();
+    }
+  }
+
+  private void begin() {
+    if (round != null || waiting.isEmpty() || !view.isRegistered()) {
+      return;
+    }
+    served = waiting;
+    waiting = new ArrayDeque<>();
+    viaRelay = relays.isLeaf() && served.stream().noneMatch(Waiter::relayed);
+    var begun = new Round(peers.newId(), loop.nanoTime(), view.cut());
+    round = begun;
+    attempts = 0;
+    ask(begun);
+    widener.later();
+  }
+
+  /** Asks as few nodes as can do at first, and more once those are late. */
+  private void ask(Round current) {
+    askedAtNanos = loop.nanoTime();
+    askedFor.clear();
+    if (viaRelay && !relays.parents().isEmpty()) {
+      NodeId relay = peers.inTurn(relays.parents(), attempts).getFirst();
+      askedFor.put(relay, 0L);
+      peers.send(relay, new AskCut(current.id, view.cut(), true));
+    }
+    check();
+  }
+
+  private void widen() {
+    Round current = round;
+    if (current == null) {
+      return;
+    }
+    long patience = viaRelay || attempts > 0 ? Tuning.HEDGE_NANOS : Tuning.HEDGE_NANOS / 6;
+    if (loop.nanoTime() - askedAtNanos >= patience) {
+      askedFor.keySet().forEach(peers::probe);
+      attempts++;
+      ask(current);
+    }
+    widener.later();
+  }
+
+  private void check() {
+    Round current = round;
+    if (current == null) {
+      if (!waiting.isEmpty()) {
+        starter.soon();
+      }
+      return;
+    }
+    if (viaRelay) {
+      return;
+    }
+    Seats seats = view.map().header().seats();
+    current.onReply(peers.self(), view.cut());
+    long target = current.target(seats);
+    if (target <= view.cut() && current.isKnown(seats, target)) {
+      end(current, target);
+      return;
+    }
+    for (List<NodeId> group : seats.groups()) {
+      askSeats(current, group, Math.min(target, view.cut()));
+    }
+  }
+
+  private void askSeats(Round current, List<NodeId> group, long target) {
+    int missing = attempts > 0 ? group.size() : Seats.majority(group.size());
+    for (NodeId seat : group) {
+      missing -= current.knows(seat, target) ? 1 : 0;
+    }
+    int first = group.contains(peers.self()) ? group.indexOf(quickest == null ? peers.self() : quickest) : peers.self().hashCode();
+    for (NodeId seat : peers.inTurn(group, first)) {
+      if (!current.knows(seat, target) && missing-- > 0 && askedFor.getOrDefault(seat, -1L) < target) {
+        askedFor.put(seat, target);
+        peers.send(seat, new AskCut(current.id, target, false));
+      }
+    }
+  }
+
+  private void end(Round ended, long cut) {
+    if (round == null || round.id != ended.id) {
+      return;
+    }
+    round = null;
+    confirmedCut = Math.max(confirmedCut, cut);
+    confirmedAtNanos = loop.nanoTime();
+    roundTimer.accept(confirmedAtNanos - ended.startedAtNanos);
+    for (Waiter waiter; (waiter = served.poll()) != null; ) {
+      waiter.then.accept(cut);
+    }
+    check();
+  }
+}

@@ -1,0 +1,70 @@
+package io.gridfold.ledger;
+
+import io.gridfold.reading.Box;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** The k-d tree whose leaves are one layer's tiles, found again from their boxes. Immutable. */
+final class LayerTree {
+  private static final int AXIS = 0;
+  private static final int SPLIT = 1;
+  private static final int LOW = 2;
+  private static final int FIELDS = 4;
+
+  /** A child is a node's offset in here, or the complement of a shape's place. */
+  private final int[] nodes;
+
+  private final int root;
+  private int used;
+
+  LayerTree(List<Shape> shapes, int[] members) {
+    nodes = new int[(members.length - 1) * FIELDS];
+    root = build(shapes, Arrays.stream(members).boxed().toList());
+  }
+
+  /** The only shape that can hold this point. */
+  int nearest(int lonE7, int latE7) {
+    int at = root;
+    while (at >= 0) {
+      int coordinate = lonE7 ^ ((lonE7 ^ latE7) & -nodes[at + AXIS]);
+      at = nodes[at + LOW + (int) (((long) nodes[at + SPLIT] - 1 - coordinate) >>> 63)];
+    }
+    return ~at;
+  }
+
+  /** Splits along the line that crosses no box and leaves the sides most even. */
+  private int build(List<Shape> shapes, List<Integer> members) {
+    int count = members.size();
+    if (count == 1) {
+      return ~members.getFirst();
+    }
+    int at = used;
+    used += FIELDS;
+    List<Integer> best = members;
+    int bestLow = 0;
+    for (int axis = 0; axis < 2; axis++) {
+      ToIntFunction<Box> from = axis == 0 ? Box::lonFromE7 : Box::latFromE7;
+      ToIntFunction<Box> until = axis == 0 ? Box::lonUntilE7 : Box::latUntilE7;
+      var sorted = members.stream().sorted(Comparator.comparingInt(i -> from.applyAsInt(shapes.get(i).box()))).toList();
+      int reach = Integer.MIN_VALUE;
+      for (int low = 1; low < count; low++) {
+        reach = Math.max(reach, until.applyAsInt(shapes.get(sorted.get(low - 1)).box()));
+        int split = from.applyAsInt(shapes.get(sorted.get(low)).box());
+        if (reach <= split && Math.abs(count - 2 * low) < Math.abs(count - 2 * bestLow)) {
+          best = sorted;
+          bestLow = low;
+          nodes[at + AXIS] = axis;
+          nodes[at + SPLIT] = split;
+        }
+      }
+    }
+    if (bestLow == 0) {
+      throw new IllegalStateException("the tiles of layer " + shapes.get(members.getFirst()).layer() + " are not the leaves of a k-d tree");
+    }
+    nodes[at + LOW] = build(shapes, best.subList(0, bestLow));
+    nodes[at + LOW + 1] = build(shapes, best.subList(bestLow, count));
+    return at;
+  }
+}

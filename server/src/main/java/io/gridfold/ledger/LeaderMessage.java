@@ -1,0 +1,29 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.Message;
+import java.util.List;
+
+/** What other roles ask of the ledger's leader. None has a reply: senders watch the ledger, and repeat. */
+public sealed interface LeaderMessage extends Message {
+  /** Chunks that may go into a cut, in the order of their stream. */
+  record Report(List<ChunkRef> chunks) implements LeaderMessage {}
+
+  /** Registers a start, unless a registration after {@code seenCut} has come first. */
+  record Join(NodeInfo node, long seenCut) implements LeaderMessage {}
+
+  /**
+   * A change that a client wants. It is void once any wish has been granted after {@code seenCut},
+   * so a delayed copy cannot undo a later one.
+   *
+   * @param name of the dataset or the node
+   */
+  record Wish(Kind kind, String name, long retentionMillis, long seenCut) implements LeaderMessage {
+    /** What is wanted. */
+    public enum Kind {
+      CREATE,
+      RETAIN,
+      DELETE,
+      DRAIN
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.gridfold.ledger;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.env.Loop;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Wire;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger as a Raft member's state machine. It keeps a copy of its own for snapshots, and passes
+ * each entry on to the view. Owned by the consensus loop.
+ */
+public final class LedgerMachine implements Consensus.Machine {
+  /** Takes news of the group, on the main loop, after the entries that came before it. */
+  public interface GroupListener {
+    void onGroup(@Nullable NodeId leader, List<NodeId> voters);
+  }
+
+  private final Loop mainLoop;
+  private final LedgerView view;
+  private final GroupListener listener;
+  private LedgerState state = new LedgerState();
+  private volatile long appliedCut;
+
+  public LedgerMachine(Loop mainLoop, LedgerView view, GroupListener listener) {
+    this.mainLoop = mainLoop;
+    this.view = view;
+    this.listener = listener;
+  }
+
+  /** How far this node's own Raft log has been applied. Any thread may ask. */
+  public long appliedCut() {
+    return appliedCut;
+  }
+
+  @Override
+  public void apply(byte[] command) {
+    long cut = state.cut + 1;
+    mainLoop.execute(() -> view.learn(cut, command));
+    state.apply(Wire.decode(command, Entry.class));
+    appliedCut = cut;
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return Wire.encode(state.image());
+  }
+
+  @Override
+  public void restore(byte[] snapshot) {
+    var image = Wire.decode(snapshot, LedgerState.Image.class);
+    var viewsCopy = new LedgerState(image);
+    mainLoop.execute(() -> view.learn(viewsCopy));
+    state = new LedgerState(image);
+    appliedCut = state.cut;
+  }
+
+  @Override
+  public void onGroup(@Nullable NodeId leader, List<NodeId> voters) {
+    mainLoop.execute(() -> listener.onGroup(leader, voters));
+  }
+}

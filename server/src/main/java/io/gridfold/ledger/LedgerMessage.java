@@ -1,0 +1,35 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.Message;
+import java.util.List;
+
+/** Spreading committed entries, and fresh-cut rounds. */
+public sealed interface LedgerMessage extends Message {
+  /** Asks for the entries after a cut, and if subscribing, for new ones over the next seconds. */
+  record Follow(long afterCut, boolean subscribe) implements LedgerMessage {}
+
+  /** Committed entries, from {@code firstCut} on. */
+  record Entries(long clusterId, long firstCut, List<byte[]> entries) implements LedgerMessage {
+    @Override
+    public int bulkBytes() {
+      return entries.size() < 64 ? 0 : entries.stream().mapToInt(entry -> entry.length).sum();
+    }
+  }
+
+  /** The whole state, for a node that is too far behind for entries. */
+  record LedgerImage(long clusterId, byte[] image) implements LedgerMessage {
+    @Override
+    public int bulkBytes() {
+      return image.length;
+    }
+  }
+
+  /**
+   * Asks a seat for the newest cut that it knows, or a relay for a fresh one, once it knows {@code
+   * atLeast}.
+   */
+  record AskCut(long round, long atLeast, boolean relay) implements LedgerMessage {}
+
+  /** Answers {@link AskCut}. */
+  record TellCut(long round, long cut, boolean relay) implements LedgerMessage {}
+}

@@ -1,0 +1,113 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.env.Wire;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the ledger: a prefix of the committed entries, from whoever had them first. A
+ * node knows a cut when its view has reached it. Owned by the main loop.
+ */
+public final class LedgerView {
+  private final NodeId self;
+  private final long bootNonce;
+  private final long recentBytesLimit;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final ArrayDeque<byte[]> recent = new ArrayDeque<>();
+  private long recentBytes;
+  private LedgerState state = new LedgerState();
+
+  public LedgerView(NodeId self, long bootNonce, Tuning tuning) {
+    this.self = self;
+    this.bootNonce = bootNonce;
+    this.recentBytesLimit = tuning.memoryBytes() / 256;
+  }
+
+  public long cut() {
+    return state.cut;
+  }
+
+  public ClusterMap map() {
+    return state.map;
+  }
+
+  public CutLog cuts() {
+    return state.cuts;
+  }
+
+  public long trim() {
+    return state.map.header().trim();
+  }
+
+  /** Who wrote the last entry. A new leader writes one at once. */
+  public @Nullable NodeId leader() {
+    return state.leader;
+  }
+
+  public long bootNonce() {
+    return bootNonce;
+  }
+
+  /**
+   * The cut that registered this start, or 0 if none has. That entry was proposed after the start,
+   * so a registered node knows every cut that it knew in an earlier life.
+   */
+  public long incarnation() {
+    NodeInfo node = state.map.node(self);
+    return node != null && node.bootNonce() == bootNonce ? node.incarnation() : 0;
+  }
+
+  public boolean isRegistered() {
+    return incarnation() != 0;
+  }
+
+  /** The least time between two cuts. It grows with the cluster, since each cut costs messages. */
+  public long cutGapNanos() {
+    return Math.clamp(state.map.nodes().size() * 800_000L, 3 * Tuning.MILLIS, 40 * Tuning.MILLIS);
+  }
+
+  /** The listener runs after each entry, and after a snapshot, which may skip trimmed cuts. */
+  public void onAdvance(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Applies a committed entry if it is the next one. */
+  void learn(long cut, byte[] entry) {
+    if (cut != state.cut + 1) {
+      return;
+    }
+    state.apply(Wire.decode(entry, Entry.class));
+    recent.add(entry);
+    recentBytes += entry.length;
+    while (recentBytes > recentBytesLimit && recent.size() > 1) {
+      recentBytes -= recent.remove().length;
+    }
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Takes a snapshot's state if it is ahead. */
+  void learn(LedgerState snapshot) {
+    if (snapshot.cut > state.cut) {
+      state = snapshot;
+      recent.clear();
+      recentBytes = 0;
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** The entries after an earlier cut, or null if some are forgotten. */
+  @Nullable List<byte[]> entriesAfter(long cut) {
+    if (state.cut - cut > recent.size()) {
+      return null;
+    }
+    return recent.reversed().stream().limit(state.cut - cut).toList().reversed();
+  }
+
+  LedgerState.Image image() {
+    return state.image();
+  }
+}

@@ -1,0 +1,33 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.NodeId;
+
+/**
+ * A node, as the map has it.
+ *
+ * @param incarnation the cut that registered its present start
+ * @param bootNonce what that start chose, so that it can recognise its own registration
+ */
+public record NodeInfo(NodeId id, String address, String url, String machine, String zone, int cores, long incarnation, long bootNonce, Health health, boolean draining) {
+  /** How long the leader has gone without hearing from a node. */
+  public enum Health {
+    UP,
+    /** Gets no new work, but keeps its replicas. */
+    DOWN,
+    /** Its replicas are made again elsewhere. */
+    GIVEN_UP
+  }
+
+  public boolean isUp() {
+    return health == Health.UP;
+  }
+
+  /** Whether what it holds should go elsewhere. */
+  public boolean isLeaving() {
+    return draining || health == Health.GIVEN_UP;
+  }
+
+  public NodeInfo with(long newIncarnation, Health newHealth, boolean nowDraining) {
+    return new NodeInfo(id, address, url, machine, zone, cores, newIncarnation, bootNonce, newHealth, nowDraining);
+  }
+}

@@ -1,0 +1,70 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.NodeId;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The arithmetic of one fresh-cut round. Its cut is at least the highest that some majority of the
+ * seats reported after the round began, so it is at least every cut that was confirmed before. It
+ * is also known to a majority, so every later round reaches it.
+ */
+final class Round {
+  final long id;
+  final long startedAtNanos;
+
+  private final long floorCut;
+  private final Map<NodeId, Long> firstReplies = new HashMap<>();
+  private final Map<NodeId, Long> latestReplies = new HashMap<>();
+
+  Round(long id, long startedAtNanos, long floorCut) {
+    this.id = id;
+    this.startedAtNanos = startedAtNanos;
+    this.floorCut = floorCut;
+  }
+
+  void onReply(NodeId seat, long cut) {
+    firstReplies.putIfAbsent(seat, cut);
+    latestReplies.merge(seat, cut, Math::max);
+  }
+
+  boolean hasMajority(Seats seats) {
+    return isKnown(seats, 0);
+  }
+
+  /** The cut that this round will give, as far as the replies so far tell. */
+  long target(Seats seats) {
+    // Cuts from before these seats took over were confirmed by other nodes.
+    long target = Math.max(floorCut, seats.changedAt());
+    for (List<NodeId> group : seats.groups()) {
+      long[] cuts = new long[group.size()];
+      for (int i = 0; i < cuts.length; i++) {
+        cuts[i] = firstReplies.getOrDefault(group.get(i), Long.MAX_VALUE);
+      }
+      Arrays.sort(cuts);
+      long ofMajority = cuts[Seats.majority(cuts.length) - 1];
+      target = ofMajority == Long.MAX_VALUE ? target : Math.max(target, ofMajority);
+    }
+    return target;
+  }
+
+  boolean knows(NodeId seat, long cut) {
+    return latestReplies.getOrDefault(seat, -1L) >= cut;
+  }
+
+  /** Whether a majority has replied to this round, and knows the cut. */
+  boolean isKnown(Seats seats, long cut) {
+    for (List<NodeId> group : seats.groups()) {
+      int count = 0;
+      for (NodeId seat : group) {
+        count += knows(seat, cut) ? 1 : 0;
+      }
+      if (count < Seats.majority(group.size())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,43 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.reading.Box;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A tile and its replicas.
+ *
+ * @param bornAt the cut that created it; only later cuts touch it
+ * @param placedAt the cut that last changed this record
+ * @param replicas those that queries ask, once the tile is no longer planned
+ * @param incoming those that are still copying it
+ */
+public record Tile(Shape shape, Stage stage, long bornAt, long placedAt, List<NodeId> replicas, List<NodeId> incoming) {
+  /** Where a tile's first rows come from, and whether it answers yet. */
+  public enum Stage {
+    /** A dataset's first tile, which began empty. */
+    FIRST,
+    /** Taking over rows from the tiles that it will replace. */
+    PLANNED,
+    /** Has taken over. */
+    SUCCESSOR
+  }
+
+  public int id() {
+    return shape.tile();
+  }
+
+  public Box box() {
+    return shape.box();
+  }
+
+  public boolean isPlanned() {
+    return stage == Stage.PLANNED;
+  }
+
+  /** Every node that follows this tile's cuts. */
+  public List<NodeId> holders() {
+    return incoming.isEmpty() ? replicas : Stream.concat(replicas.stream(), incoming.stream()).toList();
+  }
+}

@@ -1,0 +1,33 @@
+package io.gridfold.merge;
+
+import io.gridfold.env.Message;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.Shape;
+import io.gridfold.peer.Reply;
+import java.util.List;
+
+/** Slices on their way to tile replicas. */
+public sealed interface MergeMessage extends Message {
+  /** Slices cut by the boxes of the map at {@code mapCut}. They cover the boxes of that map and later ones. */
+  record Slices(long mapCut, List<Slice> slices) implements MergeMessage {
+    @Override
+    public int bulkBytes() {
+      int bytes = 0;
+      for (Slice slice : slices) {
+        bytes += slice.rows().length + 64;
+      }
+      return bytes;
+    }
+  }
+
+  /** Asks an intake replica to send each shape's slice of each chunk, even an empty one. */
+  record Pull(long call, List<ChunkKey> chunks, List<Shape> shapes) implements MergeMessage {}
+
+  /** Follows the slices that a pull brought, on the same connection. */
+  record Pulled(long call, int chunks) implements MergeMessage, Reply {
+    @Override
+    public int bulkBytes() {
+      return 1;
+    }
+  }
+}

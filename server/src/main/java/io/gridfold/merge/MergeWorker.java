@@ -1,0 +1,95 @@
+package io.gridfold.merge;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.intake.Chunk;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.Tiling;
+import io.gridfold.merge.MergeMessage.Slices;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Slices each chunk as it reaches this node's share of the buffer, before its cut. It feeds this
+ * node's own tiles from every such chunk. For the prefixes that this node owns, it also feeds the
+ * nodes that hold no copy of the chunk. It may skip any chunk: a replica pulls what it is not
+ * pushed. Owned by the main loop.
+ */
+public final class MergeWorker {
+  private final Context context;
+  private final Set<ChunkKey> slicing = new HashSet<>();
+  private final LongConsumer chunksCounter;
+  private long slicingBytes;
+  private long pausedUntilNanos;
+  private Set<Integer> ownTiles = Set.of();
+  private long ownTilesAt;
+
+  public MergeWorker(Context context) {
+    this.context = context;
+    pausedUntilNanos = context.nowNanos();
+    chunksCounter = context.env().meters().counter("gridfold_chunks_sliced_total", "Chunks that this node's merge worker has sliced.");
+  }
+
+  public void pause(long nanos) {
+    pausedUntilNanos = context.nowNanos() + nanos;
+  }
+
+  /** Whether this node's slices of the chunk are on their way. */
+  public boolean isSlicing(ChunkKey key) {
+    return slicing.contains(key);
+  }
+
+  public void onChunk(ChunkKey key, Chunk chunk) {
+    StreamInfo stream = context.map().stream(key.stream());
+    if (stream == null || context.nowNanos() - pausedUntilNanos < 0 || slicingBytes > context.tuning().memoryBytes() / 32) {
+      return;
+    }
+    boolean owner = stream.writer().equals(context.self());
+    Set<Integer> own = ownTiles();
+    if ((!owner && own.isEmpty()) || !slicing.add(key)) {
+      return;
+    }
+    slicingBytes += chunk.bytes();
+    var tilings = new TreeMap<Integer, Tiling>();
+    chunk.parts().forEach(part -> tilings.put(part.dataset(), context.map().tiling(part.dataset())));
+    long mapCut = context.map().changedAt();
+    context.loop().offload(context.env().foreground(), () -> Slicer.slice(chunk, tilings, tile -> owner || own.contains(tile)), slices -> {
+      slicing.remove(key);
+      slicingBytes -= chunk.bytes();
+      chunksCounter.accept(1);
+      push(key, slices, mapCut, node -> node.equals(context.self()) || (owner && !stream.replicas().contains(node) && context.map().isUp(node)));
+    });
+  }
+
+  private void push(ChunkKey key, Map<Integer, byte[]> rowsByTile, long mapCut, Predicate<NodeId> fed) {
+    var byNode = new LinkedHashMap<NodeId, List<Slice>>();
+    rowsByTile.forEach((id, rows) -> {
+      if (context.map().tile(id) instanceof Tile tile) {
+        for (NodeId node : tile.holders()) {
+          if (fed.test(node)) {
+            byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(new Slice(key, id, rows));
+          }
+        }
+      }
+    });
+    byNode.forEach((node, slices) -> context.peers().send(node, new Slices(mapCut, slices)));
+  }
+
+  private Set<Integer> ownTiles() {
+    if (ownTilesAt != context.map().changedAt()) {
+      ownTilesAt = context.map().changedAt();
+      ownTiles = context.map().tiles().stream().filter(tile -> tile.holders().contains(context.self())).map(Tile::id).collect(Collectors.toUnmodifiableSet());
+    }
+    return ownTiles;
+  }
+}

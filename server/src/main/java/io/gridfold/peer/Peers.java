@@ -1,0 +1,154 @@
+package io.gridfold.peer;
+
+import io.gridfold.env.Env;
+import io.gridfold.env.Loop;
+import io.gridfold.env.Message;
+import io.gridfold.env.Network;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.peer.PeerMessage.Ping;
+import io.gridfold.peer.PeerMessage.Pong;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's own, quick opinion of which peers answer. A peer that keeps us waiting is probed, and
+ * is silent from shortly after that until anything arrives from it. A slow peer still answers
+ * probes, so load alone does not make work be done twice. Owned by the main loop.
+ */
+public final class Peers {
+  /** How long a reply may take before its sender is probed, and a probe before it is silent. */
+  public static final long PATIENCE_NANOS = Tuning.HEDGE_NANOS / 2;
+
+  private static final long PROBE_AGAIN_NANOS = 250 * Tuning.MILLIS;
+  private static final long FORGET_NANOS = 60 * Tuning.SECONDS;
+
+  /** When a call ends without a reply. */
+  public enum GiveUp {
+    AT_TIMEOUT,
+    WHEN_SILENT
+  }
+
+  private record Call(NodeId to, long sentAtNanos, long timeoutNanos, GiveUp giveUp, Consumer<@Nullable Reply> done) {}
+
+  private final NodeId self;
+  private final Loop loop;
+  private final Network network;
+  private final Map<NodeId, Long> probedAtNanos = new LinkedHashMap<>();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Pacer prober;
+  private final Pacer callSweeper;
+  private long nextId;
+
+  public Peers(NodeId self, Env env) {
+    this.self = self;
+    this.loop = env.loop();
+    this.network = env.network();
+    this.nextId = env.random().nextLong() >>> 2;
+    this.prober = new Pacer(loop, () -> PROBE_AGAIN_NANOS, this::probeAgain);
+    this.callSweeper = new Pacer(loop, () -> PATIENCE_NANOS / 2, this::sweepCalls);
+  }
+
+  public NodeId self() {
+    return self;
+  }
+
+  /** A number that this start has not used, and that an earlier start almost surely did not. */
+  public long newId() {
+    return ++nextId;
+  }
+
+  /** Any thread may send. */
+  public void send(NodeId to, Message message) {
+    network.send(to, message);
+  }
+
+  /** Sends a request, and gives its reply, or null if there is none in time. */
+  public <R extends Reply> void call(NodeId to, LongFunction<Message> request, Class<R> replyType, long timeoutNanos, GiveUp giveUp, Consumer<@Nullable R> done) {
+    long id = newId();
+    calls.put(id, new Call(to, loop.nanoTime(), timeoutNanos, giveUp, reply -> done.accept(reply == null ? null : replyType.cast(reply))));
+    send(to, request.apply(id));
+    callSweeper.later();
+  }
+
+  public void heard(NodeId from) {
+    probedAtNanos.remove(from);
+  }
+
+  public void receive(NodeId from, PeerMessage message) {
+    if (message instanceof Ping) {
+      send(from, new Pong());
+    }
+  }
+
+  public void receive(Reply reply) {
+    Call call = calls.remove(reply.call());
+    if (call != null) {
+      call.done.accept(reply);
+    }
+  }
+
+  public void probe(NodeId node) {
+    if (!node.equals(self) && probedAtNanos.putIfAbsent(node, loop.nanoTime()) == null) {
+      send(node, new Ping());
+      prober.later();
+    }
+  }
+
+  public boolean isSilent(NodeId node) {
+    return silentNanos(node) > PATIENCE_NANOS;
+  }
+
+  /** How long a probe of the node has gone unanswered. */
+  public long silentNanos(NodeId node) {
+    Long since = probedAtNanos.get(node);
+    return since == null ? 0 : loop.nanoTime() - since;
+  }
+
+  /** The nodes from the given place on, round the list, with the silent ones last. */
+  public List<NodeId> inTurn(List<NodeId> nodes, int first) {
+    var ordered = new ArrayList<>(nodes);
+    Collections.rotate(ordered, ordered.isEmpty() ? 0 : -Math.floorMod(first, ordered.size()));
+    if (!probedAtNanos.isEmpty()) {
+      var silent = ordered.stream().filter(this::isSilent).toList();
+      ordered.removeAll(silent);
+      ordered.addAll(silent);
+    }
+    return ordered;
+  }
+
+  private void probeAgain() {
+    probedAtNanos.values().removeIf(since -> loop.nanoTime() - since > FORGET_NANOS);
+    for (NodeId node : probedAtNanos.keySet()) {
+      send(node, new Ping());
+      prober.later();
+    }
+  }
+
+  private void sweepCalls() {
+    var failed = new ArrayList<Call>();
+    calls.values().removeIf(call -> isOverdue(call) && failed.add(call));
+    failed.forEach(call -> call.done.accept(null));
+    if (!calls.isEmpty()) {
+      callSweeper.later();
+    }
+  }
+
+  private boolean isOverdue(Call call) {
+    long waited = loop.nanoTime() - call.sentAtNanos;
+    if (waited > PATIENCE_NANOS && call.giveUp == GiveUp.WHEN_SILENT) {
+      probe(call.to);
+      if (isSilent(call.to)) {
+        return true;
+      }
+    }
+    return waited > call.timeoutNanos;
+  }
+}

@@ -1,0 +1,2 @@
+/** Talking to other nodes: noticing the silent ones, and matching replies to requests. */
+package io.gridfold.peer;
