@@ -1,0 +1,67 @@
+package io.gridfold.query;
+
+import io.gridfold.api.Service;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Dataset;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
+import io.gridfold.tile.TileMessage.Share;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Totals over some buckets of one dataset. */
+final class AggregateQuestion implements Question {
+  private final String dataset;
+  private final List<Buckets> parts;
+  private final CompletableFuture<Service.Answer> future;
+  private final List<Totals> totals = new ArrayList<>(2);
+  private final List<NodeId> nodes = new ArrayList<>(2);
+  private long cut;
+
+  AggregateQuestion(String dataset, List<Buckets> parts, CompletableFuture<Service.Answer> future) {
+    this.dataset = dataset;
+    this.parts = parts;
+    this.future = future;
+  }
+
+  @Override
+  public List<Buckets> parts() {
+    return parts;
+  }
+
+  @Override
+  public List<Share> plan(long freshCut, ClusterMap map) {
+    cut = freshCut;
+    totals.clear();
+    nodes.clear();
+    Dataset found = Question.dataset(map, dataset);
+    var shares = new ArrayList<Share>();
+    for (int part = 0; part < parts.size(); part++) {
+      totals.add(new Totals(parts.get(part).count()));
+      Question.addShares(map, found, parts.get(part).bounds(), part, shares);
+    }
+    return shares;
+  }
+
+  @Override
+  public void onShare(Share share, NodeId node, long[] packed) {
+    totals.get(share.part()).addPacked(packed);
+    if (!nodes.contains(node)) {
+      nodes.add(node);
+    }
+  }
+
+  @Override
+  public Set<NodeId> finish(long read) {
+    future.complete(new Service.Answer(cut, totals, nodes.size()));
+    return Set.of();
+  }
+
+  @Override
+  public CompletableFuture<?> future() {
+    return future;
+  }
+}

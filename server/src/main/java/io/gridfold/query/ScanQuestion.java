@@ -1,0 +1,76 @@
+package io.gridfold.query;
+
+import io.gridfold.api.Export;
+import io.gridfold.api.Service;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Dataset;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.tile.TileMessage.Share;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Opens a scan of every tile of an export, all at one cut, before any row is read. */
+final class ScanQuestion implements Question {
+  private final Context context;
+  private final Function<ClusterMap, List<Dataset>> chooser;
+  private final List<Box> boxes;
+  private final CompletableFuture<Export> future;
+  private final List<TileExport.Scan> scans = new ArrayList<>();
+  private List<Dataset> datasets = List.of();
+  private long cut;
+
+  ScanQuestion(Context context, Function<ClusterMap, List<Dataset>> chooser, List<Box> boxes, CompletableFuture<Export> future) {
+    this.context = context;
+    this.chooser = chooser;
+    this.boxes = boxes;
+    this.future = future;
+  }
+
+  static Service.Catalog catalog(long cut, Collection<Dataset> datasets) {
+    return new Service.Catalog(cut, datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(dataset -> new Service.DatasetInfo(dataset.name(), dataset.retentionMillis(), dataset.horizonMillis())).toList());
+  }
+
+  @Override
+  public List<Buckets> parts() {
+    return List.of();
+  }
+
+  @Override
+  public List<Share> plan(long freshCut, ClusterMap map) {
+    cut = freshCut;
+    scans.clear();
+    datasets = chooser.apply(map);
+    var shares = new ArrayList<Share>();
+    for (int part = 0; part < datasets.size(); part++) {
+      for (Box box : boxes) {
+        Question.addShares(map, datasets.get(part), box, part, shares);
+      }
+    }
+    return shares;
+  }
+
+  @Override
+  public void onShare(Share share, NodeId node, long[] totals) {
+    scans.add(new TileExport.Scan(share.number(), datasets.get(share.part()).name(), node));
+  }
+
+  @Override
+  public Set<NodeId> finish(long read) {
+    scans.sort(Comparator.comparingInt(TileExport.Scan::share));
+    var export = new TileExport(context, read, catalog(cut, datasets), scans);
+    return future.complete(export) ? export.keepOpen() : Set.of();
+  }
+
+  @Override
+  public CompletableFuture<?> future() {
+    return future;
+  }
+}

@@ -1,0 +1,148 @@
+package io.gridfold.query;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.peer.Peers;
+import io.gridfold.tile.TileMessage.EndRead;
+import io.gridfold.tile.TileMessage.Read;
+import io.gridfold.tile.TileMessage.Result;
+import io.gridfold.tile.TileMessage.Share;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One try at a read, at one cut. It asks one replica for each share, in one message for each node,
+ * and another replica when that one is silent, behind or lacks the tile. The first answer to each
+ * share counts, and no other. Owned by the main loop.
+ */
+final class Scatter {
+  /** A replica that answers probes but not the read is passed over after this long. */
+  private static final long LOST_NANOS = 400 * Tuning.MILLIS;
+
+  /** Where a read stands. */
+  enum State {
+    WAITING,
+    DONE,
+    /** It cannot end at this cut. */
+    STUCK
+  }
+
+  private static final class Pending {
+    final Share share;
+    final List<NodeId> asked = new ArrayList<>(1);
+    final List<NodeId> absent = new ArrayList<>(0);
+    long askedAtNanos;
+    boolean done;
+
+    Pending(Share share) {
+      this.share = share;
+    }
+  }
+
+  final long id;
+
+  private final Context context;
+  private final ReplicaChooser chooser;
+  private final Question question;
+  private final long cut;
+  private final List<Pending> shares = new ArrayList<>();
+  private final Set<NodeId> nodes = new LinkedHashSet<>();
+  private int unanswered;
+  private boolean stuck;
+  private boolean hedged;
+
+  Scatter(Context context, ReplicaChooser chooser, Question question, long cut) {
+    this.context = context;
+    this.chooser = chooser;
+    this.question = question;
+    this.cut = cut;
+    id = context.peers().newId();
+    question.plan(cut, context.map()).forEach(share -> shares.add(new Pending(share)));
+    unanswered = shares.size();
+    ask(shares);
+  }
+
+  State state() {
+    return unanswered == 0 ? State.DONE : stuck ? State.STUCK : State.WAITING;
+  }
+
+  void onResults(NodeId from, List<Result> results) {
+    var again = new ArrayList<Pending>(0);
+    for (Result result : results) {
+      Pending pending = shares.get(result.share());
+      if (pending.done) {
+        continue;
+      }
+      switch (result.outcome()) {
+        case DONE -> {
+          pending.done = true;
+          unanswered--;
+          question.onShare(pending.share, from, result.totals());
+        }
+        case OUTDATED -> stuck = true;
+        case ABSENT, BEHIND -> {
+          chooser.avoid(from, pending.share.tile());
+          if (result.outcome() == io.gridfold.tile.TileMessage.Outcome.ABSENT) {
+            pending.absent.add(from);
+          }
+          if (from.equals(pending.asked.getLast()) || pending.absent.containsAll(pending.asked)) {
+            again.add(pending);
+          }
+        }
+      }
+    }
+    askAgain(again);
+  }
+
+  /** Probes the replicas that are late, and passes over those that are silent. */
+  void hedge() {
+    var again = new ArrayList<Pending>(0);
+    for (Pending pending : shares) {
+      long waited = context.nowNanos() - pending.askedAtNanos;
+      if (!pending.done && waited > Peers.PATIENCE_NANOS && !pending.asked.isEmpty()) {
+        NodeId node = pending.asked.getLast();
+        context.peers().probe(node);
+        if (waited > LOST_NANOS || context.peers().isSilent(node)) {
+          again.add(pending);
+        }
+      }
+    }
+    askAgain(again);
+  }
+
+  /** Tells the nodes that may still be working on the read, other than those given, to stop. */
+  void end(Set<NodeId> keeping) {
+    if (hedged || unanswered > 0 || question.parts().isEmpty()) {
+      nodes.stream().filter(node -> !keeping.contains(node)).forEach(node -> context.peers().send(node, new EndRead(id)));
+    }
+  }
+
+  private void askAgain(List<Pending> pendings) {
+    if (!pendings.isEmpty()) {
+      hedged = true;
+      ask(pendings);
+    }
+  }
+
+  private void ask(List<Pending> pendings) {
+    var byNode = new LinkedHashMap<NodeId, List<Share>>();
+    long now = context.nowNanos();
+    for (Pending pending : pendings) {
+      NodeId node = chooser.choose(pending.share, pending.asked, byNode.keySet());
+      if (node == null) {
+        // Every replica has been asked. One that is slow may yet answer, for a while.
+        stuck |= pending.absent.containsAll(pending.asked) || now - pending.askedAtNanos > 3 * LOST_NANOS;
+      } else {
+        pending.asked.add(node);
+        pending.askedAtNanos = now;
+        byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
+      }
+    }
+    nodes.addAll(byNode.keySet());
+    byNode.forEach((node, its) -> context.peers().send(node, new Read(id, cut, its, question.parts())));
+  }
+}

@@ -1,0 +1,118 @@
+package io.gridfold.query;
+
+import io.gridfold.api.Export;
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.peer.Peers;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsCodec;
+import io.gridfold.tile.TileMessage.EndRead;
+import io.gridfold.tile.TileMessage.KeepRead;
+import io.gridfold.tile.TileMessage.NextPage;
+import io.gridfold.tile.TileMessage.ScanPage;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an export's open scans, one after another. Replicas order their rows differently, so if one
+ * is lost midway the export fails. Any thread may call; its state is owned by the main loop.
+ */
+final class TileExport implements Export {
+  private static final long KEEP_NANOS = 8 * Tuning.SECONDS;
+  private static final long IDLE_NANOS = 60 * Tuning.SECONDS;
+  private static final int TRIES = 4;
+
+  /** A scan that a node has opened. */
+  record Scan(int share, String dataset, NodeId node) {}
+
+  private final Context context;
+  private final long read;
+  private final Service.Catalog catalog;
+  private final ArrayDeque<Scan> scans;
+  private final Set<NodeId> nodes = new LinkedHashSet<>();
+  private int page;
+  private long usedAtNanos;
+  private boolean closed;
+
+  TileExport(Context context, long read, Service.Catalog catalog, List<Scan> scans) {
+    this.context = context;
+    this.read = read;
+    this.catalog = catalog;
+    this.scans = new ArrayDeque<>(scans);
+    scans.forEach(scan -> nodes.add(scan.node));
+    usedAtNanos = context.nowNanos();
+  }
+
+  /** Starts renewing the scans, and returns their nodes. */
+  Set<NodeId> keepOpen() {
+    context.loop().schedule(KEEP_NANOS, () -> {
+      if (context.nowNanos() - usedAtNanos > IDLE_NANOS) {
+        end();
+      } else if (!closed) {
+        keepOpen().forEach(node -> context.peers().send(node, new KeepRead(read)));
+      }
+    });
+    return nodes;
+  }
+
+  @Override
+  public Service.Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Page>> next() {
+    var future = new CompletableFuture<Optional<Page>>();
+    context.loop().execute(() -> fetch(future, 1));
+    return future;
+  }
+
+  @Override
+  public void close() {
+    context.loop().execute(this::end);
+  }
+
+  private void fetch(CompletableFuture<Optional<Page>> future, int tries) {
+    usedAtNanos = context.nowNanos();
+    Scan scan = scans.peek();
+    if (scan == null) {
+      end();
+      future.complete(Optional.empty());
+    } else if (closed) {
+      future.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "the export was left idle for too long, or has failed"));
+    } else {
+      context.peers().call(scan.node, call -> new NextPage(call, read, scan.share, page), ScanPage.class, Tuning.SECONDS, Peers.GiveUp.AT_TIMEOUT, reply -> onPage(future, scan, reply, tries));
+    }
+  }
+
+  private void onPage(CompletableFuture<Optional<Page>> future, Scan scan, @Nullable ScanPage reply, int tries) {
+    if (reply == null && tries < TRIES) {
+      fetch(future, tries + 1);
+    } else if (reply == null || !reply.whole()) {
+      end();
+      future.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "node " + scan.node + " was lost during the export; start it again"));
+    } else if (reply.rows().length == 0) {
+      scans.remove();
+      page = 0;
+      future.complete(Optional.of(new Page(scan.dataset, Rows.NONE)));
+    } else {
+      page++;
+      context.loop().offload(context.env().heavy(), () -> RowsCodec.decode(reply.rows()), rows -> future.complete(Optional.of(new Page(scan.dataset, rows))));
+    }
+  }
+
+  private void end() {
+    if (!closed) {
+      closed = true;
+      nodes.forEach(node -> context.peers().send(node, new EndRead(read)));
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.DiskFullException;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Tile;
+import io.gridfold.store.Stores;
+import io.gridfold.store.TileStore;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets replicas their first rows, a few at a time, live tiles first. A replica tries its own files.
+ * Failing that it starts empty if the buffer still has its whole history, takes rows over from the
+ * tiles that it is planned to replace, or copies a peer's files. Owned by the main loop.
+ */
+final class Acquirer {
+  private static final Logger LOG = LoggerFactory.getLogger(Acquirer.class);
+  private static final int AT_ONCE = 4;
+  private static final int QUIET_AT_ONCE = 2;
+  private static final long RETRY_NANOS = 200 * Tuning.MILLIS;
+
+  private final Context context;
+  private final Tiles tiles;
+  private final Stores stores;
+  private final RowSource rowSource;
+  private final CopyPace pace;
+  private final Pacer pacer;
+  private final Pacer retrier;
+  private final LongConsumer copiesCounter;
+  private int running;
+
+  Acquirer(Context context, Tiles tiles, Stores stores, RowSource rowSource) {
+    this.context = context;
+    this.tiles = tiles;
+    this.stores = stores;
+    this.rowSource = rowSource;
+    pace = new CopyPace(context);
+    pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
+    retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
+    copiesCounter = context.env().meters().counter("gridfold_tile_copies_total", "Tile replicas that were copied from a peer.");
+  }
+
+  void wake() {
+    pacer.soon();
+  }
+
+  private boolean isQuiet(Replica replica) {
+    return !replica.tile.isPlanned() && context.cuts().lastTouch(replica.id()) <= context.view().trim();
+  }
+
+  private void startSome() {
+    var idle = tiles.all().stream().filter(replica -> replica.follower == null && !replica.busy).sorted(Comparator.comparing(this::isQuiet).thenComparing(replica -> replica.triedOwnFiles).thenComparing(replica -> -replica.id())).toList();
+    for (Replica replica : idle) {
+      if (context.nowNanos() - replica.retryAtNanos < 0) {
+        retrier.later();
+      } else if (running < (isQuiet(replica) && replica.triedOwnFiles ? QUIET_AT_ONCE : AT_ONCE)) {
+        running++;
+        replica.busy = true;
+        new Attempt(replica).start();
+      }
+    }
+  }
+
+  /** One try at filling one replica's folder. It always ends, once, in {@link #succeed} or {@link #fail}. */
+  final class Attempt {
+    final Replica replica;
+    private @Nullable TileStore store;
+    private boolean damaged;
+
+    private Attempt(Replica replica) {
+      this.replica = replica;
+    }
+
+    private void start() {
+      Tile tile = replica.tile;
+      if (!replica.triedOwnFiles) {
+        replica.triedOwnFiles = true;
+        onDisk(() -> stores.open(replica.folder(), this::reportDamage), opened -> {
+          if (opened == null) {
+            end();
+            tiles.settle(replica);
+          } else {
+            succeed(opened, Objects.requireNonNull(opened.durable()).cut());
+          }
+        });
+      } else if (tile.stage() == Tile.Stage.FIRST && context.cuts().trimmedTouch(tile.id()) == 0) {
+        create(empty -> succeed(empty, tile.bornAt()));
+      } else if (tile.isPlanned()) {
+        new HandOver(context, this).start(rowSource);
+      } else {
+        new TileCopy(context, this, pace).start();
+      }
+    }
+
+    void create(Consumer<TileStore> then) {
+      onDisk(() -> stores.create(replica.folder(), this::reportDamage), created -> {
+        store = created;
+        then.accept(created);
+      });
+    }
+
+    void install(byte[] manifest, long cut) {
+      onDisk(() -> stores.install(replica.folder(), manifest, this::reportDamage), installed -> {
+        copiesCounter.accept(1);
+        succeed(installed, cut);
+      });
+    }
+
+    /** Does blocking work. A full disk or a damaged file fails the attempt. */
+    <T extends @Nullable Object> void onDisk(Supplier<T> work, Consumer<T> then) {
+      context.env().heavy().execute(() -> {
+        try {
+          T result = work.get();
+          context.loop().execute(() -> then.accept(result));
+        } catch (DiskFullException | DamagedFileException e) {
+          context.loop().execute(() -> fail(String.valueOf(e.getMessage())));
+        }
+      });
+    }
+
+    void succeed(TileStore filled, long cut) {
+      store = filled;
+      if (damaged) {
+        fail("a file is damaged");
+        return;
+      }
+      end();
+      tiles.follow(replica, filled, cut, this::onDamage);
+    }
+
+    void fail(String why) {
+      if (Integer.bitCount(++replica.attempts) == 1 && !replica.retired) {
+        LOG.info("tile {} is not here yet, and will be tried again: {}", replica.id(), why);
+      }
+      replica.retryAtNanos = context.nowNanos() + RETRY_NANOS;
+      end();
+      if (store == null) {
+        tiles.settle(replica);
+      } else {
+        context.loop().after(store.close(), _ -> tiles.settle(replica));
+      }
+    }
+
+    private void end() {
+      running--;
+      wake();
+    }
+
+    private void reportDamage(DamagedFileException damage) {
+      context.loop().execute(() -> onDamage(damage));
+    }
+
+    private void onDamage(DamagedFileException damage) {
+      damaged = true;
+      if (replica.follower != null && replica.follower.store.equals(store)) {
+        tiles.onDamage(replica, damage);
+      }
+    }
+  }
+}

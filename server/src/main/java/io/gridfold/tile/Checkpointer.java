@@ -1,0 +1,106 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.DiskFullException;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Buffers;
+import io.gridfold.ledger.Context;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/**
+ * Decides when replicas write their rows to files: after a while, sooner when the buffer is filling,
+ * and at once when they take too much memory. It also paces scrubbing. Owned by the main loop.
+ */
+final class Checkpointer {
+  private static final int AT_ONCE = 2;
+  private static final long SCRUB_BYTES_PER_TICK = 1 << 20;
+
+  private final Context context;
+  private final Tiles tiles;
+  private final Set<Integer> running = new HashSet<>();
+  private final LongConsumer timer;
+  private final LongConsumer memoryGauge;
+  private long memoryBytes;
+  private long retryAtNanos;
+  private int scrubTurn;
+
+  Checkpointer(Context context, Tiles tiles) {
+    this.context = context;
+    this.tiles = tiles;
+    retryAtNanos = context.nowNanos();
+    timer = context.env().meters().timer("gridfold_checkpoint_seconds", "Time that a tile's checkpoint takes.");
+    memoryGauge = context.env().meters().gauge("gridfold_unsealed_bytes", "Memory held by rows that are not yet in files.");
+  }
+
+  boolean hasRoom() {
+    return memoryBytes < context.tuning().memoryBytes() * 2 / 5;
+  }
+
+  void tick() {
+    var held = tiles.all().stream().filter(replica -> replica.follower != null).toList();
+    if (!held.isEmpty()) {
+      follower(held.get(Math.floorMod(scrubTurn++, held.size()))).store.scrub(SCRUB_BYTES_PER_TICK);
+    }
+    choose();
+  }
+
+  private void choose() {
+    record Dirty(Replica replica, long bytes, long nanos) {}
+    var dirty = new ArrayList<Dirty>();
+    memoryBytes = 0;
+    for (Replica replica : tiles.all()) {
+      if (replica.follower instanceof Follower follower && follower.dirtyNanos() > 0) {
+        long bytes = follower.store.size().memoryBytes();
+        memoryBytes += bytes;
+        if (!running.contains(replica.id())) {
+          dirty.add(new Dirty(replica, bytes, follower.dirtyNanos()));
+        }
+      }
+    }
+    memoryGauge.accept(memoryBytes);
+    if (dirty.isEmpty() || running.size() >= AT_ONCE || context.nowNanos() - retryAtNanos < 0) {
+      return;
+    }
+    Tuning tuning = context.tuning();
+    boolean urgent = context.cuts().bufferBytes() > Buffers.limitBytes(context.map(), tuning) / 4 || !context.map().header().pressure().isEmpty();
+    Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::nanos));
+    // Tiles that are born together drift apart, because each falls due at an age of its own.
+    long dueNanos = tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
+    if (memoryBytes > tuning.memoryBytes() / 4) {
+      start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
+    } else if (oldest.nanos > dueNanos) {
+      start(oldest.replica);
+    }
+  }
+
+  private void start(Replica replica) {
+    Follower follower = follower(replica);
+    long startedAtNanos = context.nowNanos();
+    running.add(replica.id());
+    context.loop().after(follower.store.checkpoint(), checkpoint -> {
+      running.remove(replica.id());
+      timer.accept(context.nowNanos() - startedAtNanos);
+      follower.onCheckpoint(checkpoint.cut(), startedAtNanos);
+      choose();
+    }, failure -> {
+      running.remove(replica.id());
+      if (failure instanceof DamagedFileException damage) {
+        follower.onDamage.accept(damage);
+      } else if (failure instanceof DiskFullException) {
+        retryAtNanos = context.nowNanos() + Tuning.SECONDS;
+      } else if (follower.equals(replica.follower)) {
+        throw new IllegalStateException("the checkpoint of tile " + replica.id() + " failed", failure);
+      }
+    });
+  }
+
+  private static Follower follower(Replica replica) {
+    return Objects.requireNonNull(replica.follower);
+  }
+}

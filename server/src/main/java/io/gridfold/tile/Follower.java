@@ -1,0 +1,216 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.Context;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsCodec;
+import io.gridfold.store.TileStore;
+import io.gridfold.store.TileVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store that follows the cuts. It applies them in order, each only when it has all of that cut's
+ * slices, and keeps the recent versions. Owned by the main loop; one task at a time writes the store.
+ */
+final class Follower {
+  private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
+
+  /** What a follower needs from the node's set of tiles. */
+  interface Host {
+    /** False while unsealed rows take too much memory. */
+    boolean mayApply();
+
+    void onApplied();
+
+    LongConsumer lagTimer();
+  }
+
+  private record Applied(Backlog.Step step, int rows, TileVersion version) {}
+
+  final TileStore store;
+  final Backlog backlog = new Backlog();
+  final Consumer<DamagedFileException> onDamage;
+
+  private final Context context;
+  private final Host host;
+  private final Versions versions = new Versions();
+  private final MergeLag mergeLag;
+  private final long joinedAtCut;
+  private Backlog.@Nullable Step applying;
+  private @Nullable Runnable onStopped;
+  private boolean caughtUp;
+  private long lastTouch;
+  private long durableCut;
+  private long cleanThrough;
+  private long dirtySinceNanos;
+
+  /** Takes a store that durably holds exactly the tile's rows at {@code baseCut}. */
+  Follower(Context context, Host host, TileStore store, long baseCut, Consumer<DamagedFileException> onDamage) {
+    this.context = context;
+    this.host = host;
+    this.store = store;
+    this.onDamage = onDamage;
+    mergeLag = new MergeLag(host.lagTimer());
+    joinedAtCut = context.view().cut();
+    lastTouch = baseCut;
+    durableCut = baseCut;
+    versions.add(baseCut, store.current(), context.nowNanos());
+  }
+
+  /** Notes a chunk that touches the tile. Cuts come in order, each with all its chunks at once. */
+  void need(long cut, ChunkRef chunk) {
+    if (cut <= versions.newestCut()) {
+      return;
+    }
+    if (!isDirty()) {
+      cleanThrough = cut - 1;
+      dirtySinceNanos = context.nowNanos();
+    }
+    lastTouch = cut;
+    backlog.add(cut, chunk, context.nowNanos());
+  }
+
+  /** The last cut that this has heard of, among those that touch the tile. */
+  long lastTouch() {
+    return lastTouch;
+  }
+
+  /** Whether every cut up to one that the view has is applied. */
+  boolean hasReached(long cut) {
+    Backlog.Need first = backlog.first();
+    return applying != null ? cut < applying.cut() : first == null || cut < first.cut;
+  }
+
+  /** The version at a cut that it has reached, or null if that is no longer kept. */
+  @Nullable TileVersion versionAt(long cut) {
+    rearrange();
+    return versions.at(cut);
+  }
+
+  /** How long the oldest cut that is not applied has waited. */
+  long behindNanos() {
+    Backlog.Need first = backlog.first();
+    return applying != null ? context.nowNanos() - applying.seenAtNanos() : first == null ? 0 : context.nowNanos() - first.seenAtNanos;
+  }
+
+  /** Whether it has once drawn level with the cuts. */
+  boolean hasCaughtUp() {
+    caughtUp = caughtUp || (hasReached(joinedAtCut) && behindNanos() < CURRENT_NANOS);
+    return caughtUp;
+  }
+
+  /** Whether a query at a fresh cut would hardly wait. */
+  boolean isCurrent() {
+    return hasCaughtUp() && behindNanos() < CURRENT_NANOS;
+  }
+
+  long mergeLagNanos() {
+    return Math.max(behindNanos(), mergeLag.nanos(context.nowNanos()));
+  }
+
+  long durableCut() {
+    return durableCut;
+  }
+
+  /** Whether a cut that touches the tile is not yet in its files. */
+  boolean isDirty() {
+    return lastTouch > durableCut;
+  }
+
+  long dirtyNanos() {
+    return versions.newestCut() > durableCut ? context.nowNanos() - dirtySinceNanos : 0;
+  }
+
+  /** The buffer may be trimmed through this cut without this replica's losing anything. */
+  long durableThrough() {
+    return isDirty() ? Math.max(cleanThrough, durableCut) : Long.MAX_VALUE;
+  }
+
+  void onCheckpoint(long cut, long startedAtNanos) {
+    durableCut = Math.max(durableCut, cut);
+    dirtySinceNanos = startedAtNanos;
+  }
+
+  void tick() {
+    long now = context.nowNanos();
+    backlog.expire(now);
+    versions.expire(now);
+    rearrange();
+    if (mergeLag.nanos(now) > 0) {
+      mergeLag.settle(store.size().unfoldedRows(), now);
+    }
+    apply();
+  }
+
+  void apply() {
+    if (applying != null || onStopped != null || !host.mayApply()) {
+      return;
+    }
+    List<Backlog.Step> steps = backlog.takeWhole(context.tuning().pageBytes() / 4);
+    if (!steps.isEmpty()) {
+      applying = steps.getFirst();
+      context.loop().offload(context.env().foreground(), () -> write(steps), this::onWritten);
+    }
+  }
+
+  /** Applies no more, closes the store, and then runs the task. */
+  void stop(Runnable stopped) {
+    onStopped = stopped;
+    if (applying == null) {
+      context.loop().after(store.close(), _ -> stopped.run());
+    }
+  }
+
+  private void rearrange() {
+    if (applying == null && onStopped == null) {
+      versions.rearrange(store.current());
+    }
+  }
+
+  private Result write(List<Backlog.Step> steps) {
+    var applied = new ArrayList<Applied>(steps.size());
+    try {
+      for (Backlog.Step step : steps) {
+        var rows = new ArrayList<Rows>(step.slices().size());
+        int count = 0;
+        for (byte[] slice : step.slices()) {
+          rows.add(RowsCodec.decode(slice));
+          count += rows.getLast().size();
+        }
+        applied.add(new Applied(step, count, store.add(step.cut(), rows)));
+      }
+      return new Result(applied, null);
+    } catch (DamagedFileException damage) {
+      return new Result(List.of(), damage);
+    }
+  }
+
+  private record Result(List<Applied> applied, @Nullable DamagedFileException damage) {}
+
+  private void onWritten(Result result) {
+    applying = null;
+    if (onStopped != null) {
+      stop(onStopped);
+      return;
+    }
+    if (result.damage != null) {
+      // This stops the follower before anything can read it again.
+      onDamage.accept(result.damage);
+      return;
+    }
+    long now = context.nowNanos();
+    for (Applied done : result.applied) {
+      versions.add(done.step.cut(), done.version, now);
+      mergeLag.onApplied(done.step.seenAtNanos(), done.rows, caughtUp);
+    }
+    mergeLag.settle(store.size().unfoldedRows(), now);
+    apply();
+    host.onApplied();
+  }
+}

@@ -1,0 +1,48 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.Loop;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Things kept for other nodes until they stop asking for them. Owned by the main loop. */
+final class Leases<T> {
+  private record Key(NodeId node, long id) {}
+
+  private record Lease<T>(T value, long renewedAtNanos) {}
+
+  private final Loop loop;
+  private final Map<Key, Lease<T>> leases = new HashMap<>();
+  private final Pacer sweeper;
+  private final long lifeNanos;
+
+  Leases(Loop loop, long lifeNanos) {
+    this.loop = loop;
+    this.lifeNanos = lifeNanos;
+    sweeper = new Pacer(loop, () -> lifeNanos / 4, this::sweep);
+  }
+
+  /** Keeps the value unless one is already kept, and returns the one that is. */
+  T put(NodeId node, long id, T value) {
+    sweeper.later();
+    return leases.computeIfAbsent(new Key(node, id), _ -> new Lease<>(value, loop.nanoTime())).value;
+  }
+
+  @Nullable T renew(NodeId node, long id) {
+    Lease<T> lease = leases.computeIfPresent(new Key(node, id), (_, old) -> new Lease<>(old.value, loop.nanoTime()));
+    return lease == null ? null : lease.value;
+  }
+
+  void end(NodeId node, long id) {
+    leases.remove(new Key(node, id));
+  }
+
+  private void sweep() {
+    leases.values().removeIf(lease -> loop.nanoTime() - lease.renewedAtNanos > lifeNanos);
+    if (!leases.isEmpty()) {
+      sweeper.later();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.gridfold.tile;
+
+import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A tile that the map gives this node, whether or not it holds it yet. Owned by the main loop. */
+final class Replica {
+  /** Added to by the threads that answer queries. */
+  final AtomicLong queryNanos = new AtomicLong();
+
+  Tile tile;
+  /** The tile's box, less what retention has dropped. Only this much is sure to be whole. */
+  Box kept;
+  /** Null until the rows are there. */
+  @Nullable Follower follower;
+  /** Whether a task is using the folder to fill, close or delete it. */
+  boolean busy;
+  /** Whether the map has taken the tile away. */
+  boolean retired;
+  /** Whether the folder's own files have been tried, or are known to be no good. */
+  boolean triedOwnFiles;
+  int attempts;
+  long retryAtNanos;
+
+  Replica(Tile tile, long nowNanos) {
+    this.tile = tile;
+    this.kept = tile.box();
+    this.retryAtNanos = nowNanos;
+  }
+
+  int id() {
+    return tile.id();
+  }
+
+  String folder() {
+    return TileFolders.of(tile.shape());
+  }
+}

@@ -1,0 +1,24 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.Disk;
+import io.gridfold.ledger.Shape;
+import java.util.List;
+
+/** Names tiles' folders by dataset and tile, so that they make sense without the ledger. */
+public final class TileFolders {
+  private static final String ROOT = "tiles";
+
+  /** A tile's folder on this node. */
+  public record Found(String folder, int dataset, int tile) {}
+
+  private TileFolders() {}
+
+  static String of(Shape shape) {
+    return ROOT + "/" + shape.dataset() + "-" + shape.tile();
+  }
+
+  /** Blocks on the disk. */
+  public static List<Found> list(Disk disk) {
+    return disk.list(ROOT).stream().filter(name -> name.matches("\\d{1,9}-\\d{1,9}")).map(name -> new Found(ROOT + "/" + name, Integer.parseInt(name.substring(0, name.indexOf('-'))), Integer.parseInt(name.substring(name.indexOf('-') + 1)))).toList();
+  }
+}

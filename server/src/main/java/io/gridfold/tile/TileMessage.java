@@ -1,0 +1,92 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.Message;
+import io.gridfold.peer.Reply;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import java.util.List;
+
+/** Reading and copying tiles. */
+public sealed interface TileMessage extends Message {
+  /**
+   * One tile's share of a read.
+   *
+   * @param number its place among all the shares of the read
+   * @param part which of the read's buckets it fills
+   */
+  record Share(int number, int tile, Box clip, int part) {}
+
+  /** Asks for totals at a cut, or with no {@code parts}, opens scans at that cut. */
+  record Read(long read, long cut, List<Share> shares, List<Buckets> parts) implements TileMessage {}
+
+  /** How a replica dealt with a share. */
+  enum Outcome {
+    DONE,
+    /** It does not hold the tile now. Ask another. */
+    ABSENT,
+    /** It no longer has that cut or that box. Start again at a newer cut. */
+    OUTDATED,
+    /** It is still catching up with the cut, and will answer when it has. */
+    BEHIND
+  }
+
+  /** A share's outcome, and when it is done, its packed {@link Totals}. */
+  record Result(int share, Outcome outcome, long[] totals) {
+    static Result of(Share share, Outcome outcome) {
+      return new Result(share.number(), outcome, new long[0]);
+    }
+  }
+
+  /** Answers some of a read's shares. */
+  record Results(long read, List<Result> results) implements TileMessage {
+    @Override
+    public int bulkBytes() {
+      int bytes = 0;
+      for (Result result : results) {
+        bytes += result.totals.length * Long.BYTES;
+      }
+      return bytes < 65_536 ? 0 : bytes;
+    }
+  }
+
+  /** The read needs nothing more from this node. */
+  record EndRead(long read) implements TileMessage {}
+
+  /** The read's scans are still wanted. */
+  record KeepRead(long read) implements TileMessage {}
+
+  /** Asks for a page of an open scan. Asking again gives the same page. */
+  record NextPage(long call, long read, int share, int page) implements TileMessage {}
+
+  /** Encoded rows, or no bytes after the last page. If not {@code whole}, the scan is lost. */
+  record ScanPage(long call, boolean whole, byte[] rows) implements TileMessage, Reply {
+    @Override
+    public int bulkBytes() {
+      return rows.length;
+    }
+  }
+
+  /** Asks a replica for its newest checkpoint. */
+  record AskCopy(long call, int tile) implements TileMessage {}
+
+  /** One file of a checkpoint. */
+  record FileSize(String name, long bytes) {}
+
+  /**
+   * A checkpoint that the replica keeps readable for a while; {@code cut} is 0 if it has none.
+   *
+   * @param mapCut its files may lack rows that the map at this cut no longer gives the tile
+   */
+  record CopyOffer(long call, long cut, long mapCut, byte[] manifest, List<FileSize> files) implements TileMessage, Reply {}
+
+  /** Asks for part of a file of the offer that answered the call {@code offer}. */
+  record AskBytes(long call, long offer, int file, long offset, int length) implements TileMessage {}
+
+  /** The bytes, or none if the offer has lapsed. */
+  record FileBytes(long call, byte[] bytes) implements TileMessage, Reply {
+    @Override
+    public int bulkBytes() {
+      return bytes.length;
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Meters;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.CutLog;
+import io.gridfold.ledger.Shape;
+import io.gridfold.ledger.Tile;
+import io.gridfold.merge.MergeMessage.Slices;
+import io.gridfold.merge.MergeWorker;
+import io.gridfold.merge.Slice;
+import io.gridfold.reading.Box;
+import io.gridfold.store.Stores;
+import io.gridfold.store.TileStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas that the map gives this node. It hands each the cuts that touch it and the slices
+ * that arrive, and lets go of those that are moved away, damaged or left behind by a trim. Owned by
+ * the main loop, and started only once the node is registered.
+ */
+public final class Tiles {
+  private static final Logger LOG = LoggerFactory.getLogger(Tiles.class);
+  private static final long TICK_NANOS = 100 * Tuning.MILLIS;
+
+  private final Context context;
+  private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
+  private final List<Runnable> progressListeners = new ArrayList<>();
+  private final Puller puller;
+  private final Checkpointer checkpointer;
+  private final Acquirer acquirer;
+  private final Follower.Host host;
+  private final LongConsumer damageCounter;
+  private long seenCut;
+  private long seenMapCut;
+  private long heldSliceBytes;
+
+  public Tiles(Context context, Stores stores, MergeWorker worker, RowSource rowSource) {
+    this.context = context;
+    puller = new Puller(context, this, worker);
+    checkpointer = new Checkpointer(context, this);
+    acquirer = new Acquirer(context, this, stores, rowSource);
+    Meters meters = context.env().meters();
+    damageCounter = meters.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
+    LongConsumer lagTimer = meters.timer("gridfold_merge_lag_seconds", "Time from a cut until its rows are in cells.");
+    host = new Follower.Host() {
+      @Override
+      public boolean mayApply() {
+        return checkpointer.hasRoom();
+      }
+
+      @Override
+      public void onApplied() {
+        puller.wake();
+        progressListeners.forEach(Runnable::run);
+      }
+
+      @Override
+      public LongConsumer lagTimer() {
+        return lagTimer;
+      }
+    };
+  }
+
+  /** Takes the folders that were on the disk at the start. */
+  public void start(List<TileFolders.Found> folders) {
+    for (TileFolders.Found found : folders) {
+      if (!isMine(context.map().tile(found.tile()))) {
+        // Done as a replica, so that nothing else uses the folder until it is gone.
+        var stray = new Replica(new Tile(new Shape(found.tile(), found.dataset(), 0, Box.ALL), Tile.Stage.PLANNED, 0, 0, List.of(), List.of()), 0);
+        stray.retired = true;
+        replicas.put(found.tile(), stray);
+        settle(stray);
+      }
+    }
+    seenCut = context.view().cut();
+    reconcile();
+    context.loop().every(TICK_NANOS, this::tick);
+  }
+
+  /** Catches up with the view. It must run before anything reads a replica at a new cut. */
+  public void advance() {
+    if (seenCut < context.view().trim() || seenMapCut != context.map().changedAt()) {
+      reconcile();
+    }
+    var touched = new ArrayList<Follower>();
+    for (CutLog.Cut cut : replicas.isEmpty() ? List.<CutLog.Cut>of() : context.cuts().after(seenCut)) {
+      for (ChunkRef chunk : cut.chunks()) {
+        chunk.tiles().forEach(tile -> {
+          if (follower(tile) instanceof Follower follower) {
+            follower.need(cut.number(), chunk);
+            touched.add(follower);
+          }
+        });
+      }
+    }
+    seenCut = context.view().cut();
+    if (!touched.isEmpty()) {
+      touched.forEach(Follower::apply);
+      puller.wake();
+    }
+  }
+
+  public void onSlices(NodeId from, Slices message) {
+    boolean pushed = message.mapCut() > 0;
+    if (pushed && heldSliceBytes > context.tuning().memoryBytes() / 16) {
+      return;
+    }
+    context.ledger().feed().await(message.mapCut(), from, () -> {
+      for (Slice slice : message.slices()) {
+        if (follower(slice.tile()) instanceof Follower follower) {
+          boolean committed = slice.chunk().index() < context.cuts().progress(slice.chunk().stream()).length();
+          follower.backlog.offer(slice, committed, context.nowNanos());
+          heldSliceBytes += slice.rows().length;
+        }
+      }
+      for (Slice slice : message.slices()) {
+        if (follower(slice.tile()) instanceof Follower follower) {
+          follower.apply();
+        }
+      }
+    });
+  }
+
+  /** Whether this node holds the tile and would answer for a fresh cut at once. */
+  public boolean isCurrent(int tile) {
+    return follower(tile) instanceof Follower follower && follower.isCurrent();
+  }
+
+  void onProgress(Runnable listener) {
+    progressListeners.add(listener);
+  }
+
+  /** A copy, so that callers may change the set as they go through it. */
+  List<Replica> all() {
+    return replicas.values().stream().filter(replica -> !replica.retired).toList();
+  }
+
+  @Nullable Replica replica(int tile) {
+    return replicas.get(tile);
+  }
+
+  @Nullable Follower follower(int tile) {
+    Replica replica = replicas.get(tile);
+    return replica == null ? null : replica.follower;
+  }
+
+  /** Starts following from a store that holds the tile at a cut, if the buffer reaches back to it. */
+  void follow(Replica replica, TileStore store, long baseCut, Consumer<DamagedFileException> onDamage) {
+    var follower = new Follower(context, host, store, baseCut, onDamage);
+    replica.busy = false;
+    replica.follower = follower;
+    if (replica.retired || baseCut < Math.max(replica.tile.bornAt(), context.cuts().trimmedTouch(replica.id()))) {
+      drop(replica);
+      return;
+    }
+    store.retain(replica.kept);
+    if (context.cuts().lastTouch(replica.id()) > baseCut) {
+      for (CutLog.Cut cut : context.cuts().after(baseCut)) {
+        cut.chunks().stream().filter(chunk -> chunk.tiles().contains(replica.id())).forEach(chunk -> follower.need(cut.number(), chunk));
+      }
+      puller.wake();
+    }
+  }
+
+  void onDamage(Replica replica, DamagedFileException damage) {
+    LOG.warn("{}; tile {} will be copied from another replica", damage.getMessage(), replica.id());
+    damageCounter.accept(1);
+    drop(replica);
+  }
+
+  /** Goes on with a replica that has no follower: deletes it if it is retired, or acquires it again. */
+  void settle(Replica replica) {
+    replica.busy = replica.retired;
+    if (!replica.retired) {
+      acquirer.wake();
+      return;
+    }
+    context.loop().offload(context.env().background(), () -> {
+      context.env().disk().delete(replica.folder());
+      return replica.id();
+    }, id -> {
+      replicas.remove(id);
+      reconcile();
+    });
+  }
+
+  private void drop(Replica replica) {
+    Follower follower = replica.follower;
+    if (follower != null) {
+      replica.follower = null;
+      replica.busy = true;
+      follower.stop(() -> settle(replica));
+      progressListeners.forEach(Runnable::run);
+    } else if (!replica.busy) {
+      settle(replica);
+    }
+  }
+
+  private boolean isMine(@Nullable Tile tile) {
+    return tile != null && (tile.replicas().contains(context.self()) || tile.incoming().contains(context.self()));
+  }
+
+  private void reconcile() {
+    seenMapCut = context.map().changedAt();
+    for (Tile tile : context.map().tiles()) {
+      if (isMine(tile) && !replicas.containsKey(tile.id())) {
+        replicas.put(tile.id(), new Replica(tile, context.nowNanos()));
+        acquirer.wake();
+      }
+    }
+    for (Replica replica : all()) {
+      Tile tile = context.map().tile(replica.id());
+      if (tile != null && isMine(tile)) {
+        update(replica, tile);
+      } else {
+        replica.retired = true;
+        drop(replica);
+      }
+    }
+  }
+
+  private void update(Replica replica, Tile tile) {
+    Box before = replica.kept;
+    replica.tile = tile;
+    replica.kept = Objects.requireNonNull(context.map().dataset(tile.shape().dataset())).retained(tile.box());
+    Follower follower = replica.follower;
+    if (follower == null) {
+      return;
+    }
+    long trimmedTouch = context.cuts().trimmedTouch(tile.id());
+    if (follower.lastTouch() < trimmedTouch || (follower.backlog.first() instanceof Backlog.Need first && first.cut <= trimmedTouch)) {
+      LOG.info("tile {} fell behind the buffer, and will be copied from another replica", tile.id());
+      drop(replica);
+    } else if (!before.equals(replica.kept)) {
+      follower.store.retain(replica.kept);
+    }
+  }
+
+  private void tick() {
+    heldSliceBytes = 0;
+    checkpointer.tick();
+    for (Replica replica : replicas.values()) {
+      if (replica.follower != null) {
+        replica.follower.tick();
+        heldSliceBytes += replica.follower.backlog.heldBytes();
+      }
+    }
+  }
+}
