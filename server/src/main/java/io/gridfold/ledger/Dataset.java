@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
 
 /**
@@ -10,6 +11,10 @@ import io.gridfold.reading.Box;
  */
 public record Dataset(int id, String name, long retentionMillis, long horizonMillis) {
   public static final int MAX_COUNT = 1_000;
+
+  public Service.DatasetInfo info() {
+    return new Service.DatasetInfo(name, retentionMillis, horizonMillis);
+  }
 
   /** The part of a box that retention has left. */
   public Box retained(Box box) {

@@ -1,10 +1,12 @@
 package io.gridfold.ledger;
 
 import io.gridfold.consensus.Consensus;
+import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Wire;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +25,13 @@ public final class LedgerMachine implements Consensus.Machine {
   private LedgerState state = new LedgerState();
   private volatile long appliedCut;
 
-  public LedgerMachine(Loop mainLoop, LedgerView view, GroupListener listener) {
-    this.mainLoop = mainLoop;
+  private final LongConsumer snapshotsCounter;
+  private final LongConsumer snapshotGauge;
+
+  public LedgerMachine(Env env, LedgerView view, GroupListener listener) {
+    this.mainLoop = env.loop();
+    snapshotsCounter = env.meters().counter("gridfold_ledger_snapshots_total", "Snapshots of the ledger that this node has taken.");
+    snapshotGauge = env.meters().gauge("gridfold_ledger_snapshot_bytes", "The size of the last one.");
     this.view = view;
     this.listener = listener;
   }
@@ -44,7 +51,10 @@ public final class LedgerMachine implements Consensus.Machine {
 
   @Override
   public byte[] snapshot() {
-    return Wire.encode(state.image());
+    byte[] snapshot = Wire.encode(state.image());
+    snapshotsCounter.accept(1);
+    snapshotGauge.accept(snapshot.length);
+    return snapshot;
   }
 
   @Override

@@ -71,8 +71,21 @@ public final class QueryGateway {
     admit(new ScanQuestion(context, map -> List.of(Question.dataset(map, dataset)), boxes, done));
   }
 
-  /** With no boxes, the export has only its catalog. */
-  public void exportAll(List<Box> boxes, CompletableFuture<Export> done) {
+  public void exportAll(CompletableFuture<Export> done) {
+    exportAll(List.of(Box.ALL), done);
+  }
+
+  /** The datasets at a fresh cut, which is an export of no boxes. */
+  public void catalog(CompletableFuture<Service.Catalog> done) {
+    var opened = new CompletableFuture<Export>();
+    context.loop().after(opened, export -> {
+      export.close();
+      done.complete(export.catalog());
+    }, done::completeExceptionally);
+    exportAll(List.of(), opened);
+  }
+
+  private void exportAll(List<Box> boxes, CompletableFuture<Export> done) {
     admit(new ScanQuestion(context, map -> List.copyOf(map.datasets()), boxes, done));
   }
 

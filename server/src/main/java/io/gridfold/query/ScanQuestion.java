@@ -35,7 +35,7 @@ final class ScanQuestion implements Question {
   }
 
   static Service.Catalog catalog(long cut, Collection<Dataset> datasets) {
-    return new Service.Catalog(cut, datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(dataset -> new Service.DatasetInfo(dataset.name(), dataset.retentionMillis(), dataset.horizonMillis())).toList());
+    return new Service.Catalog(cut, datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList());
   }
 
   @Override

@@ -1,0 +1,78 @@
+package io.gridfold.control;
+
+import io.gridfold.control.Placement.Measure;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Tile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Starts moves from the most loaded nodes, one at a time from each: of warm tiles by the cores that
+ * they take, or of the others by their size. A move must narrow the gap by a margin, so none is undone.
+ */
+final class Balancer {
+  private static final double ABOVE_MEAN = 1.2;
+  private static final double MARGIN = 1.6;
+  private static final int TILES_TRIED = 4;
+
+  private final Reports reports;
+  private final Replicas.Plan plan;
+  private final Placement placement;
+  private final Measure measure;
+
+  Balancer(Reports reports, Replicas.Plan plan, Measure measure) {
+    this.reports = reports;
+    this.plan = plan;
+    this.placement = plan.placement;
+    this.measure = measure;
+  }
+
+  void plan() {
+    ClusterMap map = plan.draft.map;
+    var nodes = map.nodes().stream().filter(node -> node.isUp() && !node.draining()).map(NodeInfo::id).sorted(Comparator.comparingDouble(node -> -placement.load(node, measure))).toList();
+    if (nodes.size() <= Placement.COPIES) {
+      return;
+    }
+    double mean = nodes.stream().mapToDouble(node -> placement.load(node, measure)).average().orElseThrow();
+    double least = placement.load(nodes.getLast(), measure);
+    var movable = new HashMap<NodeId, List<Tile>>();
+    var busy = new HashSet<NodeId>();
+    for (Tile tile : map.tiles()) {
+      if (tile.isPlanned() || !tile.incoming().isEmpty() || plan.draft.changes(tile) || !tile.replicas().stream().allMatch(node -> reports.serves(node, tile))) {
+        busy.addAll(tile.replicas());
+      } else if (plan.measure(tile) == measure && tile.replicas().size() == Placement.COPIES) {
+        tile.replicas().forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
+      }
+    }
+    for (NodeId node : nodes) {
+      if (placement.load(node, measure) > ABOVE_MEAN * mean && !busy.contains(node)) {
+        unload(node, movable.getOrDefault(node, List.of()), placement.load(node, measure) - least, busy);
+      }
+    }
+  }
+
+  private void unload(NodeId node, List<Tile> tiles, double widestGap, Set<NodeId> busy) {
+    var choices = tiles.stream().filter(tile -> size(tile, node) > 0 && MARGIN * size(tile, node) < widestGap).sorted(Comparator.comparingDouble(tile -> -size(tile, node))).limit(TILES_TRIED).toList();
+    for (Tile tile : choices) {
+      List<NodeId> rest = Replicas.without(tile.replicas(), node);
+      NodeId to = plan.draft.changes(tile) ? null : plan.candidate(tile, rest);
+      if (to != null && placement.load(node, measure) - placement.load(to, measure) > MARGIN * Math.max(size(tile, node), size(tile, to)) && placement.spread(Replicas.with(rest, to)) >= placement.spread(tile.replicas())) {
+        plan.addIncoming(tile, to);
+        busy.addAll(tile.replicas());
+        return;
+      }
+    }
+  }
+
+  /** What the tile adds to a node's load. */
+  private double size(Tile tile, NodeId node) {
+    Reports.Activity activity = reports.activity(tile);
+    return measure == Measure.ROWS ? (double) activity.load().rows() : placement.heat(tile, activity) / Math.max(1, placement.info(node).cores());
+  }
+}

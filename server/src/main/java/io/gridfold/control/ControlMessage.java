@@ -1,0 +1,23 @@
+package io.gridfold.control;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.env.Message;
+import io.gridfold.peer.Reply;
+import java.util.List;
+
+/** Between nodes and the leader's controller. */
+public sealed interface ControlMessage extends Message {
+  /** Heartbeats for the leader, or for a relay to pass on. */
+  record Heartbeats(List<Heartbeat> beats, boolean passOn) implements ControlMessage {}
+
+  /** Asks the leader what it knows. */
+  record AskStatus(long call) implements ControlMessage {}
+
+  /** Answers {@link AskStatus}. */
+  record TellStatus(long call, ClusterStatus status) implements ControlMessage, Reply {
+    @Override
+    public int bulkBytes() {
+      return 200 * (status.nodes().size() + status.tiles().size());
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.gridfold.control;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Change;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage.Join;
+import io.gridfold.ledger.LeaderMessage.Wish;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the policies during one term of leadership, in turn and one change at a time, so that each
+ * plans against a map that holds all the earlier changes. Owned by the main loop.
+ */
+final class Controller {
+  static final long TICK_NANOS = 100 * Tuning.MILLIS;
+
+  final Reports reports;
+
+  private final Context context;
+  private final Traffic traffic;
+  private final Membership membership;
+  private final WishGranter wishes;
+  private final Prefixes prefixes;
+  private final List<Policy> quick;
+  private final List<Policy> slow;
+  private final LinkedHashSet<Policy> due = new LinkedHashSet<>();
+  private long ticks;
+
+  Controller(Context context, Consensus consensus, Supplier<List<NodeId>> voters) {
+    this.context = context;
+    reports = new Reports(context);
+    traffic = new Traffic(context);
+    membership = new Membership(context, reports, voters);
+    wishes = new WishGranter(context, reports);
+    prefixes = new Prefixes(context, reports, traffic);
+    quick = List.of(membership, new LayerSwitch(context, reports));
+    slow = List.of(prefixes, new Seating(context, reports, consensus, voters), new Retiler(context, reports, traffic), new Replicas(context, reports), new Trimmer(context, reports), new Retention(context, reports));
+    due.add(membership);
+  }
+
+  void onJoin(Join join) {
+    membership.onJoin(join);
+    due.add(membership);
+  }
+
+  void onWish(Wish wish) {
+    wishes.onWish(wish);
+    due.add(wishes);
+  }
+
+  void onHeartbeat(Heartbeat beat) {
+    if (reports.take(beat)) {
+      traffic.take(beat.samples());
+    }
+  }
+
+  /** Two of the slow policies take their turn at each tick, so that none stalls the loop for long. */
+  void tick() {
+    reports.advance(TICK_NANOS);
+    traffic.expire();
+    due.addAll(quick);
+    due.add(slow.get((int) (ticks++ % slow.size())));
+    due.add(slow.get((int) (ticks++ % slow.size())));
+  }
+
+  boolean isDue() {
+    return !due.isEmpty();
+  }
+
+  /** The change that the next cut should make, or null. */
+  @Nullable Change plan() {
+    if (context.map().header().clusterId() == 0) {
+      due.addFirst(membership);
+    }
+    while (!due.isEmpty()) {
+      Policy policy = due.removeFirst();
+      var draft = new Draft(context.map(), context.view().cut() + 1);
+      policy.plan(draft);
+      Change change = draft.build();
+      if (change != null) {
+        if (!change.nodes().isEmpty()) {
+          due.add(prefixes);
+        }
+        return change;
+      }
+    }
+    return null;
+  }
+}

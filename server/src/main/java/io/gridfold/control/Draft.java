@@ -1,0 +1,98 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Change;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Shape;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the map, as one policy puts it together for the very next cut. */
+final class Draft {
+  final ClusterMap map;
+  final long cut;
+  final List<NodeInfo> nodes = new ArrayList<>();
+  final List<NodeId> removedNodes = new ArrayList<>();
+  final Map<Integer, StreamInfo> streams = new TreeMap<>();
+  final List<Dataset> datasets = new ArrayList<>();
+  final List<Integer> removedDatasets = new ArrayList<>();
+  final List<Integer> removedTiles = new ArrayList<>();
+  long clusterId;
+  Seats seats;
+  long trim;
+  long wishCut;
+  String pressure;
+
+  private final Map<Integer, Tile> tiles = new TreeMap<>();
+  private int nextTile;
+  private int nextStream;
+  private int nextDataset;
+
+  Draft(ClusterMap map, long cut) {
+    this.map = map;
+    this.cut = cut;
+    Change.Header header = map.header();
+    clusterId = header.clusterId();
+    seats = header.seats();
+    trim = header.trim();
+    wishCut = header.wishCut();
+    pressure = header.pressure();
+    nextTile = header.nextIds().tile();
+    nextStream = header.nextIds().stream();
+    nextDataset = header.nextIds().dataset();
+  }
+
+  void openStream(List<NodeId> replicas) {
+    streams.put(nextStream, new StreamInfo(nextStream++, replicas, true));
+  }
+
+  void close(StreamInfo stream) {
+    streams.put(stream.id(), stream.closed());
+  }
+
+  int addDataset(String name) {
+    datasets.add(new Dataset(nextDataset, name, 0, 0));
+    return nextDataset++;
+  }
+
+  /** Adds tiles that divide the world over one time range. */
+  void addLayer(int dataset, Tile.Stage stage, List<Box> boxes, Supplier<List<NodeId>> replicas) {
+    int layer = nextTile;
+    for (Box box : boxes) {
+      tiles.put(nextTile, new Tile(new Shape(nextTile++, dataset, layer, box), stage, cut, cut, replicas.get(), List.of()));
+    }
+  }
+
+  void place(Tile tile, List<NodeId> replicas, List<NodeId> incoming) {
+    tiles.put(tile.id(), new Tile(tile.shape(), tile.stage(), tile.bornAt(), cut, replicas, incoming));
+  }
+
+  void reshape(Tile tile, Tile.Stage stage, Box box) {
+    Shape shape = tile.shape();
+    tiles.put(tile.id(), new Tile(new Shape(tile.id(), shape.dataset(), shape.layer(), box), stage, tile.bornAt(), tile.placedAt(), tile.replicas(), tile.incoming()));
+  }
+
+  boolean changes(Tile tile) {
+    return tiles.containsKey(tile.id());
+  }
+
+  /** The change, or null if there is none. */
+  @Nullable Change build() {
+    boolean catalog = !datasets.isEmpty() || !removedDatasets.isEmpty();
+    var header = new Change.Header(clusterId, seats, new Change.NextIds(nextTile, nextStream, nextDataset), trim, catalog ? cut : map.header().catalogCut(), wishCut, pressure);
+    if (header.equals(map.header()) && nodes.isEmpty() && removedNodes.isEmpty() && streams.isEmpty() && tiles.isEmpty() && removedTiles.isEmpty()) {
+      return null;
+    }
+    return new Change(cut, header, nodes, removedNodes, List.copyOf(streams.values()), datasets, removedDatasets, List.copyOf(tiles.values()), removedTiles);
+  }
+}

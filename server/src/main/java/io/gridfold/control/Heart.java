@@ -1,0 +1,96 @@
+package io.gridfold.control;
+
+import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.TrafficSampler;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Relays;
+import io.gridfold.tile.Holdings;
+import io.gridfold.tile.Tiles;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+
+/** Sends this node's heartbeats, and as a relay, those of its leaves. Owned by the main loop. */
+public final class Heart {
+  private static final long QUICK_NANOS = 40 * Tuning.MILLIS;
+
+  private final Context context;
+  private final Relays relays;
+  private final Tiles tiles;
+  private final TrafficSampler sampler;
+  private final BooleanSupplier othersCaughtUp;
+  private final Map<NodeId, Heartbeat> toPassOn = new LinkedHashMap<>();
+  private final Pacer beater;
+  private final Pacer passer;
+  private final LongConsumer freeGauge;
+  private long sequence;
+  private long loadsSentAtNanos;
+  private long freeBytes = Long.MAX_VALUE;
+  private boolean behind;
+  private boolean caughtUp;
+
+  /** {@code othersCaughtUp} says whether this node's shares of the ledger and the buffer are whole. */
+  public Heart(Context context, Relays relays, Tiles tiles, TrafficSampler sampler, BooleanSupplier othersCaughtUp) {
+    this.context = context;
+    this.relays = relays;
+    this.tiles = tiles;
+    this.sampler = sampler;
+    this.othersCaughtUp = othersCaughtUp;
+    beater = new Pacer(context.loop(), () -> behind ? QUICK_NANOS : periodNanos(context), this::beat);
+    passer = new Pacer(context.loop(), () -> 2 * QUICK_NANOS, this::passOn);
+    freeGauge = context.env().meters().gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
+  }
+
+  static long periodNanos(Context context) {
+    return Math.min(Math.max(context.map().nodes().size(), 10) * 10 * Tuning.MILLIS, context.tuning().downNanos() / 6);
+  }
+
+  public void start() {
+    loadsSentAtNanos = context.nowNanos() - context.tuning().retileNanos();
+    beat();
+  }
+
+  /** Whether this node has, since its start, once held everything that the map gave it. */
+  public boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  public void onLeafBeats(List<Heartbeat> beats) {
+    beats.forEach(beat -> toPassOn.merge(beat.node(), beat, (older, newer) -> older.loads() != null && newer.loads() == null ? older : newer));
+    passer.soon();
+  }
+
+  private void beat() {
+    Holdings holdings = Holdings.of(context, tiles);
+    behind = !holdings.behind().isEmpty();
+    caughtUp = caughtUp || (holdings.caughtUp() && othersCaughtUp.getAsBoolean());
+    List<Holdings.Load> loads = null;
+    if (context.nowNanos() - loadsSentAtNanos >= Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS)) {
+      loadsSentAtNanos = context.nowNanos();
+      loads = Holdings.loads(tiles);
+      context.loop().offload(context.env().io(), context.env().disk()::freeBytes, free -> {
+        freeBytes = free;
+        freeGauge.accept(free);
+      });
+    }
+    var beat = new Heartbeat(context.self(), context.view().incarnation(), ++sequence, context.view().cut(), caughtUp, holdings, freeBytes, context.env().wallClock().millis(), loads, sampler.take());
+    NodeId to = relays.isLeaf() ? relays.parent() : context.view().leader();
+    if (to != null) {
+      context.peers().send(to, new Heartbeats(List.of(beat), relays.isLeaf()));
+    }
+    beater.later();
+  }
+
+  private void passOn() {
+    NodeId leader = context.view().leader();
+    if (leader != null) {
+      context.peers().send(leader, new Heartbeats(List.copyOf(toPassOn.values()), false));
+    }
+    toPassOn.clear();
+  }
+}

@@ -1,0 +1,15 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.intake.TrafficSampler;
+import io.gridfold.tile.Holdings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's news for the leader.
+ *
+ * @param cut the cut whose map the holdings refer to
+ * @param loads sent about once a second, and null between
+ */
+public record Heartbeat(NodeId node, long incarnation, long sequence, long cut, boolean ready, Holdings holdings, long freeBytes, long wallMillis, @Nullable List<Holdings.Load> loads, List<TrafficSampler.Sample> samples) {}

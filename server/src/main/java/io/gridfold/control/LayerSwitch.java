@@ -1,0 +1,72 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Shape;
+import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Puts a planned layer into service, in one entry, once each of its tiles is durable on a majority
+ * of its replicas. It abandons a plan whose nodes have failed.
+ */
+final class LayerSwitch implements Policy {
+  private final Context context;
+  private final Reports reports;
+  private final LongConsumer splitsCounter;
+  private final Map<Integer, Long> seenAtNanos = new HashMap<>();
+
+  LayerSwitch(Context context, Reports reports) {
+    this.context = context;
+    this.reports = reports;
+    splitsCounter = context.env().meters().counter("gridfold_tile_splits_total", "New layers of tiles that this node has proposed to put into service.");
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    var layers = draft.map.tiles().stream().filter(Tile::isPlanned).collect(Collectors.groupingBy(tile -> tile.shape().layer(), TreeMap::new, Collectors.toList()));
+    seenAtNanos.keySet().retainAll(layers.keySet());
+    layers.forEach((layer, tiles) -> {
+      boolean overdue = context.nowNanos() - seenAtNanos.computeIfAbsent(layer, _ -> context.nowNanos()) > context.tuning().retileNanos();
+      if (!tiles.stream().allMatch(tile -> hasMajority(tile, draft.map::isUp))) {
+        tiles.forEach(tile -> draft.removedTiles.add(tile.id()));
+      } else if (tiles.stream().allMatch(tile -> isReady(tile, overdue))) {
+        takeOver(draft, tiles);
+      }
+    });
+  }
+
+  /** At first it waits for every replica that is up, so that no query has to. */
+  private boolean isReady(Tile tile, boolean overdue) {
+    return hasMajority(tile, node -> reports.holds(node, tile)) && (overdue || tile.replicas().stream().allMatch(node -> !context.map().isUp(node) || reports.serves(node, tile)));
+  }
+
+  private static boolean hasMajority(Tile tile, Predicate<NodeId> test) {
+    return tile.replicas().stream().filter(test).count() >= Seats.majority(tile.replicas().size());
+  }
+
+  private void takeOver(Draft draft, List<Tile> planned) {
+    Box span = planned.getFirst().box();
+    for (Shape shape : draft.map.tiling(planned.getFirst().shape().dataset()).overlapping(Box.ALL.during(span.fromMillis(), span.untilMillis()))) {
+      Tile tile = Objects.requireNonNull(draft.map.tile(shape.tile()));
+      Box left = tile.box().during(tile.box().fromMillis(), span.fromMillis());
+      if (tile.isPlanned()) {
+        draft.reshape(tile, Tile.Stage.SUCCESSOR, tile.box());
+      } else if (left.isEmpty()) {
+        draft.removedTiles.add(tile.id());
+      } else {
+        draft.reshape(tile, tile.stage(), left);
+      }
+    }
+    splitsCounter.accept(1);
+  }
+}

@@ -1,0 +1,104 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage.Join;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.NodeInfo.Health;
+import io.gridfold.ledger.Seats;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Founds the cluster, registers each start, and marks nodes down, given up, back and gone. */
+final class Membership implements Policy {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  private final Context context;
+  private final Reports reports;
+  private final Supplier<List<NodeId>> voters;
+  private final Map<NodeId, Join> joins = new LinkedHashMap<>();
+
+  Membership(Context context, Reports reports, Supplier<List<NodeId>> voters) {
+    this.context = context;
+    this.reports = reports;
+    this.voters = voters;
+  }
+
+  /** The nodes that the map or the Raft group still counts on. */
+  static Set<NodeId> onDuty(ClusterMap map, List<NodeId> voters) {
+    var nodes = new HashSet<>(voters);
+    map.header().seats().groups().forEach(nodes::addAll);
+    map.streams().forEach(stream -> nodes.addAll(stream.replicas()));
+    map.tiles().forEach(tile -> nodes.addAll(tile.holders()));
+    return nodes;
+  }
+
+  void onJoin(Join join) {
+    joins.put(join.node().id(), join);
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    if (draft.clusterId == 0) {
+      found(draft);
+      return;
+    }
+    joins.values().removeIf(join -> !register(draft, join));
+    Set<NodeId> onDuty = null;
+    for (NodeInfo node : draft.map.nodes()) {
+      if (joins.containsKey(node.id())) {
+        continue;
+      }
+      Health health = health(node);
+      if (health != node.health()) {
+        LOG.info("node {} is {}", node.id(), health == Health.GIVEN_UP ? "given up; its data will be copied to other nodes, if there are any" : health.name().toLowerCase(java.util.Locale.ROOT));
+        draft.nodes.add(node.with(node.incarnation(), health, node.draining()));
+      } else if (!node.isUp() && node.isLeaving()) {
+        onDuty = onDuty != null ? onDuty : onDuty(draft.map, voters.get());
+        if (!onDuty.contains(node.id())) {
+          LOG.info("node {} holds nothing, and has left the cluster", node.id());
+          draft.removedNodes.add(node.id());
+        }
+      }
+    }
+    joins.clear();
+  }
+
+  /** The founders are in the map from the start, so that no data is ever placed on too few nodes. */
+  private void found(Draft draft) {
+    draft.clusterId = context.env().random().nextLong() | 1;
+    draft.seats = new Seats(voters.get(), List.of(), draft.cut);
+    voters.get().forEach(id -> draft.nodes.add(new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false)));
+  }
+
+  private boolean register(Draft draft, Join join) {
+    NodeInfo node = join.node();
+    NodeInfo before = draft.map.node(node.id());
+    if (before != null && (before.incarnation() > join.seenCut() || before.bootNonce() == node.bootNonce())) {
+      return false;
+    }
+    draft.nodes.add(node.with(draft.cut, Health.UP, before != null && before.draining()));
+    reports.heard(node.id());
+    // What it synced for these in its last life may be gone, so no more of it may be committed.
+    draft.map.streams().stream().filter(stream -> stream.open() && stream.replicas().contains(node.id())).forEach(draft::close);
+    return true;
+  }
+
+  private Health health(NodeInfo node) {
+    long silent = reports.silentNanos(node.id());
+    if (silent > context.tuning().giveUpNanos()) {
+      return Health.GIVEN_UP;
+    }
+    if (silent > context.tuning().downNanos()) {
+      return node.isUp() ? Health.DOWN : node.health();
+    }
+    return reports.last(node.id()) != null ? Health.UP : node.health();
+  }
+}

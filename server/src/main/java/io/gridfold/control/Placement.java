@@ -1,0 +1,151 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.Tile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses nodes for replicas. Distinct machines come first, then nodes that are up and have room,
+ * then distinct zones, then the least load. It lives for one plan, and counts what that plan adds.
+ */
+final class Placement {
+  static final int COPIES = 3;
+
+  /** Writing a tile at the rate that it is sized for takes about this much of a core. */
+  static final double CORES_PER_TILE = 0.025;
+
+  /** What a node's load is measured in. */
+  enum Measure {
+    /** Shares of the node's cores. */
+    HEAT,
+    ROWS,
+    STREAMS
+  }
+
+  private final Context context;
+  private final Reports reports;
+  private final Map<NodeId, double[]> loads = new HashMap<>();
+
+  Placement(Context context, Reports reports) {
+    this.context = context;
+    this.reports = reports;
+    ClusterMap map = context.map();
+    for (Tile tile : map.tiles()) {
+      Reports.Activity activity = reports.activity(tile);
+      tile.holders().forEach(node -> addTile(node, heat(tile, activity), activity.load().rows()));
+    }
+    map.streams().stream().filter(StreamInfo::open).forEach(this::addStream);
+    if (map.nodes().size() > 2 * COPIES) {
+      for (NodeId seat : map.header().seats().current()) {
+        add(seat, Measure.STREAMS, 4);
+        addTile(seat, 0.02 * Math.min(map.nodes().size(), 50), 0);
+      }
+    }
+  }
+
+  /** How many replicas a set has: three, unless the cluster is smaller. */
+  static int copies(ClusterMap map) {
+    return (int) map.nodes().stream().filter(node -> !node.draining()).limit(COPIES).count();
+  }
+
+  /** The cores that one replica of the tile takes. */
+  double heat(Tile tile, Reports.Activity activity) {
+    return activity.rowsPerSecond() / context.tuning().tileRowsPerSecond() * CORES_PER_TILE + activity.queryCores() / tile.replicas().size();
+  }
+
+  double load(NodeId node, Measure measure) {
+    double[] load = loads.get(node);
+    return load == null ? 0 : load[measure.ordinal()];
+  }
+
+  void addTile(NodeId node, double cores, long rows) {
+    add(node, Measure.HEAT, cores / Math.max(1, info(node).cores()));
+    add(node, Measure.ROWS, (double) rows);
+  }
+
+  void addStream(StreamInfo stream) {
+    stream.replicas().forEach(node -> add(node, Measure.STREAMS, node.equals(stream.writer()) ? 3 : 1));
+  }
+
+  boolean isFit(NodeInfo node) {
+    return node.isUp() && !node.draining() && !isFull(node.id());
+  }
+
+  boolean isFull(NodeId node) {
+    return reports.last(node) instanceof Heartbeat beat && beat.freeBytes() < context.tuning().reserveBytes();
+  }
+
+  /** The best fit node to stand beside these, or null. */
+  @Nullable NodeId next(List<NodeId> beside, Predicate<NodeId> allowed, Measure measure) {
+    return best(beside, node -> isFit(node) && allowed.test(node.id()), measure);
+  }
+
+  /** Fills a new replica set. Where fit nodes are too few, it takes others, which join in when they can. */
+  List<NodeId> fill(List<NodeId> start, Measure measure) {
+    var set = new ArrayList<>(start);
+    int copies = copies(context.map());
+    for (NodeId node; set.size() < copies && (node = best(set, info -> !info.draining(), measure)) != null; ) {
+      set.add(node);
+    }
+    return set;
+  }
+
+  /** Orders replica sets as {@link #fill} prefers them. */
+  int quality(List<NodeId> set) {
+    var staying = set.stream().map(this::info).filter(node -> !node.isLeaving()).toList();
+    return 1_000 * staying.size() + 100 * machines(set) + 10 * (int) staying.stream().filter(this::isFit).count() + (int) staying.stream().map(NodeInfo::zone).distinct().count();
+  }
+
+  /** How many machines the set's staying nodes span. */
+  int machines(List<NodeId> set) {
+    return (int) set.stream().map(this::info).filter(node -> !node.isLeaving()).map(NodeInfo::machine).distinct().count();
+  }
+
+  /** Orders sets by how many machines they span, and then zones, up to three of each. */
+  int spread(List<NodeId> set) {
+    long zones = set.stream().map(this::info).filter(node -> !node.isLeaving()).map(NodeInfo::zone).distinct().count();
+    return 10 * Math.min(machines(set), COPIES) + (int) Math.min(zones, COPIES);
+  }
+
+  NodeInfo info(NodeId node) {
+    return Objects.requireNonNull(context.map().node(node));
+  }
+
+  private void add(NodeId node, Measure measure, double amount) {
+    loads.computeIfAbsent(node, _ -> new double[Measure.values().length])[measure.ordinal()] += amount;
+  }
+
+  private @Nullable NodeId best(List<NodeId> beside, Predicate<NodeInfo> allowed, Measure measure) {
+    var others = beside.stream().map(this::info).toList();
+    NodeId best = null;
+    int bestRank = Integer.MAX_VALUE;
+    double bestLoad = 0;
+    for (NodeInfo node : context.map().nodes()) {
+      if (beside.contains(node.id()) || !allowed.test(node)) {
+        continue;
+      }
+      int rank = (node.isLeaving() ? 16 : 0) + (node.isUp() ? 0 : 4) + (isFull(node.id()) ? 2 : 0);
+      for (NodeInfo other : others) {
+        rank |= (other.machine().equals(node.machine()) ? 8 : 0) | (other.zone().equals(node.zone()) ? 1 : 0);
+      }
+      // Among idle nodes, the emptiest: that is what spreads history over all the disks.
+      double load = load(node.id(), measure) + load(node.id(), Measure.ROWS) * 1e-15;
+      if (rank < bestRank || (rank == bestRank && load < bestLoad)) {
+        best = node.id();
+        bestRank = rank;
+        bestLoad = load;
+      }
+    }
+    return best;
+  }
+}

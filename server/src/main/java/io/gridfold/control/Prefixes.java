@@ -1,0 +1,66 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.StreamInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps as many streams open as the write load needs, on the best nodes, and gives the chunks of a
+ * closed stream another replica when one is leaving.
+ */
+final class Prefixes implements Policy {
+  private final Context context;
+  private final Reports reports;
+  private final Traffic traffic;
+
+  Prefixes(Context context, Reports reports, Traffic traffic) {
+    this.context = context;
+    this.reports = reports;
+    this.traffic = traffic;
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    var placement = new Placement(context, reports);
+    long writers = draft.map.nodes().stream().filter(node -> node.isUp() && !node.draining()).count();
+    long wanted = Math.min(writers, Math.max(Placement.COPIES, (long) Math.ceil(traffic.rowsPerSecond() / context.tuning().prefixRowsPerSecond())));
+    var kept = new ArrayList<StreamInfo>();
+    for (StreamInfo stream : draft.map.streams()) {
+      if (!stream.open()) {
+        mend(draft, stream, placement);
+      } else if (!isSound(stream, placement) || (traffic.isSettled() && kept.size() >= 2 * wanted)) {
+        draft.close(stream);
+      } else {
+        kept.add(stream);
+      }
+    }
+    var writing = kept.stream().map(StreamInfo::writer).collect(Collectors.toCollection(ArrayList::new));
+    while (writing.size() < wanted) {
+      // Beside the last two writers, so that one machine never has them all.
+      NodeId writer = placement.next(writing.subList(Math.max(0, writing.size() - 2), writing.size()), node -> !writing.contains(node), Placement.Measure.STREAMS);
+      if (writer == null) {
+        break;
+      }
+      List<NodeId> replicas = placement.fill(List.of(writer), Placement.Measure.STREAMS);
+      placement.addStream(new StreamInfo(0, replicas, true));
+      draft.openStream(replicas);
+      writing.add(writer);
+    }
+  }
+
+  private boolean isSound(StreamInfo stream, Placement placement) {
+    return placement.isFit(placement.info(stream.writer())) && placement.quality(stream.replicas()) >= placement.quality(placement.fill(List.of(stream.writer()), Placement.Measure.STREAMS));
+  }
+
+  private static void mend(Draft draft, StreamInfo stream, Placement placement) {
+    var staying = stream.replicas().stream().filter(node -> !placement.info(node).isLeaving()).toList();
+    NodeId added = staying.size() >= Placement.COPIES ? null : placement.next(staying, node -> !stream.replicas().contains(node), Placement.Measure.STREAMS);
+    if (added != null) {
+      draft.streams.put(stream.id(), new StreamInfo(stream.id(), Stream.concat(stream.replicas().stream(), Stream.of(added)).toList(), false));
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Tile;
+import io.gridfold.tile.Holdings;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from each node during its term. Owned by the main loop. */
+final class Reports {
+  /** A replica's size, and its smoothed rates. */
+  record Activity(Holdings.Load load, double rowsPerSecond, double queryCores) {}
+
+  private static final class Known {
+    @Nullable Heartbeat beat;
+    long heardAtNanos;
+    long loadsAtNanos;
+    Set<Integer> lacking = Set.of();
+    Set<Integer> behind = Set.of();
+    Map<Integer, Activity> activity = Map.of();
+  }
+
+  private final Context context;
+  private final Map<NodeId, Known> nodes = new HashMap<>();
+  private final Map<NodeId, Known> withBehind = new LinkedHashMap<>();
+  /** A clock that stands still while this node does, so that its own pause blames nobody. */
+  private long watchedNanos;
+
+  Reports(Context context) {
+    this.context = context;
+  }
+
+  void advance(long nanos) {
+    watchedNanos += nanos;
+    nodes.keySet().removeIf(node -> context.map().node(node) == null);
+    withBehind.keySet().retainAll(nodes.keySet());
+  }
+
+  /** Takes a heartbeat, and says whether it is news. */
+  boolean take(Heartbeat beat) {
+    if (!(context.map().node(beat.node()) instanceof NodeInfo info) || info.incarnation() != beat.incarnation()) {
+      return false;
+    }
+    Known known = known(beat.node());
+    if (known.beat != null && known.beat.incarnation() == beat.incarnation() && known.beat.sequence() >= beat.sequence()) {
+      return false;
+    }
+    known.beat = beat;
+    known.heardAtNanos = watchedNanos;
+    known.lacking = new HashSet<>(beat.holdings().lacking());
+    known.behind = new LinkedHashSet<>(beat.holdings().behind());
+    withBehind.compute(beat.node(), (_, _) -> known.behind.isEmpty() ? null : known);
+    if (beat.loads() != null) {
+      known.activity = activity(known, beat.loads());
+      known.loadsAtNanos = context.nowNanos();
+    }
+    return true;
+  }
+
+  /** Counts a registration as a sign of life. */
+  void heard(NodeId node) {
+    known(node).heardAtNanos = watchedNanos;
+  }
+
+  long silentNanos(NodeId node) {
+    return watchedNanos - known(node).heardAtNanos;
+  }
+
+  /** The last heartbeat of the node's present start. */
+  @Nullable Heartbeat last(NodeId node) {
+    Known known = nodes.get(node);
+    return known != null && known.beat != null && context.map().node(node) instanceof NodeInfo info && info.incarnation() == known.beat.incarnation() ? known.beat : null;
+  }
+
+  /** Whether the node has lately said that its files and the buffer hold all of the tile. */
+  boolean holds(NodeId node, Tile tile) {
+    Heartbeat beat = last(node);
+    return beat != null && context.map().isUp(node) && silentNanos(node) < context.tuning().downNanos() / 2 && beat.cut() >= tile.placedAt() && beat.holdings().durableThrough() >= context.view().trim() && !known(node).lacking.contains(tile.id());
+  }
+
+  /** Whether it also keeps up with the cuts. */
+  boolean serves(NodeId node, Tile tile) {
+    return holds(node, tile) && !known(node).behind.contains(tile.id());
+  }
+
+  /** Whether most replicas of some serving tile have just said that they cannot keep up. */
+  boolean isOverrun() {
+    var behind = new HashMap<Integer, Integer>();
+    for (var entry : withBehind.entrySet()) {
+      if (watchedNanos - entry.getValue().heardAtNanos > 3 * Controller.TICK_NANOS) {
+        continue;
+      }
+      for (int id : entry.getValue().behind) {
+        if (context.map().tile(id) instanceof Tile tile && !tile.isPlanned() && tile.replicas().contains(entry.getKey()) && behind.merge(id, 1, Integer::sum) >= Seats.majority(tile.replicas().size())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  Collection<Activity> activity(NodeId node) {
+    return known(node).activity.values();
+  }
+
+  /** The tile's size and write rate, and the query time of all its replicas together. */
+  Activity activity(Tile tile) {
+    var load = new Holdings.Load(tile.id(), 0, 0, 0, 0);
+    double rowsPerSecond = 0;
+    double queryCores = 0;
+    for (NodeId node : tile.replicas()) {
+      if (context.map().isUp(node) && known(node).activity.get(tile.id()) instanceof Activity one) {
+        queryCores += one.queryCores;
+        if (one.load.rows() >= load.rows()) {
+          load = one.load;
+          rowsPerSecond = one.rowsPerSecond;
+        }
+      }
+    }
+    return new Activity(load, rowsPerSecond, queryCores);
+  }
+
+  private Known known(NodeId node) {
+    return nodes.computeIfAbsent(node, _ -> {
+      var known = new Known();
+      known.heardAtNanos = watchedNanos;
+      return known;
+    });
+  }
+
+  private Map<Integer, Activity> activity(Known known, List<Holdings.Load> loads) {
+    double nanos = Math.max(context.nowNanos() - known.loadsAtNanos, context.tuning().retileNanos() / 20);
+    var activity = new LinkedHashMap<Integer, Activity>();
+    for (Holdings.Load load : loads) {
+      Activity before = known.activity.get(load.tile());
+      activity.put(load.tile(), before == null ? new Activity(load, 0, 0) : new Activity(load, smooth(before.rowsPerSecond, (load.rows() - before.load.rows()) * 1e9 / nanos), smooth(before.queryCores, (load.queryNanos() - before.load.queryNanos()) / nanos)));
+    }
+    return activity;
+  }
+
+  private static double smooth(double before, double now) {
+    return 0.7 * before + 0.3 * Math.max(0, now);
+  }
+}

@@ -1,0 +1,80 @@
+package io.gridfold.control;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Seats;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import static io.gridfold.control.Replicas.with;
+
+/**
+ * Keeps the ledger on three staying nodes of distinct machines. Raft's voters change first. The seats
+ * of the fresh-cut rounds then follow in two steps, the second once both the old and the new know
+ * the first, so that a node that still asks the old seats learns of the new.
+ */
+final class Seating implements Policy {
+  private final Context context;
+  private final Reports reports;
+  private final Consensus consensus;
+  private final Supplier<List<NodeId>> voters;
+  private List<NodeId> target = List.of();
+
+  Seating(Context context, Reports reports, Consensus consensus, Supplier<List<NodeId>> voters) {
+    this.context = context;
+    this.reports = reports;
+    this.consensus = consensus;
+    this.voters = voters;
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    List<NodeId> now = voters.get();
+    var known = now.stream().filter(node -> draft.map.node(node) != null).toList();
+    Seats seats = draft.seats;
+    if (!seats.next().isEmpty()) {
+      if (context.ledger().freshness().confirmedCut() >= seats.changedAt()) {
+        draft.seats = new Seats(seats.next(), List.of(), draft.cut);
+      }
+    } else if (now.size() <= Placement.COPIES && known.size() == now.size() && !same(now, seats.current())) {
+      draft.seats = new Seats(seats.current(), now, draft.cut);
+    } else {
+      choose(known);
+      if (!target.isEmpty() && !same(target, now)) {
+        consensus.seat(target);
+      }
+    }
+  }
+
+  private void choose(List<NodeId> now) {
+    var placement = new Placement(context, reports);
+    boolean underWay = !target.isEmpty() && !same(target, now) && target.stream().allMatch(node -> context.map().node(node) instanceof NodeInfo info && !info.isLeaving() && (info.isUp() || now.contains(node)));
+    if (underWay) {
+      return;
+    }
+    var chosen = new ArrayList<NodeId>();
+    // Sitting members first, this one before the others, as long as each adds to the spread.
+    var staying = now.stream().filter(node -> !placement.info(node).isLeaving()).sorted(Comparator.comparing((NodeId node) -> !node.equals(context.self())).thenComparing(node -> !context.map().isUp(node))).collect(Collectors.toCollection(ArrayList::new));
+    while (chosen.size() < Placement.COPIES) {
+      NodeId sitting = staying.stream().max(Comparator.comparingInt(node -> placement.spread(with(chosen, node)))).orElse(null);
+      NodeId other = placement.next(chosen, node -> !now.contains(node), Placement.Measure.HEAT);
+      NodeId next = other != null && (sitting == null || placement.spread(with(chosen, other)) > placement.spread(with(chosen, sitting))) ? other : sitting;
+      if (next == null) {
+        target = List.of();
+        return;
+      }
+      chosen.add(next);
+      staying.remove(next);
+    }
+    target = List.copyOf(chosen);
+  }
+
+  private static boolean same(List<NodeId> some, List<NodeId> others) {
+    return some.size() == others.size() && some.containsAll(others);
+  }
+}

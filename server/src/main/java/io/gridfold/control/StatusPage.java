@@ -1,0 +1,94 @@
+package io.gridfold.control;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.api.ClusterStatus.NodeStatus;
+import io.gridfold.api.ClusterStatus.TileStatus;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
+import io.gridfold.tile.Holdings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Puts the map and the heartbeats into words and figures for an operator. */
+final class StatusPage {
+  private static final int MAX_TILES = 2_000;
+
+  private final Context context;
+  private final ClusterMap map;
+  private final Reports reports;
+  private final List<NodeId> voters;
+
+  StatusPage(Context context, Reports reports, List<NodeId> voters) {
+    this.context = context;
+    this.map = context.map();
+    this.reports = reports;
+    this.voters = voters;
+  }
+
+  ClusterStatus build(NodeId asker, boolean fresh) {
+    Set<NodeId> onDuty = Membership.onDuty(map, voters);
+    var nodes = map.nodes().stream().sorted(Comparator.comparing(NodeInfo::id)).map(node -> node(node, onDuty.contains(node.id()))).toList();
+    var serving = map.tiles().stream().filter(tile -> !tile.isPlanned()).toList();
+    var tiles = serving.subList(Math.max(0, serving.size() - MAX_TILES), serving.size()).stream().map(this::tile).toList();
+    long lagMs = nodes.stream().filter(node -> node.health().equals("up")).mapToLong(NodeStatus::mergeLagMs).max().orElse(0);
+    return new ClusterStatus(asker.name(), fresh, context.view().cut(), lagMs, context.cuts().bufferBytes(), nodes, serving.size(), tiles, fresh ? warnings(serving) : List.of("The ledger's leader did not answer, so this is only what node " + asker + " last knew."));
+  }
+
+  private NodeStatus node(NodeInfo node, boolean onDuty) {
+    Heartbeat beat = reports.last(node.id());
+    String health = node.draining() && !onDuty ? "drained" : switch (node.health()) {
+      case GIVEN_UP -> "given_up";
+      case DOWN -> "down";
+      case UP -> node.draining() ? "draining" : beat != null && beat.ready() ? "up" : "catching_up";
+    };
+    String ledger = node.id().equals(context.view().leader()) ? "leader" : map.header().seats().contains(node.id()) ? "member" : "none";
+    var loads = reports.activity(node.id()).stream().map(Reports.Activity::load).toList();
+    return new NodeStatus(node.id().name(), node.url(), node.machine(), node.zone(), health, ledger, node.incarnation(), beat == null ? 0 : beat.holdings().mergeLagNanos() / Tuning.MILLIS, loads.size(), loads.stream().mapToLong(Holdings.Load::rows).sum(), loads.stream().mapToLong(Holdings.Load::sealedRows).sum(), loads.stream().mapToLong(Holdings.Load::sealedBytes).sum(), beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes());
+  }
+
+  private TileStatus tile(Tile tile) {
+    Box box = tile.box();
+    var bbox = List.of(box.lonFromE7() / 1e7, box.latFromE7() / 1e7, (box.lonUntilE7() - 1) / 1e7, (box.latUntilE7() - 1) / 1e7);
+    String dataset = Objects.requireNonNull(map.dataset(tile.shape().dataset())).name();
+    return new TileStatus(tile.id(), dataset, bbox, box.fromMillis(), box.untilMillis() == Box.FOREVER ? null : box.untilMillis(), reports.activity(tile).load().rows(), names(tile.replicas()), names(healthy(tile)), names(tile.incoming()));
+  }
+
+  private List<NodeId> healthy(Tile tile) {
+    return tile.replicas().stream().filter(node -> reports.holds(node, tile)).toList();
+  }
+
+  private static List<String> names(List<NodeId> nodes) {
+    return nodes.stream().map(NodeId::name).toList();
+  }
+
+  private List<String> warnings(List<Tile> tiles) {
+    var warnings = new ArrayList<String>();
+    int copies = Placement.copies(map);
+    if (!map.header().pressure().isEmpty()) {
+      warnings.add("Writes are refused: " + map.header().pressure() + ".");
+    }
+    if (copies < Placement.COPIES) {
+      warnings.add("The cluster keeps " + (copies == 1 ? "a single copy" : "only two copies") + " of its data. Three nodes keep three.");
+    }
+    long thin = tiles.stream().filter(tile -> healthy(tile).size() < copies).count();
+    if (thin > 0) {
+      warnings.add(thin + " of " + tiles.size() + " tiles have fewer than " + copies + " healthy replicas.");
+    }
+    var sets = Stream.of(Stream.of(map.header().seats().current()), map.streams().stream().filter(StreamInfo::open).map(StreamInfo::replicas), tiles.stream().map(Tile::replicas)).flatMap(Function.identity());
+    if (sets.anyMatch(set -> set.stream().map(map::node).filter(Objects::nonNull).map(NodeInfo::machine).distinct().count() < Math.min(copies, set.size()))) {
+      warnings.add("Some replicas share a machine, so losing that machine is more than one fault.");
+    }
+    return warnings;
+  }
+}

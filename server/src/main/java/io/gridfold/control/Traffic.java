@@ -1,0 +1,88 @@
+package io.gridfold.control;
+
+import io.gridfold.intake.TrafficSampler;
+import io.gridfold.ledger.Context;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The last few seconds of the nodes' samples of what is being written. Owned by the main loop. */
+final class Traffic {
+  /** A sampled row, and how many rows a second it stands for. */
+  record Point(int lonE7, int latE7, long timeMillis, double weight) {}
+
+  private record Heard(long atNanos, TrafficSampler.Sample sample) {}
+
+  private final Context context;
+  private final long startedAtNanos;
+  private final Map<Integer, ArrayDeque<Heard>> byDataset = new TreeMap<>();
+
+  Traffic(Context context) {
+    this.context = context;
+    startedAtNanos = context.nowNanos();
+  }
+
+  void take(List<TrafficSampler.Sample> samples) {
+    samples.forEach(sample -> byDataset.computeIfAbsent(sample.dataset(), _ -> new ArrayDeque<>()).add(new Heard(context.nowNanos(), sample)));
+  }
+
+  void expire() {
+    for (ArrayDeque<Heard> heard : byDataset.values()) {
+      while (!heard.isEmpty() && context.nowNanos() - heard.element().atNanos > windowNanos()) {
+        heard.remove();
+      }
+    }
+    byDataset.values().removeIf(ArrayDeque::isEmpty);
+  }
+
+  /** Whether it has watched for long enough that a low rate means little traffic. */
+  boolean isSettled() {
+    return context.nowNanos() - startedAtNanos > 2 * windowNanos();
+  }
+
+  Set<Integer> datasets() {
+    return byDataset.keySet();
+  }
+
+  double rowsPerSecond() {
+    return byDataset.keySet().stream().mapToDouble(this::rowsPerSecond).sum();
+  }
+
+  double rowsPerSecond(int dataset) {
+    return heard(dataset).stream().mapToLong(one -> one.sample.rows()).sum() / seconds(dataset);
+  }
+
+  /** About this many points at most, in the order heard. */
+  List<Point> points(int dataset, int most) {
+    int stride = Math.ceilDiv(Math.max(1, heard(dataset).stream().mapToInt(one -> one.sample.lonE7().length).sum()), most);
+    double seconds = seconds(dataset);
+    var points = new ArrayList<Point>();
+    int skipped = 0;
+    for (Heard one : heard(dataset)) {
+      TrafficSampler.Sample sample = one.sample;
+      for (int i = 0; i < sample.lonE7().length; i++) {
+        if (skipped++ % stride == 0) {
+          points.add(new Point(sample.lonE7()[i], sample.latE7()[i], sample.timeMillis()[i], (double) stride * sample.rows() / sample.lonE7().length / seconds));
+        }
+      }
+    }
+    return points;
+  }
+
+  private ArrayDeque<Heard> heard(int dataset) {
+    return Objects.requireNonNull(byDataset.get(dataset));
+  }
+
+  /** A feed that has just begun is rated by the time that it has run, so it is tiled without delay. */
+  private double seconds(int dataset) {
+    return Math.max(context.nowNanos() - heard(dataset).element().atNanos, windowNanos() / 4) / 1e9;
+  }
+
+  private long windowNanos() {
+    return context.tuning().retileNanos() * 2 / 5;
+  }
+}

@@ -1,0 +1,88 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Buffers;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.CutLog;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.Tile;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+
+/**
+ * Trims the buffer up to a cut that every touched tile holds in files, on all the replicas that are
+ * waited for and on two at least. It also refuses writes while the buffer or a disk is nearly full.
+ */
+final class Trimmer implements Policy {
+  private final Context context;
+  private final Reports reports;
+  private final LongConsumer trimsCounter;
+  private long trimmedAtNanos;
+
+  Trimmer(Context context, Reports reports) {
+    this.context = context;
+    this.reports = reports;
+    trimmedAtNanos = context.nowNanos();
+    trimsCounter = context.env().meters().counter("gridfold_buffer_trims_total", "Trims of the intake buffer that this node has proposed.");
+  }
+
+  @Override
+  public void plan(Draft draft) {
+    var touched = draft.map.tiles().stream().filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim).toList();
+    long limitBytes = Buffers.limitBytes(draft.map, context.tuning());
+    draft.pressure = pressure(touched, limitBytes);
+    List<CutLog.Cut> retained = context.cuts().after(draft.trim);
+    if (retained.isEmpty() || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
+      return;
+    }
+    boolean patient = context.cuts().bufferBytes() < limitBytes / 2;
+    long through = retained.getLast().number();
+    for (Tile tile : touched) {
+      through = Math.min(through, safeThrough(tile, patient));
+    }
+    if (through >= retained.getFirst().number()) {
+      draft.trim = through;
+      trimmedAtNanos = context.nowNanos();
+      trimsCounter.accept(1);
+    }
+  }
+
+  /** Once the buffer is half full, it waits only for the replicas that safety needs. */
+  private long safeThrough(Tile tile, boolean patient) {
+    long through = Long.MAX_VALUE;
+    for (NodeId node : patient ? tile.holders() : List.<NodeId>of()) {
+      if (context.map().node(node) instanceof NodeInfo info && info.health() != NodeInfo.Health.GIVEN_UP) {
+        through = Math.min(through, durableThrough(node, tile));
+      }
+    }
+    if (tile.isPlanned()) {
+      // The tiles that it will replace hold the same rows.
+      return through;
+    }
+    long[] held = tile.replicas().stream().filter(node -> reports.holds(node, tile)).mapToLong(node -> durableThrough(node, tile)).sorted().toArray();
+    int needed = Math.min(2, tile.replicas().size());
+    return held.length < needed ? 0 : Math.min(through, held[held.length - needed]);
+  }
+
+  private long durableThrough(NodeId node, Tile tile) {
+    return reports.last(node) instanceof Heartbeat beat ? Math.max(beat.holdings().durableThrough(), tile.bornAt() - 1) : 0;
+  }
+
+  private String pressure(List<Tile> touched, long limitBytes) {
+    if (context.cuts().bufferBytes() > limitBytes) {
+      return "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs";
+    }
+    var writtenTo = new TreeSet<NodeId>();
+    touched.forEach(tile -> writtenTo.addAll(tile.replicas()));
+    context.map().streams().stream().filter(StreamInfo::open).forEach(stream -> writtenTo.addAll(stream.replicas()));
+    // With every disk full no stream is open, and there may be no tile yet.
+    for (NodeId node : writtenTo.isEmpty() ? context.map().header().seats().current() : writtenTo) {
+      if (context.map().isUp(node) && reports.last(node) instanceof Heartbeat beat && beat.freeBytes() < context.tuning().reserveBytes()) {
+        return "the disk of node " + node + " is nearly full; make room, set a retention, or drain that node";
+      }
+    }
+    return "";
+  }
+}

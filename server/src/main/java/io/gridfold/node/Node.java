@@ -1,0 +1,53 @@
+package io.gridfold.node;
+
+import io.gridfold.api.Service;
+import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.control.ControlMessage;
+import io.gridfold.env.Env;
+import io.gridfold.env.Message;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage;
+import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.ledger.LedgerMessage;
+import io.gridfold.merge.MergeMessage;
+import io.gridfold.peer.PeerMessage;
+import io.gridfold.store.StoreSettings;
+import io.gridfold.tile.TileMessage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One node, with every role. It reaches the world only through its {@link Env}. Any thread may call it. */
+public final class Node {
+  private final Env env;
+  private final Supplier<Parts> maker;
+  private final NodeService service;
+
+  public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
+    this.env = env;
+    maker = () -> new Parts(env, config, tuning, settings);
+    service = new NodeService(env);
+  }
+
+  /** Every record that nodes send each other. */
+  public static List<Class<? extends Message>> messageTypes() {
+    return Stream.of(PeerMessage.class, ConsensusMessage.class, LedgerMessage.class, LeaderMessage.class, IntakeMessage.class, MergeMessage.class, TileMessage.class, ControlMessage.class).flatMap(Node::records).toList();
+  }
+
+  private static Stream<Class<? extends Message>> records(Class<?> type) {
+    return type.isSealed() ? Arrays.stream(type.getPermittedSubclasses()).flatMap(Node::records) : Stream.of(type.asSubclass(Message.class));
+  }
+
+  public void start() {
+    env.loop().execute(() -> {
+      Parts parts = maker.get();
+      parts.start();
+      service.open(parts);
+    });
+  }
+
+  public Service service() {
+    return service;
+  }
+}

@@ -1,0 +1,120 @@
+package io.gridfold.node;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.api.Export;
+import io.gridfold.api.MergeStage;
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
+import io.gridfold.env.Env;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Rows;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries clients' calls from any thread to the roles on the main loop. */
+final class NodeService implements Service {
+  private static final long READY_CHECK_NANOS = 100 * Tuning.MILLIS;
+
+  private final Env env;
+  private @Nullable Parts parts;
+  private volatile boolean ready;
+
+  NodeService(Env env) {
+    this.env = env;
+  }
+
+  void open(Parts started) {
+    parts = started;
+    LongConsumer readyGauge = env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
+    env.loop().every(READY_CHECK_NANOS, () -> {
+      ready = started.isReady();
+      readyGauge.accept(ready ? 1 : 0);
+    });
+  }
+
+  @Override
+  public CompletableFuture<Long> write(String dataset, Rows rows) {
+    return onLoop((node, done) -> node.roles.writes.write(dataset, rows, done));
+  }
+
+  @Override
+  public CompletableFuture<Answer> aggregate(String dataset, List<Buckets> buckets) {
+    return onLoop((node, done) -> node.roles.queries.aggregate(dataset, buckets, done));
+  }
+
+  @Override
+  public CompletableFuture<Export> export(String dataset, List<Box> boxes) {
+    return onLoop((node, done) -> node.roles.queries.export(dataset, boxes, done));
+  }
+
+  @Override
+  public CompletableFuture<Export> exportAll() {
+    return onLoop((node, done) -> node.roles.queries.exportAll(done));
+  }
+
+  @Override
+  public CompletableFuture<Catalog> datasets() {
+    return onLoop((node, done) -> node.roles.queries.catalog(done));
+  }
+
+  @Override
+  public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
+    return wish(Wish.Kind.RETAIN, dataset, retentionMillis);
+  }
+
+  @Override
+  public CompletableFuture<Long> delete(String dataset) {
+    return wish(Wish.Kind.DELETE, dataset, 0);
+  }
+
+  @Override
+  public CompletableFuture<Long> drain(String node) {
+    return wish(Wish.Kind.DRAIN, node, 0);
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> status() {
+    return onLoop((node, done) -> node.sequencer.status(done::complete));
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public void pauseMerging(MergeStage stage, Duration duration) {
+    var _ = onLoop((node, _) -> {
+      switch (stage) {
+        case SLICE -> node.roles.worker.pause(duration.toNanos());
+        case FOLD -> {
+          node.roles.stores.pauseFolding(true);
+          env.loop().schedule(duration.toNanos(), () -> node.roles.stores.pauseFolding(false));
+        }
+      }
+    });
+  }
+
+  private CompletableFuture<Long> wish(Wish.Kind kind, String name, long retentionMillis) {
+    return onLoop((node, done) -> node.roles.wishes.wish(kind, name, retentionMillis, done));
+  }
+
+  private <T> CompletableFuture<T> onLoop(BiConsumer<Parts, CompletableFuture<T>> call) {
+    var done = new CompletableFuture<T>();
+    env.loop().execute(() -> {
+      if (parts == null) {
+        done.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "this node is starting"));
+      } else {
+        call.accept(parts, done);
+      }
+    });
+    return done;
+  }
+}

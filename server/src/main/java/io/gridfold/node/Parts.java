@@ -1,0 +1,137 @@
+package io.gridfold.node;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.control.ControlMessage;
+import io.gridfold.control.Sequencer;
+import io.gridfold.env.Env;
+import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feed;
+import io.gridfold.ledger.Freshness;
+import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.ledger.Ledger;
+import io.gridfold.ledger.LedgerMachine;
+import io.gridfold.ledger.LedgerMessage;
+import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.Relays;
+import io.gridfold.peer.PeerMessage;
+import io.gridfold.peer.Peers;
+import io.gridfold.peer.Reply;
+import io.gridfold.store.StoreSettings;
+import io.gridfold.tile.TileFolders;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A started node. At first it only follows the ledger, and takes part in Raft if it is a member. Its
+ * other roles begin once it has read its disk and registered. Owned by the main loop.
+ */
+final class Parts {
+  private static final Logger LOG = LoggerFactory.getLogger(Parts.class);
+
+  final Context context;
+  final Roles roles;
+  final Sequencer sequencer;
+
+  private final NodeConfig config;
+  private final LedgerMachine machine;
+  private final Consensus consensus;
+  private final LongConsumer cutGauge;
+  private final LongConsumer bufferGauge;
+  private @Nullable Registrar registrar;
+  private List<TileFolders.Found> folders = List.of();
+  private boolean serving;
+
+  Parts(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
+    this.config = config;
+    var peers = new Peers(config.self(), env);
+    var view = new LedgerView(config.self(), env.random().nextLong() | 1, tuning);
+    var relays = new Relays(peers, view, tuning.fanOut(), Stream.concat(config.founders().stream(), config.seeds().stream()).toList());
+    var feed = new Feed(env, peers, view, relays);
+    context = new Context(env, tuning, peers, new Ledger(view, feed, new Freshness(env, peers, view, feed, relays)));
+    view.onAdvance(this::advance);
+    machine = new LedgerMachine(env, view, this::onGroup);
+    consensus = Consensus.start(env, new Consensus.Options(config.self(), config.founders(), tuning.electionNanos(), tuning.snapshotEvery(), config.absent()), machine);
+    sequencer = new Sequencer(context, consensus);
+    roles = new Roles(context, settings, relays, () -> !view.map().header().seats().contains(config.self()) || machine.appliedCut() >= view.incarnation());
+    cutGauge = env.meters().gauge("gridfold_cut", "The newest cut that this node knows.");
+    bufferGauge = env.meters().gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
+  }
+
+  void start() {
+    Env env = context.env();
+    env.network().listen(this::receive);
+    context.ledger().freshness().start();
+    context.ledger().feed().start();
+    roles.log.load(() -> env.loop().offload(env.io(), () -> TileFolders.list(env.disk()), found -> {
+      folders = found;
+      env.loop().<@Nullable Identity>offload(env.io(), () -> Identity.read(env.disk()), identity -> {
+        registrar = new Registrar(context, config, identity);
+        registrar.wake();
+      });
+    }));
+  }
+
+  boolean isReady() {
+    return serving && roles.heart.hasCaughtUp() && context.ledger().freshness().isInTouch();
+  }
+
+  private void onGroup(@Nullable NodeId leader, List<NodeId> voters) {
+    sequencer.onGroup(leader, voters);
+  }
+
+  private void advance() {
+    cutGauge.accept(context.view().cut());
+    bufferGauge.accept(context.cuts().bufferBytes());
+    if (serving) {
+      roles.advance();
+    } else if (context.view().isRegistered()) {
+      LOG.info("joined the cluster at cut {}", context.view().incarnation());
+      serving = true;
+      roles.start(folders);
+      context.ledger().freshness().fresh(_ -> {});
+    }
+    if (registrar != null) {
+      registrar.wake();
+    }
+  }
+
+  private void receive(NodeId from, Message message) {
+    context.peers().heard(from);
+    Ledger ledger = context.ledger();
+    boolean amongMembers = context.view().isRegistered() && context.map().node(from) != null;
+    switch (message) {
+      case ConsensusMessage raft -> consensus.receive(from, raft);
+      case LedgerMessage.AskCut ask -> {
+        if (amongMembers) {
+          ledger.freshness().onAsk(from, ask);
+        }
+      }
+      case LedgerMessage.TellCut tell -> ledger.freshness().onTell(from, tell);
+      case LedgerMessage.Entries entries -> ledger.feed().onEntries(from, entries);
+      case LedgerMessage.Follow follow -> ledger.feed().onFollow(from, follow);
+      case LedgerMessage.LedgerImage image -> ledger.feed().onImage(image);
+      case PeerMessage peer -> context.peers().receive(from, peer);
+      case Reply reply -> context.peers().receive(reply);
+      case LeaderMessage forLeader -> {
+        if (forLeader instanceof LeaderMessage.Join || context.map().node(from) != null) {
+          sequencer.receive(forLeader);
+        }
+      }
+      case ControlMessage.AskStatus ask -> sequencer.onAskStatus(from, ask);
+      case ControlMessage.Heartbeats beats when !beats.passOn() -> sequencer.onHeartbeats(beats.beats());
+      default -> {
+        if (amongMembers) {
+          roles.receive(from, message);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.gridfold.node;
+
+import io.gridfold.api.Export;
+import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.control.Heart;
+import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
+import io.gridfold.intake.IntakeLog;
+import io.gridfold.intake.IntakeMessage;
+import io.gridfold.intake.IntakeReplica;
+import io.gridfold.intake.StreamWriters;
+import io.gridfold.intake.TrafficSampler;
+import io.gridfold.intake.WriteGateway;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Relays;
+import io.gridfold.ledger.Wishes;
+import io.gridfold.merge.MergeMessage;
+import io.gridfold.merge.MergeWorker;
+import io.gridfold.merge.SliceServer;
+import io.gridfold.query.QueryGateway;
+import io.gridfold.reading.Box;
+import io.gridfold.store.StoreSettings;
+import io.gridfold.store.Stores;
+import io.gridfold.tile.CopyServer;
+import io.gridfold.tile.ReadServer;
+import io.gridfold.tile.TileFolders;
+import io.gridfold.tile.TileMessage;
+import io.gridfold.tile.Tiles;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** The roles that handle readings, and the way of each message to its own. Owned by the main loop. */
+final class Roles {
+  final IntakeLog log;
+  final Stores stores;
+  final MergeWorker worker;
+  final Wishes wishes;
+  final WriteGateway writes;
+  final QueryGateway queries;
+  final Heart heart;
+
+  private final IntakeReplica intake;
+  private final StreamWriters writers;
+  private final SliceServer slices;
+  private final Tiles tiles;
+  private final ReadServer reads;
+  private final CopyServer copies;
+
+  /** {@code ledgerCaughtUp} says whether this node's Raft log, if it should have one, is current. */
+  Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
+    var sampler = new TrafficSampler(context);
+    log = new IntakeLog(context);
+    stores = Stores.of(context.env(), settings);
+    worker = new MergeWorker(context);
+    intake = new IntakeReplica(context, log, worker::onChunk);
+    writers = new StreamWriters(context);
+    slices = new SliceServer(context, log);
+    wishes = new Wishes(context.loop(), context.peers(), context.ledger());
+    writes = new WriteGateway(context, wishes, sampler);
+    tiles = new Tiles(context, stores, worker, this::export);
+    reads = new ReadServer(context, tiles);
+    copies = new CopyServer(context, tiles);
+    queries = new QueryGateway(context, tiles);
+    heart = new Heart(context, relays, tiles, sampler, () -> intake.isWhole() && ledgerCaughtUp.getAsBoolean());
+  }
+
+  void start(List<TileFolders.Found> folders) {
+    tiles.start(folders);
+    intake.start();
+    heart.start();
+  }
+
+  void advance() {
+    tiles.advance();
+  }
+
+  private CompletableFuture<Export> export(String dataset, List<Box> boxes) {
+    var future = new CompletableFuture<Export>();
+    queries.export(dataset, boxes, future);
+    return future;
+  }
+
+  void receive(NodeId from, Message message) {
+    switch (message) {
+      case TileMessage.Read read -> reads.onRead(from, read);
+      case TileMessage.Results results -> queries.onResults(from, results);
+      case MergeMessage.Slices pushed -> tiles.onSlices(from, pushed);
+      case IntakeMessage.Append append -> writers.onAppend(from, append);
+      case IntakeMessage.Appended appended -> writes.onAppended(from, appended);
+      case IntakeMessage.StoreChunk store -> intake.onStore(from, store);
+      case IntakeMessage.ChunkStored stored -> writers.onStored(from, stored);
+      case IntakeMessage.FetchChunks fetch -> intake.onFetch(from, fetch);
+      case MergeMessage.Pull pull -> slices.onPull(from, pull);
+      case TileMessage.EndRead end -> reads.onEnd(from, end.read());
+      case TileMessage.KeepRead keep -> reads.onKeep(from, keep.read());
+      case TileMessage.NextPage ask -> reads.onNextPage(from, ask);
+      case TileMessage.AskCopy ask -> copies.onAskCopy(from, ask);
+      case TileMessage.AskBytes ask -> copies.onAskBytes(from, ask);
+      case Heartbeats beats -> heart.onLeafBeats(beats.beats());
+      default -> throw new IllegalStateException("no role takes " + message.getClass().getSimpleName());
+    }
+  }
+}
