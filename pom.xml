@@ -23,7 +23,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <vector.module>--add-modules=jdk.incubator.vector</vector.module>
-    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.gridfold -XepOpt:NullAway:JSpecifyMode=true</errorprone>
+    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF -XepOpt:NullAway:AnnotatedPackages=io.gridfold -XepOpt:NullAway:JSpecifyMode=true</errorprone>
   </properties>
   <dependencyManagement>
     <dependencies>

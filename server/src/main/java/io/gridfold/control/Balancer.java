@@ -14,7 +14,8 @@ import java.util.Set;
 
 /**
  * Starts moves from the most loaded nodes, one at a time from each: of warm tiles by the cores that
- * they take, or of the others by their size. A move must narrow the gap by a margin, so none is undone.
+ * they take, or of the others by their size. A move must narrow the gap by a margin, so none is
+ * undone.
  */
 final class Balancer {
   private static final double ABOVE_MEAN = 1.2;
@@ -35,34 +36,56 @@ final class Balancer {
 
   void plan() {
     ClusterMap map = plan.draft.map;
-    var nodes = map.nodes().stream().filter(node -> node.isUp() && !node.draining()).map(NodeInfo::id).sorted(Comparator.comparingDouble(node -> -placement.load(node, measure))).toList();
+    var nodes =
+        map.nodes().stream()
+            .filter(node -> node.isUp() && !node.draining())
+            .map(NodeInfo::id)
+            .sorted(Comparator.comparingDouble(node -> -placement.load(node, measure)))
+            .toList();
     if (nodes.size() <= Placement.COPIES) {
       return;
     }
-    double mean = nodes.stream().mapToDouble(node -> placement.load(node, measure)).average().orElseThrow();
+    double mean =
+        nodes.stream().mapToDouble(node -> placement.load(node, measure)).average().orElseThrow();
     double least = placement.load(nodes.getLast(), measure);
     var movable = new HashMap<NodeId, List<Tile>>();
     var busy = new HashSet<NodeId>();
     for (Tile tile : map.tiles()) {
-      if (tile.isPlanned() || !tile.incoming().isEmpty() || plan.draft.changes(tile) || !tile.replicas().stream().allMatch(node -> reports.serves(node, tile))) {
+      if (tile.isPlanned()
+          || !tile.incoming().isEmpty()
+          || plan.draft.changes(tile)
+          || !tile.replicas().stream().allMatch(node -> reports.serves(node, tile))) {
         busy.addAll(tile.replicas());
       } else if (plan.measure(tile) == measure && tile.replicas().size() == Placement.COPIES) {
-        tile.replicas().forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
+        tile.replicas()
+            .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
       }
     }
     for (NodeId node : nodes) {
       if (placement.load(node, measure) > ABOVE_MEAN * mean && !busy.contains(node)) {
-        unload(node, movable.getOrDefault(node, List.of()), placement.load(node, measure) - least, busy);
+        unload(
+            node,
+            movable.getOrDefault(node, List.of()),
+            placement.load(node, measure) - least,
+            busy);
       }
     }
   }
 
   private void unload(NodeId node, List<Tile> tiles, double widestGap, Set<NodeId> busy) {
-    var choices = tiles.stream().filter(tile -> size(tile, node) > 0 && MARGIN * size(tile, node) < widestGap).sorted(Comparator.comparingDouble(tile -> -size(tile, node))).limit(TILES_TRIED).toList();
+    var choices =
+        tiles.stream()
+            .filter(tile -> size(tile, node) > 0 && MARGIN * size(tile, node) < widestGap)
+            .sorted(Comparator.comparingDouble(tile -> -size(tile, node)))
+            .limit(TILES_TRIED)
+            .toList();
     for (Tile tile : choices) {
       List<NodeId> rest = Replicas.without(tile.replicas(), node);
       NodeId to = plan.draft.changes(tile) ? null : plan.candidate(tile, rest);
-      if (to != null && placement.load(node, measure) - placement.load(to, measure) > MARGIN * Math.max(size(tile, node), size(tile, to)) && placement.spread(Replicas.with(rest, to)) >= placement.spread(tile.replicas())) {
+      if (to != null
+          && placement.load(node, measure) - placement.load(to, measure)
+              > MARGIN * Math.max(size(tile, node), size(tile, to))
+          && placement.spread(Replicas.with(rest, to)) >= placement.spread(tile.replicas())) {
         plan.addIncoming(tile, to);
         busy.addAll(tile.replicas());
         return;
@@ -73,6 +96,8 @@ final class Balancer {
   /** What the tile adds to a node's load. */
   private double size(Tile tile, NodeId node) {
     Reports.Activity activity = reports.activity(tile);
-    return measure == Measure.ROWS ? (double) activity.load().rows() : placement.heat(tile, activity) / Math.max(1, placement.info(node).cores());
+    return measure == Measure.ROWS
+        ? (double) activity.load().rows()
+        : placement.heat(tile, activity) / Math.max(1, placement.info(node).cores());
   }
 }

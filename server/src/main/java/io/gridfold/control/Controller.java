@@ -39,7 +39,14 @@ final class Controller {
     wishes = new WishGranter(context, reports);
     prefixes = new Prefixes(context, reports, traffic);
     quick = List.of(membership, new LayerSwitch(context, reports));
-    slow = List.of(prefixes, new Seating(context, reports, consensus, voters), new Retiler(context, reports, traffic), new Replicas(context, reports), new Trimmer(context, reports), new Retention(context, reports));
+    slow =
+        List.of(
+            prefixes,
+            new Seating(context, reports, consensus, voters),
+            new Retiler(context, reports, traffic),
+            new Replicas(context, reports),
+            new Trimmer(context, reports),
+            new Retention(context, reports));
     due.add(membership);
   }
 
@@ -59,7 +66,9 @@ final class Controller {
     }
   }
 
-  /** Two of the slow policies take their turn at each tick, so that none stalls the loop for long. */
+  /**
+   * Two of the slow policies take their turn at each tick, so that none stalls the loop for long.
+   */
   void tick() {
     reports.advance(TICK_NANOS);
     traffic.expire();

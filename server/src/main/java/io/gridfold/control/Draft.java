@@ -69,17 +69,34 @@ final class Draft {
   void addLayer(int dataset, Tile.Stage stage, List<Box> boxes, Supplier<List<NodeId>> replicas) {
     int layer = nextTile;
     for (Box box : boxes) {
-      tiles.put(nextTile, new Tile(new Shape(nextTile++, dataset, layer, box), stage, cut, cut, replicas.get(), List.of()));
+      tiles.put(
+          nextTile,
+          new Tile(
+              new Shape(nextTile++, dataset, layer, box),
+              stage,
+              cut,
+              cut,
+              replicas.get(),
+              List.of()));
     }
   }
 
   void place(Tile tile, List<NodeId> replicas, List<NodeId> incoming) {
-    tiles.put(tile.id(), new Tile(tile.shape(), tile.stage(), tile.bornAt(), cut, replicas, incoming));
+    tiles.put(
+        tile.id(), new Tile(tile.shape(), tile.stage(), tile.bornAt(), cut, replicas, incoming));
   }
 
   void reshape(Tile tile, Tile.Stage stage, Box box) {
     Shape shape = tile.shape();
-    tiles.put(tile.id(), new Tile(new Shape(tile.id(), shape.dataset(), shape.layer(), box), stage, tile.bornAt(), tile.placedAt(), tile.replicas(), tile.incoming()));
+    tiles.put(
+        tile.id(),
+        new Tile(
+            new Shape(tile.id(), shape.dataset(), shape.layer(), box),
+            stage,
+            tile.bornAt(),
+            tile.placedAt(),
+            tile.replicas(),
+            tile.incoming()));
   }
 
   boolean changes(Tile tile) {
@@ -89,10 +106,32 @@ final class Draft {
   /** The change, or null if there is none. */
   @Nullable Change build() {
     boolean catalog = !datasets.isEmpty() || !removedDatasets.isEmpty();
-    var header = new Change.Header(clusterId, seats, new Change.NextIds(nextTile, nextStream, nextDataset), trim, catalog ? cut : map.header().catalogCut(), wishCut, pressure);
-    if (header.equals(map.header()) && nodes.isEmpty() && removedNodes.isEmpty() && streams.isEmpty() && tiles.isEmpty() && removedTiles.isEmpty()) {
+    var header =
+        new Change.Header(
+            clusterId,
+            seats,
+            new Change.NextIds(nextTile, nextStream, nextDataset),
+            trim,
+            catalog ? cut : map.header().catalogCut(),
+            wishCut,
+            pressure);
+    if (header.equals(map.header())
+        && nodes.isEmpty()
+        && removedNodes.isEmpty()
+        && streams.isEmpty()
+        && tiles.isEmpty()
+        && removedTiles.isEmpty()) {
       return null;
     }
-    return new Change(cut, header, nodes, removedNodes, List.copyOf(streams.values()), datasets, removedDatasets, List.copyOf(tiles.values()), removedTiles);
+    return new Change(
+        cut,
+        header,
+        nodes,
+        removedNodes,
+        List.copyOf(streams.values()),
+        datasets,
+        removedDatasets,
+        List.copyOf(tiles.values()),
+        removedTiles);
   }
 }

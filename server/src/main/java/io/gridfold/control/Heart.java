@@ -34,20 +34,31 @@ public final class Heart {
   private boolean behind;
   private boolean caughtUp;
 
-  /** {@code othersCaughtUp} says whether this node's shares of the ledger and the buffer are whole. */
-  public Heart(Context context, Relays relays, Tiles tiles, TrafficSampler sampler, BooleanSupplier othersCaughtUp) {
+  /**
+   * {@code othersCaughtUp} says whether this node's shares of the ledger and the buffer are whole.
+   */
+  public Heart(
+      Context context,
+      Relays relays,
+      Tiles tiles,
+      TrafficSampler sampler,
+      BooleanSupplier othersCaughtUp) {
     this.context = context;
     this.relays = relays;
     this.tiles = tiles;
     this.sampler = sampler;
     this.othersCaughtUp = othersCaughtUp;
-    beater = new Pacer(context.loop(), () -> behind ? QUICK_NANOS : periodNanos(context), this::beat);
+    beater =
+        new Pacer(context.loop(), () -> behind ? QUICK_NANOS : periodNanos(context), this::beat);
     passer = new Pacer(context.loop(), () -> 2 * QUICK_NANOS, this::passOn);
-    freeGauge = context.env().meters().gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
+    freeGauge =
+        context.env().meters().gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
   }
 
   static long periodNanos(Context context) {
-    return Math.min(Math.max(context.map().nodes().size(), 10) * 10 * Tuning.MILLIS, context.tuning().downNanos() / 6);
+    return Math.min(
+        Math.max(context.map().nodes().size(), 10) * 10L * Tuning.MILLIS,
+        context.tuning().downNanos() / 6);
   }
 
   public void start() {
@@ -61,7 +72,11 @@ public final class Heart {
   }
 
   public void onLeafBeats(List<Heartbeat> beats) {
-    beats.forEach(beat -> toPassOn.merge(beat.node(), beat, (older, newer) -> older.loads() != null && newer.loads() == null ? older : newer));
+    beats.forEach(beat ->
+        toPassOn.merge(
+            beat.node(),
+            beat,
+            (older, newer) -> older.loads() != null && newer.loads() == null ? older : newer));
     passer.soon();
   }
 
@@ -70,15 +85,32 @@ public final class Heart {
     behind = !holdings.behind().isEmpty();
     caughtUp = caughtUp || (holdings.caughtUp() && othersCaughtUp.getAsBoolean());
     List<Holdings.Load> loads = null;
-    if (context.nowNanos() - loadsSentAtNanos >= Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS)) {
+    if (context.nowNanos() - loadsSentAtNanos
+        >= Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS)) {
       loadsSentAtNanos = context.nowNanos();
       loads = Holdings.loads(tiles);
-      context.loop().offload(context.env().io(), context.env().disk()::freeBytes, free -> {
-        freeBytes = free;
-        freeGauge.accept(free);
-      });
+      context
+          .loop()
+          .offload(
+              context.env().io(),
+              context.env().disk()::freeBytes,
+              free -> {
+                freeBytes = free;
+                freeGauge.accept(free);
+              });
     }
-    var beat = new Heartbeat(context.self(), context.view().incarnation(), ++sequence, context.view().cut(), caughtUp, holdings, freeBytes, context.env().wallClock().millis(), loads, sampler.take());
+    var beat =
+        new Heartbeat(
+            context.self(),
+            context.view().incarnation(),
+            ++sequence,
+            context.view().cut(),
+            caughtUp,
+            holdings,
+            freeBytes,
+            context.env().wallClock().millis(),
+            loads,
+            sampler.take());
     NodeId to = relays.isLeaf() ? relays.parent() : context.view().leader();
     if (to != null) {
       context.peers().send(to, new Heartbeats(List.of(beat), relays.isLeaf()));

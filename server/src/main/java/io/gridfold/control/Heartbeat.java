@@ -12,4 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param cut the cut whose map the holdings refer to
  * @param loads sent about once a second, and null between
  */
-public record Heartbeat(NodeId node, long incarnation, long sequence, long cut, boolean ready, Holdings holdings, long freeBytes, long wallMillis, @Nullable List<Holdings.Load> loads, List<TrafficSampler.Sample> samples) {}
+public record Heartbeat(
+    NodeId node,
+    long incarnation,
+    long sequence,
+    long cut,
+    boolean ready,
+    Holdings holdings,
+    long freeBytes,
+    long wallMillis,
+    @Nullable List<Holdings.Load> loads,
+    List<TrafficSampler.Sample> samples) {}

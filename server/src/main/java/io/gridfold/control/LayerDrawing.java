@@ -21,13 +21,26 @@ record LayerDrawing(List<Box> boxes, double heaviest) {
     for (boolean lon : new boolean[] {byLon, !byLon}) {
       ToIntFunction<Point> axis = lon ? Point::lonE7 : Point::latE7;
       var sorted = points.stream().sorted(Comparator.comparingInt(axis)).toList();
-      int low = lowCount(sorted, axis, (double) (tiles / 2) / tiles);
+      int low = lowCount(sorted, axis, Math.floor(tiles / 2.0) / tiles);
       if (low > 0) {
-        int split = (int) Math.ceilDiv((long) axis.applyAsInt(sorted.get(low - 1)) + axis.applyAsInt(sorted.get(low)), 2);
-        int lowTiles = Math.clamp(Math.round(tiles * weight(sorted.subList(0, low)) / weight(sorted)), 1, tiles - 1);
-        var below = of(side(world, lon, Integer.MIN_VALUE, split), sorted.subList(0, low), lowTiles);
-        var above = of(side(world, lon, split, Integer.MAX_VALUE), sorted.subList(low, sorted.size()), tiles - lowTiles);
-        return new LayerDrawing(Stream.concat(below.boxes.stream(), above.boxes.stream()).toList(), Math.max(below.heaviest, above.heaviest));
+        int split =
+            (int)
+                Math.ceilDiv(
+                    (long) axis.applyAsInt(sorted.get(low - 1)) + axis.applyAsInt(sorted.get(low)),
+                    2);
+        int lowTiles =
+            Math.clamp(
+                Math.round(tiles * weight(sorted.subList(0, low)) / weight(sorted)), 1, tiles - 1);
+        var below =
+            of(side(world, lon, Integer.MIN_VALUE, split), sorted.subList(0, low), lowTiles);
+        var above =
+            of(
+                side(world, lon, split, Integer.MAX_VALUE),
+                sorted.subList(low, sorted.size()),
+                tiles - lowTiles);
+        return new LayerDrawing(
+            Stream.concat(below.boxes.stream(), above.boxes.stream()).toList(),
+            Math.max(below.heaviest, above.heaviest));
       }
     }
     return of(world, points, 1);
@@ -38,18 +51,23 @@ record LayerDrawing(List<Box> boxes, double heaviest) {
   }
 
   private static Box side(Box box, boolean lon, int from, int until) {
-    return box.intersect(lon ? new Box(from, until, Integer.MIN_VALUE, Integer.MAX_VALUE, 0, Box.FOREVER) : new Box(Integer.MIN_VALUE, Integer.MAX_VALUE, from, until, 0, Box.FOREVER));
+    return box.intersect(
+        lon
+            ? new Box(from, until, Integer.MIN_VALUE, Integer.MAX_VALUE, 0, Box.FOREVER)
+            : new Box(Integer.MIN_VALUE, Integer.MAX_VALUE, from, until, 0, Box.FOREVER));
   }
 
   private static boolean isWide(List<Point> points) {
     var lons = points.stream().mapToLong(Point::lonE7).summaryStatistics();
     var lats = points.stream().mapToLong(Point::latE7).summaryStatistics();
-    return (lons.getMax() - lons.getMin()) * StrictMath.cos(Math.toRadians(lats.getAverage() / 1e7)) >= (double) (lats.getMax() - lats.getMin());
+    return (lons.getMax() - lons.getMin()) * StrictMath.cos(Math.toRadians(lats.getAverage() / 1e7))
+        >= (double) (lats.getMax() - lats.getMin());
   }
 
   /**
-   * How many points go below the line, or 0 if they all coincide. Among the lines that come close to
-   * the wanted share it takes the widest gap, which tends to run between cities, not through them.
+   * How many points go below the line, or 0 if they all coincide. Among the lines that come close
+   * to the wanted share it takes the widest gap, which tends to run between cities, not through
+   * them.
    */
   private static int lowCount(List<Point> sorted, ToIntFunction<Point> axis, double share) {
     double total = weight(sorted);

@@ -28,15 +28,28 @@ final class LayerSwitch implements Policy {
   LayerSwitch(Context context, Reports reports) {
     this.context = context;
     this.reports = reports;
-    splitsCounter = context.env().meters().counter("gridfold_tile_splits_total", "New layers of tiles that this node has proposed to put into service.");
+    splitsCounter =
+        context
+            .env()
+            .meters()
+            .counter(
+                "gridfold_tile_splits_total",
+                "New layers of tiles that this node has proposed to put into service.");
   }
 
   @Override
   public void plan(Draft draft) {
-    var layers = draft.map.tiles().stream().filter(Tile::isPlanned).collect(Collectors.groupingBy(tile -> tile.shape().layer(), TreeMap::new, Collectors.toList()));
+    var layers =
+        draft.map.tiles().stream()
+            .filter(Tile::isPlanned)
+            .collect(
+                Collectors.groupingBy(
+                    tile -> tile.shape().layer(), TreeMap::new, Collectors.toList()));
     seenAtNanos.keySet().retainAll(layers.keySet());
     layers.forEach((layer, tiles) -> {
-      boolean overdue = context.nowNanos() - seenAtNanos.computeIfAbsent(layer, _ -> context.nowNanos()) > context.tuning().retileNanos();
+      boolean overdue =
+          context.nowNanos() - seenAtNanos.computeIfAbsent(layer, _ -> context.nowNanos())
+              > context.tuning().retileNanos();
       if (!tiles.stream().allMatch(tile -> hasMajority(tile, draft.map::isUp))) {
         tiles.forEach(tile -> draft.removedTiles.add(tile.id()));
       } else if (tiles.stream().allMatch(tile -> isReady(tile, overdue))) {
@@ -47,7 +60,10 @@ final class LayerSwitch implements Policy {
 
   /** At first it waits for every replica that is up, so that no query has to. */
   private boolean isReady(Tile tile, boolean overdue) {
-    return hasMajority(tile, node -> reports.holds(node, tile)) && (overdue || tile.replicas().stream().allMatch(node -> !context.map().isUp(node) || reports.serves(node, tile)));
+    return hasMajority(tile, node -> reports.holds(node, tile))
+        && (overdue
+            || tile.replicas().stream()
+                .allMatch(node -> !context.map().isUp(node) || reports.serves(node, tile)));
   }
 
   private static boolean hasMajority(Tile tile, Predicate<NodeId> test) {
@@ -56,7 +72,11 @@ final class LayerSwitch implements Policy {
 
   private void takeOver(Draft draft, List<Tile> planned) {
     Box span = planned.getFirst().box();
-    for (Shape shape : draft.map.tiling(planned.getFirst().shape().dataset()).overlapping(Box.ALL.during(span.fromMillis(), span.untilMillis()))) {
+    for (Shape shape :
+        draft
+            .map
+            .tiling(planned.getFirst().shape().dataset())
+            .overlapping(Box.ALL.during(span.fromMillis(), span.untilMillis()))) {
       Tile tile = Objects.requireNonNull(draft.map.tile(shape.tile()));
       Box left = tile.box().during(tile.box().fromMillis(), span.fromMillis());
       if (tile.isPlanned()) {

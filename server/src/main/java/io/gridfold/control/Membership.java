@@ -58,7 +58,12 @@ final class Membership implements Policy {
       }
       Health health = health(node);
       if (health != node.health()) {
-        LOG.info("node {} is {}", node.id(), health == Health.GIVEN_UP ? "given up; its data will be copied to other nodes, if there are any" : health.name().toLowerCase(java.util.Locale.ROOT));
+        LOG.info(
+            "node {} is {}",
+            node.id(),
+            health == Health.GIVEN_UP
+                ? "given up; its data will be copied to other nodes, if there are any"
+                : health.name().toLowerCase(java.util.Locale.ROOT));
         draft.nodes.add(node.with(node.incarnation(), health, node.draining()));
       } else if (!node.isUp() && node.isLeaving()) {
         onDuty = onDuty != null ? onDuty : onDuty(draft.map, voters.get());
@@ -71,23 +76,31 @@ final class Membership implements Policy {
     joins.clear();
   }
 
-  /** The founders are in the map from the start, so that no data is ever placed on too few nodes. */
+  /**
+   * The founders are in the map from the start, so that no data is ever placed on too few nodes.
+   */
   private void found(Draft draft) {
     draft.clusterId = context.env().random().nextLong() | 1;
     draft.seats = new Seats(voters.get(), List.of(), draft.cut);
-    voters.get().forEach(id -> draft.nodes.add(new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false)));
+    voters
+        .get()
+        .forEach(id ->
+            draft.nodes.add(new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false)));
   }
 
   private boolean register(Draft draft, Join join) {
     NodeInfo node = join.node();
     NodeInfo before = draft.map.node(node.id());
-    if (before != null && (before.incarnation() > join.seenCut() || before.bootNonce() == node.bootNonce())) {
+    if (before != null
+        && (before.incarnation() > join.seenCut() || before.bootNonce() == node.bootNonce())) {
       return false;
     }
     draft.nodes.add(node.with(draft.cut, Health.UP, before != null && before.draining()));
     reports.heard(node.id());
     // What it synced for these in its last life may be gone, so no more of it may be committed.
-    draft.map.streams().stream().filter(stream -> stream.open() && stream.replicas().contains(node.id())).forEach(draft::close);
+    draft.map.streams().stream()
+        .filter(stream -> stream.open() && stream.replicas().contains(node.id()))
+        .forEach(draft::close);
     return true;
   }
 

@@ -34,7 +34,10 @@ final class Placement {
 
   private final Context context;
   private final Reports reports;
-  private final Map<NodeId, double[]> loads = new HashMap<>();
+
+  private record Loaded(NodeId node, Measure measure) {}
+
+  private final Map<Loaded, Double> loads = new HashMap<>();
 
   Placement(Context context, Reports reports) {
     this.context = context;
@@ -60,12 +63,12 @@ final class Placement {
 
   /** The cores that one replica of the tile takes. */
   double heat(Tile tile, Reports.Activity activity) {
-    return activity.rowsPerSecond() / context.tuning().tileRowsPerSecond() * CORES_PER_TILE + activity.queryCores() / tile.replicas().size();
+    return activity.rowsPerSecond() / context.tuning().tileRowsPerSecond() * CORES_PER_TILE
+        + activity.queryCores() / tile.replicas().size();
   }
 
   double load(NodeId node, Measure measure) {
-    double[] load = loads.get(node);
-    return load == null ? 0 : load[measure.ordinal()];
+    return loads.getOrDefault(new Loaded(node, measure), 0.0);
   }
 
   void addTile(NodeId node, double cores, long rows) {
@@ -74,7 +77,9 @@ final class Placement {
   }
 
   void addStream(StreamInfo stream) {
-    stream.replicas().forEach(node -> add(node, Measure.STREAMS, node.equals(stream.writer()) ? 3 : 1));
+    stream
+        .replicas()
+        .forEach(node -> add(node, Measure.STREAMS, node.equals(stream.writer()) ? 3 : 1));
   }
 
   boolean isFit(NodeInfo node) {
@@ -82,7 +87,8 @@ final class Placement {
   }
 
   boolean isFull(NodeId node) {
-    return reports.last(node) instanceof Heartbeat beat && beat.freeBytes() < context.tuning().reserveBytes();
+    return reports.last(node) instanceof Heartbeat beat
+        && beat.freeBytes() < context.tuning().reserveBytes();
   }
 
   /** The best fit node to stand beside these, or null. */
@@ -90,11 +96,15 @@ final class Placement {
     return best(beside, node -> isFit(node) && allowed.test(node.id()), measure);
   }
 
-  /** Fills a new replica set. Where fit nodes are too few, it takes others, which join in when they can. */
+  /**
+   * Fills a new replica set. Where fit nodes are too few, it takes others, which join in when they
+   * can.
+   */
   List<NodeId> fill(List<NodeId> start, Measure measure) {
     var set = new ArrayList<>(start);
     int copies = copies(context.map());
-    for (NodeId node; set.size() < copies && (node = best(set, info -> !info.draining(), measure)) != null; ) {
+    for (NodeId node;
+        set.size() < copies && (node = best(set, info -> !info.draining(), measure)) != null; ) {
       set.add(node);
     }
     return set;
@@ -103,17 +113,32 @@ final class Placement {
   /** Orders replica sets as {@link #fill} prefers them. */
   int quality(List<NodeId> set) {
     var staying = set.stream().map(this::info).filter(node -> !node.isLeaving()).toList();
-    return 1_000 * staying.size() + 100 * machines(set) + 10 * (int) staying.stream().filter(this::isFit).count() + (int) staying.stream().map(NodeInfo::zone).distinct().count();
+    return 1_000 * staying.size()
+        + 100 * machines(set)
+        + 10 * (int) staying.stream().filter(this::isFit).count()
+        + (int) staying.stream().map(NodeInfo::zone).distinct().count();
   }
 
   /** How many machines the set's staying nodes span. */
   int machines(List<NodeId> set) {
-    return (int) set.stream().map(this::info).filter(node -> !node.isLeaving()).map(NodeInfo::machine).distinct().count();
+    return (int)
+        set.stream()
+            .map(this::info)
+            .filter(node -> !node.isLeaving())
+            .map(NodeInfo::machine)
+            .distinct()
+            .count();
   }
 
   /** Orders sets by how many machines they span, and then zones, up to three of each. */
   int spread(List<NodeId> set) {
-    long zones = set.stream().map(this::info).filter(node -> !node.isLeaving()).map(NodeInfo::zone).distinct().count();
+    long zones =
+        set.stream()
+            .map(this::info)
+            .filter(node -> !node.isLeaving())
+            .map(NodeInfo::zone)
+            .distinct()
+            .count();
     return 10 * Math.min(machines(set), COPIES) + (int) Math.min(zones, COPIES);
   }
 
@@ -122,7 +147,7 @@ final class Placement {
   }
 
   private void add(NodeId node, Measure measure, double amount) {
-    loads.computeIfAbsent(node, _ -> new double[Measure.values().length])[measure.ordinal()] += amount;
+    loads.merge(new Loaded(node, measure), amount, Double::sum);
   }
 
   private @Nullable NodeId best(List<NodeId> beside, Predicate<NodeInfo> allowed, Measure measure) {
@@ -136,7 +161,9 @@ final class Placement {
       }
       int rank = (node.isLeaving() ? 16 : 0) + (node.isUp() ? 0 : 4) + (isFull(node.id()) ? 2 : 0);
       for (NodeInfo other : others) {
-        rank |= (other.machine().equals(node.machine()) ? 8 : 0) | (other.zone().equals(node.zone()) ? 1 : 0);
+        rank |=
+            (other.machine().equals(node.machine()) ? 8 : 0)
+                | (other.zone().equals(node.zone()) ? 1 : 0);
       }
       // Among idle nodes, the emptiest: that is what spreads history over all the disks.
       double load = load(node.id(), measure) + load(node.id(), Measure.ROWS) * 1e-15;

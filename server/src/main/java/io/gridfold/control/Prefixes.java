@@ -26,22 +26,35 @@ final class Prefixes implements Policy {
   @Override
   public void plan(Draft draft) {
     var placement = new Placement(context, reports);
-    long writers = draft.map.nodes().stream().filter(node -> node.isUp() && !node.draining()).count();
-    long wanted = Math.min(writers, Math.max(Placement.COPIES, (long) Math.ceil(traffic.rowsPerSecond() / context.tuning().prefixRowsPerSecond())));
+    long writers =
+        draft.map.nodes().stream().filter(node -> node.isUp() && !node.draining()).count();
+    long wanted =
+        Math.min(
+            writers,
+            Math.max(
+                Placement.COPIES,
+                (long)
+                    Math.ceil(traffic.rowsPerSecond() / context.tuning().prefixRowsPerSecond())));
     var kept = new ArrayList<StreamInfo>();
     for (StreamInfo stream : draft.map.streams()) {
       if (!stream.open()) {
         mend(draft, stream, placement);
-      } else if (!isSound(stream, placement) || (traffic.isSettled() && kept.size() >= 2 * wanted)) {
+      } else if (!isSound(stream, placement)
+          || (traffic.isSettled() && kept.size() >= 2 * wanted)) {
         draft.close(stream);
       } else {
         kept.add(stream);
       }
     }
-    var writing = kept.stream().map(StreamInfo::writer).collect(Collectors.toCollection(ArrayList::new));
+    var writing =
+        kept.stream().map(StreamInfo::writer).collect(Collectors.toCollection(ArrayList::new));
     while (writing.size() < wanted) {
       // Beside the last two writers, so that one machine never has them all.
-      NodeId writer = placement.next(writing.subList(Math.max(0, writing.size() - 2), writing.size()), node -> !writing.contains(node), Placement.Measure.STREAMS);
+      NodeId writer =
+          placement.next(
+              writing.subList(Math.max(0, writing.size() - 2), writing.size()),
+              node -> !writing.contains(node),
+              Placement.Measure.STREAMS);
       if (writer == null) {
         break;
       }
@@ -53,14 +66,27 @@ final class Prefixes implements Policy {
   }
 
   private boolean isSound(StreamInfo stream, Placement placement) {
-    return placement.isFit(placement.info(stream.writer())) && placement.quality(stream.replicas()) >= placement.quality(placement.fill(List.of(stream.writer()), Placement.Measure.STREAMS));
+    return placement.isFit(placement.info(stream.writer()))
+        && placement.quality(stream.replicas())
+            >= placement.quality(
+                placement.fill(List.of(stream.writer()), Placement.Measure.STREAMS));
   }
 
   private static void mend(Draft draft, StreamInfo stream, Placement placement) {
-    var staying = stream.replicas().stream().filter(node -> !placement.info(node).isLeaving()).toList();
-    NodeId added = staying.size() >= Placement.COPIES ? null : placement.next(staying, node -> !stream.replicas().contains(node), Placement.Measure.STREAMS);
+    var staying =
+        stream.replicas().stream().filter(node -> !placement.info(node).isLeaving()).toList();
+    NodeId added =
+        staying.size() >= Placement.COPIES
+            ? null
+            : placement.next(
+                staying, node -> !stream.replicas().contains(node), Placement.Measure.STREAMS);
     if (added != null) {
-      draft.streams.put(stream.id(), new StreamInfo(stream.id(), Stream.concat(stream.replicas().stream(), Stream.of(added)).toList(), false));
+      draft.streams.put(
+          stream.id(),
+          new StreamInfo(
+              stream.id(),
+              Stream.concat(stream.replicas().stream(), Stream.of(added)).toList(),
+              false));
     }
   }
 }

@@ -34,7 +34,13 @@ final class Replicas implements Policy {
   Replicas(Context context, Reports reports) {
     this.context = context;
     this.reports = reports;
-    movesCounter = context.env().meters().counter("gridfold_tile_moves_total", "Incoming replicas that this node has proposed to put into service.");
+    movesCounter =
+        context
+            .env()
+            .meters()
+            .counter(
+                "gridfold_tile_moves_total",
+                "Incoming replicas that this node has proposed to put into service.");
   }
 
   @Override
@@ -62,18 +68,35 @@ final class Replicas implements Policy {
     private Plan(Draft draft) {
       this.draft = draft;
       copies = Placement.copies(draft.map);
-      bestSpread = placement.spread(draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList());
-      draft.map.tiles().forEach(tile -> tile.incoming().forEach(node -> incoming.merge(node, 1, Integer::sum)));
+      bestSpread =
+          placement.spread(
+              draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList());
+      draft
+          .map
+          .tiles()
+          .forEach(tile -> tile.incoming().forEach(node -> incoming.merge(node, 1, Integer::sum)));
     }
 
     Measure measure(Tile tile) {
-      return placement.heat(tile, reports.activity(tile)) > WARM_CORES ? Measure.HEAT : Measure.ROWS;
+      return placement.heat(tile, reports.activity(tile)) > WARM_CORES
+          ? Measure.HEAT
+          : Measure.ROWS;
     }
 
     /** The best node to stand beside these replicas of the tile, if it can take a copy now. */
     @Nullable NodeId candidate(Tile tile, List<NodeId> beside) {
-      NodeId node = placement.next(beside, other -> !tile.replicas().contains(other) && incoming.getOrDefault(other, 0) < INCOMING_PER_NODE, measure(tile));
-      return node == null || placement.spread(with(beside, node)) < Math.min(bestSpread / 10, placement.machines(beside) + 1) * 10 ? null : node;
+      NodeId node =
+          placement.next(
+              beside,
+              other ->
+                  !tile.replicas().contains(other)
+                      && incoming.getOrDefault(other, 0) < INCOMING_PER_NODE,
+              measure(tile));
+      return node == null
+              || placement.spread(with(beside, node))
+                  < Math.min(bestSpread / 10, placement.machines(beside) + 1) * 10
+          ? null
+          : node;
     }
 
     void addIncoming(Tile tile, NodeId node) {
@@ -94,11 +117,14 @@ final class Replicas implements Policy {
         }
         return;
       }
-      var staying = tile.replicas().stream().filter(node -> !placement.info(node).isLeaving()).toList();
+      var staying =
+          tile.replicas().stream().filter(node -> !placement.info(node).isLeaving()).toList();
       int wanted = wanted(tile, staying.size());
       if (staying.size() < wanted || placement.spread(staying) < bestSpread) {
         NodeId node = candidate(tile, staying);
-        if (node != null && (staying.size() < wanted || placement.spread(with(staying, node)) > placement.spread(staying))) {
+        if (node != null
+            && (staying.size() < wanted
+                || placement.spread(with(staying, node)) > placement.spread(staying))) {
           addIncoming(tile, node);
           return;
         }
@@ -118,7 +144,13 @@ final class Replicas implements Policy {
 
     private void dropWorst(Tile tile) {
       Measure measure = measure(tile);
-      NodeId worst = Collections.max(tile.replicas(), Comparator.comparing((NodeId node) -> placement.info(node).isLeaving()).thenComparing(node -> placement.spread(without(tile.replicas(), node))).thenComparing(node -> !placement.isFit(placement.info(node))).thenComparing(node -> placement.load(node, measure)));
+      NodeId worst =
+          Collections.max(
+              tile.replicas(),
+              Comparator.comparing((NodeId node) -> placement.info(node).isLeaving())
+                  .thenComparingInt(node -> placement.spread(without(tile.replicas(), node)))
+                  .thenComparing(node -> !placement.isFit(placement.info(node)))
+                  .thenComparingDouble(node -> placement.load(node, measure)));
       List<NodeId> rest = without(tile.replicas(), worst);
       if (rest.stream().filter(node -> reports.serves(node, tile)).count() >= copies) {
         Reports.Activity activity = reports.activity(tile);

@@ -33,6 +33,7 @@ final class Reports {
   private final Context context;
   private final Map<NodeId, Known> nodes = new HashMap<>();
   private final Map<NodeId, Known> withBehind = new LinkedHashMap<>();
+
   /** A clock that stands still while this node does, so that its own pause blames nobody. */
   private long watchedNanos;
 
@@ -48,11 +49,14 @@ final class Reports {
 
   /** Takes a heartbeat, and says whether it is news. */
   boolean take(Heartbeat beat) {
-    if (!(context.map().node(beat.node()) instanceof NodeInfo info) || info.incarnation() != beat.incarnation()) {
+    if (!(context.map().node(beat.node()) instanceof NodeInfo info)
+        || info.incarnation() != beat.incarnation()) {
       return false;
     }
     Known known = known(beat.node());
-    if (known.beat != null && known.beat.incarnation() == beat.incarnation() && known.beat.sequence() >= beat.sequence()) {
+    if (known.beat != null
+        && known.beat.incarnation() == beat.incarnation()
+        && known.beat.sequence() >= beat.sequence()) {
       return false;
     }
     known.beat = beat;
@@ -79,13 +83,23 @@ final class Reports {
   /** The last heartbeat of the node's present start. */
   @Nullable Heartbeat last(NodeId node) {
     Known known = nodes.get(node);
-    return known != null && known.beat != null && context.map().node(node) instanceof NodeInfo info && info.incarnation() == known.beat.incarnation() ? known.beat : null;
+    return known != null
+            && known.beat != null
+            && context.map().node(node) instanceof NodeInfo info
+            && info.incarnation() == known.beat.incarnation()
+        ? known.beat
+        : null;
   }
 
   /** Whether the node has lately said that its files and the buffer hold all of the tile. */
   boolean holds(NodeId node, Tile tile) {
     Heartbeat beat = last(node);
-    return beat != null && context.map().isUp(node) && silentNanos(node) < context.tuning().downNanos() / 2 && beat.cut() >= tile.placedAt() && beat.holdings().durableThrough() >= context.view().trim() && !known(node).lacking.contains(tile.id());
+    return beat != null
+        && context.map().isUp(node)
+        && silentNanos(node) < context.tuning().downNanos() / 2
+        && beat.cut() >= tile.placedAt()
+        && beat.holdings().durableThrough() >= context.view().trim()
+        && !known(node).lacking.contains(tile.id());
   }
 
   /** Whether it also keeps up with the cuts. */
@@ -101,7 +115,10 @@ final class Reports {
         continue;
       }
       for (int id : entry.getValue().behind) {
-        if (context.map().tile(id) instanceof Tile tile && !tile.isPlanned() && tile.replicas().contains(entry.getKey()) && behind.merge(id, 1, Integer::sum) >= Seats.majority(tile.replicas().size())) {
+        if (context.map().tile(id) instanceof Tile tile
+            && !tile.isPlanned()
+            && tile.replicas().contains(entry.getKey())
+            && behind.merge(id, 1, Integer::sum) >= Seats.majority(tile.replicas().size())) {
           return true;
         }
       }
@@ -131,19 +148,30 @@ final class Reports {
   }
 
   private Known known(NodeId node) {
-    return nodes.computeIfAbsent(node, _ -> {
-      var known = new Known();
-      known.heardAtNanos = watchedNanos;
-      return known;
-    });
+    return nodes.computeIfAbsent(
+        node,
+        _ -> {
+          var known = new Known();
+          known.heardAtNanos = watchedNanos;
+          return known;
+        });
   }
 
   private Map<Integer, Activity> activity(Known known, List<Holdings.Load> loads) {
-    double nanos = Math.max(context.nowNanos() - known.loadsAtNanos, context.tuning().retileNanos() / 20);
+    double nanos =
+        Math.max(context.nowNanos() - known.loadsAtNanos, context.tuning().retileNanos() / 20);
     var activity = new LinkedHashMap<Integer, Activity>();
     for (Holdings.Load load : loads) {
       Activity before = known.activity.get(load.tile());
-      activity.put(load.tile(), before == null ? new Activity(load, 0, 0) : new Activity(load, smooth(before.rowsPerSecond, (load.rows() - before.load.rows()) * 1e9 / nanos), smooth(before.queryCores, (load.queryNanos() - before.load.queryNanos()) / nanos)));
+      activity.put(
+          load.tile(),
+          before == null
+              ? new Activity(load, 0, 0)
+              : new Activity(
+                  load,
+                  smooth(before.rowsPerSecond, (load.rows() - before.load.rows()) * 1e9 / nanos),
+                  smooth(
+                      before.queryCores, (load.queryNanos() - before.load.queryNanos()) / nanos)));
     }
     return activity;
   }

@@ -19,17 +19,27 @@ final class Retention implements Policy {
   }
 
   /**
-   * The earliest time that any seat's clock shows, so that one clock that jumps ahead drops nothing.
-   * It is 0 until a majority has been heard.
+   * The earliest time that any seat's clock shows, so that one clock that jumps ahead drops
+   * nothing. It is 0 until a majority has been heard.
    */
   static long nowMillis(Context context, Reports reports) {
     List<NodeId> seats = context.map().header().seats().current();
-    long[] clocks = seats.stream().filter(context.map()::isUp).map(reports::last).filter(Objects::nonNull).mapToLong(Heartbeat::wallMillis).sorted().toArray();
+    long[] clocks =
+        seats.stream()
+            .filter(context.map()::isUp)
+            .map(reports::last)
+            .filter(Objects::nonNull)
+            .mapToLong(Heartbeat::wallMillis)
+            .sorted()
+            .toArray();
     return clocks.length < Seats.majority(seats.size()) ? 0 : clocks[0];
   }
 
   static void set(Draft draft, Dataset dataset, long retentionMillis, long nowMillis) {
-    long horizon = retentionMillis == 0 ? dataset.horizonMillis() : Math.max(dataset.horizonMillis(), nowMillis - retentionMillis);
+    long horizon =
+        retentionMillis == 0
+            ? dataset.horizonMillis()
+            : Math.max(dataset.horizonMillis(), nowMillis - retentionMillis);
     draft.datasets.add(new Dataset(dataset.id(), dataset.name(), retentionMillis, horizon));
     for (Shape shape : draft.map.tiling(dataset.id()).shapes()) {
       if (shape.box().untilMillis() <= horizon) {
@@ -43,7 +53,8 @@ final class Retention implements Policy {
     long nowMillis = nowMillis(context, reports);
     for (Dataset dataset : draft.map.datasets()) {
       long stepMillis = Math.clamp(dataset.retentionMillis() / 100, 1_000, 600_000);
-      if (dataset.retentionMillis() > 0 && nowMillis - dataset.retentionMillis() - dataset.horizonMillis() >= stepMillis) {
+      if (dataset.retentionMillis() > 0
+          && nowMillis - dataset.retentionMillis() - dataset.horizonMillis() >= stepMillis) {
         set(draft, dataset, dataset.retentionMillis(), nowMillis);
       }
     }

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plans a new layer of tiles for a dataset when its busiest layer is uneven, too coarse, too fine or
- * too large. The new layer takes over from some time on, and history stays where it is.
+ * Plans a new layer of tiles for a dataset when its busiest layer is uneven, too coarse, too fine
+ * or too large. The new layer takes over from some time on, and history stays where it is.
  */
 final class Retiler implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Retiler.class);
@@ -48,7 +48,8 @@ final class Retiler implements Policy {
     for (int dataset : traffic.datasets()) {
       if (draft.map.dataset(dataset) != null && !nextLookNanos.containsKey(dataset)) {
         boolean busy = look(draft, dataset);
-        nextLookNanos.put(dataset, context.nowNanos() + context.tuning().retileNanos() / (busy ? 1 : 10));
+        nextLookNanos.put(
+            dataset, context.nowNanos() + context.tuning().retileNanos() / (busy ? 1 : 10));
         if (busy) {
           return;
         }
@@ -63,25 +64,42 @@ final class Retiler implements Policy {
       return false;
     }
     int most = mostTiles();
-    Map<Shape, List<Point>> byTile = busiestLayer(tiling, traffic.points(dataset, Math.max(2_048, 48 * Math.min(most, wantedTiles(traffic.rowsPerSecond(dataset))))));
+    Map<Shape, List<Point>> byTile =
+        busiestLayer(
+            tiling,
+            traffic.points(
+                dataset,
+                Math.max(2_048, 48 * Math.min(most, wantedTiles(traffic.rowsPerSecond(dataset))))));
     if (byTile.isEmpty()) {
       return false;
     }
     Shape any = byTile.keySet().iterator().next();
-    var layer = tiling.shapes().stream().filter(shape -> shape.layer() == any.layer()).map(this::tile).toList();
-    var rows = layer.stream().mapToLong(tile -> reports.activity(tile).load().rows()).summaryStatistics();
-    int count = Math.min(most, wantedTiles(byTile.values().stream().mapToDouble(LayerDrawing::weight).sum()));
+    var layer =
+        tiling.shapes().stream()
+            .filter(shape -> shape.layer() == any.layer())
+            .map(this::tile)
+            .toList();
+    var rows =
+        layer.stream().mapToLong(tile -> reports.activity(tile).load().rows()).summaryStatistics();
+    int count =
+        Math.min(
+            most, wantedTiles(byTile.values().stream().mapToDouble(LayerDrawing::weight).sum()));
     byTile.replaceAll(this::weighQueries);
     var points = byTile.values().stream().flatMap(List::stream).toList();
-    double heaviest = byTile.values().stream().mapToDouble(LayerDrawing::weight).max().orElseThrow();
-    boolean uneven = points.size() >= 8 * count && heaviest > UNEVEN * LayerDrawing.weight(points) / count;
+    double heaviest =
+        byTile.values().stream().mapToDouble(LayerDrawing::weight).max().orElseThrow();
+    boolean uneven =
+        points.size() >= 8 * count && heaviest > UNEVEN * LayerDrawing.weight(points) / count;
     boolean large = rows.getMax() > context.tuning().tileMaxRows();
     boolean fine = traffic.isSettled() && layer.size() > TOO_FINE * count;
     if (!uneven && !large && !fine) {
       return false;
     }
     Box span = any.box();
-    long from = !large && !fine && rows.getSum() < context.tuning().tileMaxRows() / 32 ? span.fromMillis() : Math.max(span.fromMillis(), takeOverMillis(dataset, span));
+    long from =
+        !large && !fine && rows.getSum() < context.tuning().tileMaxRows() / 32
+            ? span.fromMillis()
+            : Math.max(span.fromMillis(), takeOverMillis(dataset, span));
     if (from == span.fromMillis() && large) {
       // All the rows move, so only more tiles make them smaller.
       count = Math.max(count, Math.min(2 * layer.size(), 4 * most));
@@ -89,14 +107,23 @@ final class Retiler implements Policy {
     var drawing = LayerDrawing.of(Box.ALL.during(from, span.untilMillis()), points, count);
     boolean better = drawing.heaviest() * WORTHWHILE < heaviest;
     if (from < span.untilMillis() && (better || ((large || fine) && from > span.fromMillis()))) {
-      LOG.info("planning {} tiles for dataset {} from time {} on, in place of {}", drawing.boxes().size(), Objects.requireNonNull(draft.map.dataset(dataset)).name(), from, layer.size());
+      LOG.info(
+          "planning {} tiles for dataset {} from time {} on, in place of {}",
+          drawing.boxes().size(),
+          Objects.requireNonNull(draft.map.dataset(dataset)).name(),
+          from,
+          layer.size());
       var placement = new Placement(context, reports);
-      draft.addLayer(dataset, Tile.Stage.PLANNED, drawing.boxes(), () -> {
-        List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
-        // Counted high, since much of the heat that the old layer has now will leave it.
-        replicas.forEach(node -> placement.addTile(node, 8 * Placement.CORES_PER_TILE, 0));
-        return replicas;
-      });
+      draft.addLayer(
+          dataset,
+          Tile.Stage.PLANNED,
+          drawing.boxes(),
+          () -> {
+            List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
+            // Counted high, since much of the heat that the old layer has now will leave it.
+            replicas.forEach(node -> placement.addTile(node, 8 * Placement.CORES_PER_TILE, 0));
+            return replicas;
+          });
     }
     return true;
   }
@@ -107,7 +134,12 @@ final class Retiler implements Policy {
 
   /** More tiles than cores add messages and no speed. */
   private int mostTiles() {
-    return Math.max(4, context.map().nodes().stream().filter(NodeInfo::isUp).mapToInt(node -> Math.min(node.cores(), 8)).sum());
+    return Math.max(
+        4,
+        context.map().nodes().stream()
+            .filter(NodeInfo::isUp)
+            .mapToInt(node -> Math.min(node.cores(), 8))
+            .sum());
   }
 
   private Tile tile(Shape shape) {
@@ -120,35 +152,56 @@ final class Retiler implements Policy {
     points.forEach(point -> rows.add("", point.timeMillis(), point.latE7(), point.lonE7(), 0));
     var byTile = new LinkedHashMap<Shape, List<Point>>();
     var byLayer = new TreeMap<Integer, Double>();
-    tiling.route(rows.build(), (place, row) -> {
-      Shape shape = tiling.shapes().get(place);
-      byTile.computeIfAbsent(shape, _ -> new ArrayList<>()).add(points.get(row));
-      byLayer.merge(shape.layer(), points.get(row).weight(), Double::sum);
-    });
-    int busiest = byLayer.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey).orElse(0);
+    tiling.route(
+        rows.build(),
+        (place, row) -> {
+          Shape shape = tiling.shapes().get(place);
+          byTile.computeIfAbsent(shape, _ -> new ArrayList<>()).add(points.get(row));
+          byLayer.merge(shape.layer(), points.get(row).weight(), Double::sum);
+        });
+    int busiest =
+        byLayer.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse(0);
     byTile.keySet().removeIf(shape -> shape.layer() != busiest);
     return byTile;
   }
 
   /** Makes a tile's points heavier by the time that its queries take, up to double. */
   private List<Point> weighQueries(Shape shape, List<Point> points) {
-    double writeCores = LayerDrawing.weight(points) / context.tuning().tileRowsPerSecond() * Placement.CORES_PER_TILE * Placement.COPIES;
+    double writeCores =
+        LayerDrawing.weight(points)
+            / context.tuning().tileRowsPerSecond()
+            * Placement.CORES_PER_TILE
+            * Placement.COPIES;
     double factor = 1 + Math.min(1, reports.activity(tile(shape)).queryCores() / writeCores / 4);
-    return points.stream().map(point -> new Point(point.lonE7(), point.latE7(), point.timeMillis(), point.weight() * factor)).toList();
+    return points.stream()
+        .map(point ->
+            new Point(point.lonE7(), point.latE7(), point.timeMillis(), point.weight() * factor))
+        .toList();
   }
 
   /**
-   * For rows that come in time order, just ahead of them, so that few must be handed over. Otherwise
-   * their median, which halves the layer.
+   * For rows that come in time order, just ahead of them, so that few must be handed over.
+   * Otherwise their median, which halves the layer.
    */
   private long takeOverMillis(int dataset, Box span) {
-    long[] times = traffic.points(dataset, 1_024).stream().mapToLong(Point::timeMillis).filter(time -> time >= span.fromMillis() && time < span.untilMillis()).toArray();
+    long[] times =
+        traffic.points(dataset, 1_024).stream()
+            .mapToLong(Point::timeMillis)
+            .filter(time -> time >= span.fromMillis() && time < span.untilMillis())
+            .toArray();
     int count = times.length;
     if (count < 4) {
       return span.untilMillis();
     }
-    boolean advancing = quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
-    return advancing ? quantile(times, count * 3 / 4, count, 0.8) + context.tuning().retileNanos() / 5 / Tuning.MILLIS : quantile(times, 0, count, 0.5);
+    boolean advancing =
+        quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
+    return advancing
+        ? quantile(times, count * 3 / 4, count, 0.8)
+            + context.tuning().retileNanos() / 5 / Tuning.MILLIS
+        : quantile(times, 0, count, 0.5);
   }
 
   private static long quantile(long[] values, int from, int until, double share) {

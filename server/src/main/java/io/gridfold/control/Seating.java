@@ -1,5 +1,7 @@
 package io.gridfold.control;
 
+import static io.gridfold.control.Replicas.with;
+
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
@@ -10,13 +12,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import static io.gridfold.control.Replicas.with;
 
 /**
- * Keeps the ledger on three staying nodes of distinct machines. Raft's voters change first. The seats
- * of the fresh-cut rounds then follow in two steps, the second once both the old and the new know
- * the first, so that a node that still asks the old seats learns of the new.
+ * Keeps the ledger on three staying nodes of distinct machines. Raft's voters change first. The
+ * seats of the fresh-cut rounds then follow in two steps, the second once both the old and the new
+ * know the first, so that a node that still asks the old seats learns of the new.
  */
 final class Seating implements Policy {
   private final Context context;
@@ -41,9 +41,12 @@ final class Seating implements Policy {
       if (context.ledger().freshness().confirmedCut() >= seats.changedAt()) {
         draft.seats = new Seats(seats.next(), List.of(), draft.cut);
       }
-    } else if (now.size() <= Placement.COPIES && known.size() == now.size() && !same(now, seats.current())) {
+    } else if (now.size() <= Placement.COPIES
+        && known.size() == now.size()
+        && !same(now, seats.current())) {
       draft.seats = new Seats(seats.current(), now, draft.cut);
-    } else {
+    } else if (seats.current().size() > 1) {
+      // A lone founder keeps its ledger to itself: with an empty disk it would found another.
       choose(known);
       if (!target.isEmpty() && !same(target, now)) {
         consensus.seat(target);
@@ -53,17 +56,39 @@ final class Seating implements Policy {
 
   private void choose(List<NodeId> now) {
     var placement = new Placement(context, reports);
-    boolean underWay = !target.isEmpty() && !same(target, now) && target.stream().allMatch(node -> context.map().node(node) instanceof NodeInfo info && !info.isLeaving() && (info.isUp() || now.contains(node)));
+    boolean underWay =
+        !target.isEmpty()
+            && !same(target, now)
+            && target.stream()
+                .allMatch(node ->
+                    context.map().node(node) instanceof NodeInfo info
+                        && !info.isLeaving()
+                        && (info.isUp() || now.contains(node)));
     if (underWay) {
       return;
     }
     var chosen = new ArrayList<NodeId>();
     // Sitting members first, this one before the others, as long as each adds to the spread.
-    var staying = now.stream().filter(node -> !placement.info(node).isLeaving()).sorted(Comparator.comparing((NodeId node) -> !node.equals(context.self())).thenComparing(node -> !context.map().isUp(node))).collect(Collectors.toCollection(ArrayList::new));
+    var staying =
+        now.stream()
+            .filter(node -> !placement.info(node).isLeaving())
+            .sorted(
+                Comparator.comparing((NodeId node) -> !node.equals(context.self()))
+                    .thenComparing(node -> !context.map().isUp(node)))
+            .collect(Collectors.toCollection(ArrayList::new));
     while (chosen.size() < Placement.COPIES) {
-      NodeId sitting = staying.stream().max(Comparator.comparingInt(node -> placement.spread(with(chosen, node)))).orElse(null);
+      NodeId sitting =
+          staying.stream()
+              .max(Comparator.comparingInt(node -> placement.spread(with(chosen, node))))
+              .orElse(null);
       NodeId other = placement.next(chosen, node -> !now.contains(node), Placement.Measure.HEAT);
-      NodeId next = other != null && (sitting == null || placement.spread(with(chosen, other)) > placement.spread(with(chosen, sitting))) ? other : sitting;
+      NodeId next =
+          other != null
+                  && (sitting == null
+                      || placement.spread(with(chosen, other))
+                          > placement.spread(with(chosen, sitting)))
+              ? other
+              : sitting;
       if (next == null) {
         target = List.of();
         return;

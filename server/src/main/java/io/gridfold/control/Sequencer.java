@@ -66,7 +66,13 @@ public final class Sequencer {
       return;
     }
     switch (message) {
-      case LeaderMessage.Report report -> report.chunks().forEach(chunk -> reported.computeIfAbsent(chunk.key().stream(), _ -> new TreeMap<>()).put(chunk.key().index(), chunk));
+      case LeaderMessage.Report report ->
+          report
+              .chunks()
+              .forEach(chunk ->
+                  reported
+                      .computeIfAbsent(chunk.key().stream(), _ -> new TreeMap<>())
+                      .put(chunk.key().index(), chunk));
       case LeaderMessage.Join join -> controller.onJoin(join);
       case LeaderMessage.Wish wish -> controller.onWish(wish);
     }
@@ -84,14 +90,33 @@ public final class Sequencer {
 
   public void onAskStatus(NodeId from, AskStatus ask) {
     if (controller != null) {
-      context.peers().send(from, new TellStatus(ask.call(), new StatusPage(context, controller.reports, voters).build(from, true)));
+      context
+          .peers()
+          .send(
+              from,
+              new TellStatus(
+                  ask.call(),
+                  new StatusPage(context, controller.reports, voters).build(from, true)));
     }
   }
 
   /** Gives the leader's account of the cluster, or failing that, this node's map alone. */
   public void status(Consumer<ClusterStatus> then) {
     NodeId leader = context.view().leader();
-    context.peers().call(leader == null ? context.self() : leader, AskStatus::new, TellStatus.class, Tuning.SECONDS, Peers.GiveUp.AT_TIMEOUT, reply -> then.accept(reply != null ? reply.status() : new StatusPage(context, new Reports(context), voters).build(context.self(), false)));
+    context
+        .peers()
+        .call(
+            leader == null ? context.self() : leader,
+            AskStatus::new,
+            TellStatus.class,
+            Tuning.SECONDS,
+            Peers.GiveUp.AT_TIMEOUT,
+            reply ->
+                then.accept(
+                    reply != null
+                        ? reply.status()
+                        : new StatusPage(context, new Reports(context), voters)
+                            .build(context.self(), false)));
   }
 
   private void wake() {
@@ -118,28 +143,35 @@ public final class Sequencer {
       return;
     }
     proposing = true;
-    context.loop().after(consensus.propose(Wire.encode(new Entry(context.self(), chunks, change))), _ -> {
-      proposing = false;
-      if (controller != null && (controller.isDue() || !nextChunks().isEmpty())) {
-        wake();
-      }
-    });
+    context
+        .loop()
+        .after(
+            consensus.propose(Wire.encode(new Entry(context.self(), chunks, change))),
+            _ -> {
+              proposing = false;
+              if (controller != null && (controller.isDue() || !nextChunks().isEmpty())) {
+                wake();
+              }
+            });
   }
 
   /** The reported chunks that come next in open streams. */
   private List<ChunkRef> nextChunks() {
     var chunks = new ArrayList<ChunkRef>();
-    reported.entrySet().removeIf(entry -> {
-      if (!(context.map().stream(entry.getKey()) instanceof StreamInfo stream && stream.open())) {
-        return true;
-      }
-      long next = context.cuts().progress(stream.id()).length();
-      entry.getValue().headMap(next).clear();
-      for (ChunkRef chunk; (chunk = entry.getValue().get(next)) != null; next++) {
-        chunks.add(chunk);
-      }
-      return entry.getValue().isEmpty();
-    });
+    reported
+        .entrySet()
+        .removeIf(entry -> {
+          if (!(context.map().stream(entry.getKey()) instanceof StreamInfo stream
+              && stream.open())) {
+            return true;
+          }
+          long next = context.cuts().progress(stream.id()).length();
+          entry.getValue().headMap(next).clear();
+          for (ChunkRef chunk; (chunk = entry.getValue().get(next)) != null; next++) {
+            chunks.add(chunk);
+          }
+          return entry.getValue().isEmpty();
+        });
     return chunks;
   }
 }

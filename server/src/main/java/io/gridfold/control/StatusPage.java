@@ -38,30 +38,92 @@ final class StatusPage {
 
   ClusterStatus build(NodeId asker, boolean fresh) {
     Set<NodeId> onDuty = Membership.onDuty(map, voters);
-    var nodes = map.nodes().stream().sorted(Comparator.comparing(NodeInfo::id)).map(node -> node(node, onDuty.contains(node.id()))).toList();
+    var nodes =
+        map.nodes().stream()
+            .sorted(Comparator.comparing(NodeInfo::id))
+            .map(node -> node(node, onDuty.contains(node.id())))
+            .toList();
     var serving = map.tiles().stream().filter(tile -> !tile.isPlanned()).toList();
-    var tiles = serving.subList(Math.max(0, serving.size() - MAX_TILES), serving.size()).stream().map(this::tile).toList();
-    long lagMs = nodes.stream().filter(node -> node.health().equals("up")).mapToLong(NodeStatus::mergeLagMs).max().orElse(0);
-    return new ClusterStatus(asker.name(), fresh, context.view().cut(), lagMs, context.cuts().bufferBytes(), nodes, serving.size(), tiles, fresh ? warnings(serving) : List.of("The ledger's leader did not answer, so this is only what node " + asker + " last knew."));
+    var tiles =
+        serving.subList(Math.max(0, serving.size() - MAX_TILES), serving.size()).stream()
+            .map(this::tile)
+            .toList();
+    long lagMs =
+        nodes.stream()
+            .filter(node -> node.health().equals("up"))
+            .mapToLong(NodeStatus::mergeLagMs)
+            .max()
+            .orElse(0);
+    return new ClusterStatus(
+        asker.name(),
+        fresh,
+        context.view().cut(),
+        lagMs,
+        context.cuts().bufferBytes(),
+        nodes,
+        serving.size(),
+        tiles,
+        fresh
+            ? warnings(serving)
+            : List.of(
+                "The ledger's leader did not answer, so this is only what node "
+                    + asker
+                    + " last knew."));
   }
 
   private NodeStatus node(NodeInfo node, boolean onDuty) {
     Heartbeat beat = reports.last(node.id());
-    String health = node.draining() && !onDuty ? "drained" : switch (node.health()) {
-      case GIVEN_UP -> "given_up";
-      case DOWN -> "down";
-      case UP -> node.draining() ? "draining" : beat != null && beat.ready() ? "up" : "catching_up";
-    };
-    String ledger = node.id().equals(context.view().leader()) ? "leader" : map.header().seats().contains(node.id()) ? "member" : "none";
+    String health =
+        node.draining() && !onDuty
+            ? "drained"
+            : switch (node.health()) {
+              case GIVEN_UP -> "given_up";
+              case DOWN -> "down";
+              case UP ->
+                  node.draining()
+                      ? "draining"
+                      : beat != null && beat.ready() ? "up" : "catching_up";
+            };
+    String ledger =
+        node.id().equals(context.view().leader())
+            ? "leader"
+            : map.header().seats().contains(node.id()) ? "member" : "none";
     var loads = reports.activity(node.id()).stream().map(Reports.Activity::load).toList();
-    return new NodeStatus(node.id().name(), node.url(), node.machine(), node.zone(), health, ledger, node.incarnation(), beat == null ? 0 : beat.holdings().mergeLagNanos() / Tuning.MILLIS, loads.size(), loads.stream().mapToLong(Holdings.Load::rows).sum(), loads.stream().mapToLong(Holdings.Load::sealedRows).sum(), loads.stream().mapToLong(Holdings.Load::sealedBytes).sum(), beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes());
+    return new NodeStatus(
+        node.id().name(),
+        node.url(),
+        node.machine(),
+        node.zone(),
+        health,
+        ledger,
+        node.incarnation(),
+        beat == null ? 0 : beat.holdings().mergeLagNanos() / Tuning.MILLIS,
+        loads.size(),
+        loads.stream().mapToLong(Holdings.Load::rows).sum(),
+        loads.stream().mapToLong(Holdings.Load::sealedRows).sum(),
+        loads.stream().mapToLong(Holdings.Load::sealedBytes).sum(),
+        beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes());
   }
 
   private TileStatus tile(Tile tile) {
     Box box = tile.box();
-    var bbox = List.of(box.lonFromE7() / 1e7, box.latFromE7() / 1e7, (box.lonUntilE7() - 1) / 1e7, (box.latUntilE7() - 1) / 1e7);
+    var bbox =
+        List.of(
+            box.lonFromE7() / 1e7,
+            box.latFromE7() / 1e7,
+            (box.lonUntilE7() - 1) / 1e7,
+            (box.latUntilE7() - 1) / 1e7);
     String dataset = Objects.requireNonNull(map.dataset(tile.shape().dataset())).name();
-    return new TileStatus(tile.id(), dataset, bbox, box.fromMillis(), box.untilMillis() == Box.FOREVER ? null : box.untilMillis(), reports.activity(tile).load().rows(), names(tile.replicas()), names(healthy(tile)), names(tile.incoming()));
+    return new TileStatus(
+        tile.id(),
+        dataset,
+        bbox,
+        box.fromMillis(),
+        box.untilMillis() == Box.FOREVER ? null : box.untilMillis(),
+        reports.activity(tile).load().rows(),
+        names(tile.replicas()),
+        names(healthy(tile)),
+        names(tile.incoming()));
   }
 
   private List<NodeId> healthy(Tile tile) {
@@ -79,14 +141,35 @@ final class StatusPage {
       warnings.add("Writes are refused: " + map.header().pressure() + ".");
     }
     if (copies < Placement.COPIES) {
-      warnings.add("The cluster keeps " + (copies == 1 ? "a single copy" : "only two copies") + " of its data. Three nodes keep three.");
+      warnings.add(
+          "The cluster keeps "
+              + (copies == 1 ? "a single copy" : "only two copies")
+              + " of its data. Three nodes keep three.");
+    }
+    if (copies > 1 && map.header().seats().current().size() == 1) {
+      warnings.add(
+          "The ledger has a single member, because the cluster had one founder. Move the data to a cluster of three founders with backup and restore.");
     }
     long thin = tiles.stream().filter(tile -> healthy(tile).size() < copies).count();
     if (thin > 0) {
-      warnings.add(thin + " of " + tiles.size() + " tiles have fewer than " + copies + " healthy replicas.");
+      warnings.add(
+          thin + " of " + tiles.size() + " tiles have fewer than " + copies + " healthy replicas.");
     }
-    var sets = Stream.of(Stream.of(map.header().seats().current()), map.streams().stream().filter(StreamInfo::open).map(StreamInfo::replicas), tiles.stream().map(Tile::replicas)).flatMap(Function.identity());
-    if (sets.anyMatch(set -> set.stream().map(map::node).filter(Objects::nonNull).map(NodeInfo::machine).distinct().count() < Math.min(copies, set.size()))) {
+    var sets =
+        Stream.of(
+                Stream.of(map.header().seats().current()),
+                map.streams().stream().filter(StreamInfo::open).map(StreamInfo::replicas),
+                tiles.stream().map(Tile::replicas))
+            .flatMap(Function.identity());
+    if (sets.anyMatch(
+        set ->
+            set.stream()
+                    .map(map::node)
+                    .filter(Objects::nonNull)
+                    .map(NodeInfo::machine)
+                    .distinct()
+                    .count()
+                < Math.min(copies, set.size()))) {
       warnings.add("Some replicas share a machine, so losing that machine is more than one fault.");
     }
     return warnings;

@@ -27,7 +27,10 @@ final class Traffic {
   }
 
   void take(List<TrafficSampler.Sample> samples) {
-    samples.forEach(sample -> byDataset.computeIfAbsent(sample.dataset(), _ -> new ArrayDeque<>()).add(new Heard(context.nowNanos(), sample)));
+    samples.forEach(sample ->
+        byDataset
+            .computeIfAbsent(sample.dataset(), _ -> new ArrayDeque<>())
+            .add(new Heard(context.nowNanos(), sample)));
   }
 
   void expire() {
@@ -58,7 +61,10 @@ final class Traffic {
 
   /** About this many points at most, in the order heard. */
   List<Point> points(int dataset, int most) {
-    int stride = Math.ceilDiv(Math.max(1, heard(dataset).stream().mapToInt(one -> one.sample.lonE7().length).sum()), most);
+    int stride =
+        Math.ceilDiv(
+            Math.max(1, heard(dataset).stream().mapToInt(one -> one.sample.lonE7().length).sum()),
+            most);
     double seconds = seconds(dataset);
     var points = new ArrayList<Point>();
     int skipped = 0;
@@ -66,7 +72,12 @@ final class Traffic {
       TrafficSampler.Sample sample = one.sample;
       for (int i = 0; i < sample.lonE7().length; i++) {
         if (skipped++ % stride == 0) {
-          points.add(new Point(sample.lonE7()[i], sample.latE7()[i], sample.timeMillis()[i], (double) stride * sample.rows() / sample.lonE7().length / seconds));
+          points.add(
+              new Point(
+                  sample.lonE7()[i],
+                  sample.latE7()[i],
+                  sample.timeMillis()[i],
+                  (double) stride * sample.rows() / sample.lonE7().length / seconds));
         }
       }
     }
@@ -77,7 +88,9 @@ final class Traffic {
     return Objects.requireNonNull(byDataset.get(dataset));
   }
 
-  /** A feed that has just begun is rated by the time that it has run, so it is tiled without delay. */
+  /**
+   * A feed that has just begun is rated by the time that it has run, so it is tiled without delay.
+   */
   private double seconds(int dataset) {
     return Math.max(context.nowNanos() - heard(dataset).element().atNanos, windowNanos() / 4) / 1e9;
   }

@@ -25,16 +25,26 @@ final class Trimmer implements Policy {
     this.context = context;
     this.reports = reports;
     trimmedAtNanos = context.nowNanos();
-    trimsCounter = context.env().meters().counter("gridfold_buffer_trims_total", "Trims of the intake buffer that this node has proposed.");
+    trimsCounter =
+        context
+            .env()
+            .meters()
+            .counter(
+                "gridfold_buffer_trims_total",
+                "Trims of the intake buffer that this node has proposed.");
   }
 
   @Override
   public void plan(Draft draft) {
-    var touched = draft.map.tiles().stream().filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim).toList();
+    var touched =
+        draft.map.tiles().stream()
+            .filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim)
+            .toList();
     long limitBytes = Buffers.limitBytes(draft.map, context.tuning());
     draft.pressure = pressure(touched, limitBytes);
     List<CutLog.Cut> retained = context.cuts().after(draft.trim);
-    if (retained.isEmpty() || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
+    if (retained.isEmpty()
+        || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
       return;
     }
     boolean patient = context.cuts().bufferBytes() < limitBytes / 2;
@@ -53,7 +63,8 @@ final class Trimmer implements Policy {
   private long safeThrough(Tile tile, boolean patient) {
     long through = Long.MAX_VALUE;
     for (NodeId node : patient ? tile.holders() : List.<NodeId>of()) {
-      if (context.map().node(node) instanceof NodeInfo info && info.health() != NodeInfo.Health.GIVEN_UP) {
+      if (context.map().node(node) instanceof NodeInfo info
+          && info.health() != NodeInfo.Health.GIVEN_UP) {
         through = Math.min(through, durableThrough(node, tile));
       }
     }
@@ -61,13 +72,20 @@ final class Trimmer implements Policy {
       // The tiles that it will replace hold the same rows.
       return through;
     }
-    long[] held = tile.replicas().stream().filter(node -> reports.holds(node, tile)).mapToLong(node -> durableThrough(node, tile)).sorted().toArray();
+    long[] held =
+        tile.replicas().stream()
+            .filter(node -> reports.holds(node, tile))
+            .mapToLong(node -> durableThrough(node, tile))
+            .sorted()
+            .toArray();
     int needed = Math.min(2, tile.replicas().size());
     return held.length < needed ? 0 : Math.min(through, held[held.length - needed]);
   }
 
   private long durableThrough(NodeId node, Tile tile) {
-    return reports.last(node) instanceof Heartbeat beat ? Math.max(beat.holdings().durableThrough(), tile.bornAt() - 1) : 0;
+    return reports.last(node) instanceof Heartbeat beat
+        ? Math.max(beat.holdings().durableThrough(), tile.bornAt() - 1)
+        : 0;
   }
 
   private String pressure(List<Tile> touched, long limitBytes) {
@@ -76,11 +94,17 @@ final class Trimmer implements Policy {
     }
     var writtenTo = new TreeSet<NodeId>();
     touched.forEach(tile -> writtenTo.addAll(tile.replicas()));
-    context.map().streams().stream().filter(StreamInfo::open).forEach(stream -> writtenTo.addAll(stream.replicas()));
+    context.map().streams().stream()
+        .filter(StreamInfo::open)
+        .forEach(stream -> writtenTo.addAll(stream.replicas()));
     // With every disk full no stream is open, and there may be no tile yet.
     for (NodeId node : writtenTo.isEmpty() ? context.map().header().seats().current() : writtenTo) {
-      if (context.map().isUp(node) && reports.last(node) instanceof Heartbeat beat && beat.freeBytes() < context.tuning().reserveBytes()) {
-        return "the disk of node " + node + " is nearly full; make room, set a retention, or drain that node";
+      if (context.map().isUp(node)
+          && reports.last(node) instanceof Heartbeat beat
+          && beat.freeBytes() < context.tuning().reserveBytes()) {
+        return "the disk of node "
+            + node
+            + " is nearly full; make room, set a retention, or drain that node";
       }
     }
     return "";

@@ -32,7 +32,10 @@ final class WishGranter implements Policy {
 
   @Override
   public void plan(Draft draft) {
-    wishes.values().removeIf(wish -> wish.seenCut() < draft.wishCut || Wishes.obstacle(wish, draft.map) != null);
+    wishes
+        .values()
+        .removeIf(
+            wish -> wish.seenCut() < draft.wishCut || Wishes.obstacle(wish, draft.map) != null);
     if (wishes.isEmpty()) {
       return;
     }
@@ -41,11 +44,17 @@ final class WishGranter implements Policy {
       Dataset dataset = draft.map.dataset(wish.name());
       switch (wish.kind()) {
         case CREATE -> {
-          if (dataset == null && draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
+          if (dataset == null
+              && draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
             create(draft, wish.name(), placement);
           }
         }
-        case RETAIN -> Retention.set(draft, Objects.requireNonNull(dataset), wish.retentionMillis(), Retention.nowMillis(context, reports));
+        case RETAIN ->
+            Retention.set(
+                draft,
+                Objects.requireNonNull(dataset),
+                wish.retentionMillis(),
+                Retention.nowMillis(context, reports));
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);

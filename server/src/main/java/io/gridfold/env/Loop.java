@@ -26,28 +26,41 @@ public interface Loop extends Executor {
   }
 
   /** Does some work on another executor, and hands its result back on this loop. */
-  default <T extends @Nullable Object> void offload(Executor executor, Supplier<T> work, Consumer<T> then) {
+  default <T extends @Nullable Object> void offload(
+      Executor executor, Supplier<T> work, Consumer<T> then) {
     executor.execute(() -> {
       T result = work.get();
       execute(() -> then.accept(result));
     });
   }
 
-  /** Goes on, on this loop, when a future ends. An exception from either callback is not swallowed. */
-  default <T extends @Nullable Object> void after(CompletableFuture<T> future, Consumer<T> onResult, Consumer<Throwable> onFailure) {
-    var _ = future.whenComplete((result, failure) -> execute(() -> {
-      if (failure == null) {
-        onResult.accept(result);
-      } else {
-        onFailure.accept(failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure);
-      }
-    }));
+  /**
+   * Goes on, on this loop, when a future ends. An exception from either callback is not swallowed.
+   */
+  default <T extends @Nullable Object> void after(
+      CompletableFuture<T> future, Consumer<T> onResult, Consumer<Throwable> onFailure) {
+    var _ =
+        future.whenComplete((result, failure) ->
+            execute(() -> {
+              if (failure == null) {
+                onResult.accept(result);
+              } else {
+                onFailure.accept(
+                    failure instanceof CompletionException && failure.getCause() != null
+                        ? failure.getCause()
+                        : failure);
+              }
+            }));
   }
 
   /** As above, for a future whose failure stops the node. */
-  default <T extends @Nullable Object> void after(CompletableFuture<T> future, Consumer<T> onResult) {
-    after(future, onResult, failure -> {
-      throw new IllegalStateException(failure);
-    });
+  default <T extends @Nullable Object> void after(
+      CompletableFuture<T> future, Consumer<T> onResult) {
+    after(
+        future,
+        onResult,
+        failure -> {
+          throw new IllegalStateException(failure);
+        });
   }
 }

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  */
 record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, int unknownFromTile) {
   /** Encodes and routes the requests. It takes time, so it runs off the main loop. */
-  static Batch of(Map<Integer, List<Write>> writes, Map<Integer, Tiling> tilings, int unknownFromTile) {
+  static Batch of(
+      Map<Integer, List<Write>> writes, Map<Integer, Tiling> tilings, int unknownFromTile) {
     var parts = new ArrayList<Chunk.Part>();
     var tiles = new BitSet();
     writes.forEach((dataset, requests) -> {

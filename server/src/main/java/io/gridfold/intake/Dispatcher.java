@@ -35,8 +35,10 @@ final class Dispatcher {
   private final Context context;
   private final BiConsumer<Batch, Long> onCommitted;
   private final Map<Long, Flight> flights = new LinkedHashMap<>();
+
   /** Streams that were slow lately, and until when they are passed over. */
   private final Map<Integer, Long> slowUntilNanos = new HashMap<>();
+
   private final Pacer sweeper;
 
   /** {@code onCommitted} gets each batch and its cut, once the view has that cut. */
@@ -61,7 +63,10 @@ final class Dispatcher {
     }
     if (appended.cut() > 0) {
       flights.remove(appended.batch());
-      context.ledger().feed().await(appended.cut(), writer, () -> onCommitted.accept(flight.batch, appended.cut()));
+      context
+          .ledger()
+          .feed()
+          .await(appended.cut(), writer, () -> onCommitted.accept(flight.batch, appended.cut()));
     } else if (flight.stream != null && flight.stream.id() == appended.stream()) {
       flight.stream = null;
     }
@@ -69,7 +74,12 @@ final class Dispatcher {
 
   private void send(long id, Flight flight) {
     var open = context.map().streams().stream().filter(StreamInfo::open).toList();
-    var quick = open.stream().filter(stream -> !context.peers().isSilent(stream.writer()) && !slowUntilNanos.containsKey(stream.id())).toList();
+    var quick =
+        open.stream()
+            .filter(stream ->
+                !context.peers().isSilent(stream.writer())
+                    && !slowUntilNanos.containsKey(stream.id()))
+            .toList();
     if (quick.isEmpty()) {
       quick = open.stream().filter(stream -> !context.peers().isSilent(stream.writer())).toList();
     }
@@ -85,7 +95,9 @@ final class Dispatcher {
   private void sweep() {
     long now = context.nowNanos();
     slowUntilNanos.values().removeIf(until -> now - until > 0);
-    flights.values().removeIf(flight -> flight.batch.all().allMatch(write -> write.done().isDone()));
+    flights
+        .values()
+        .removeIf(flight -> flight.batch.all().allMatch(write -> write.done().isDone()));
     flights.forEach((id, flight) -> {
       if (isStuck(flight, now)) {
         send(id, flight);
@@ -109,7 +121,8 @@ final class Dispatcher {
       return true;
     }
     context.peers().probe(stream.writer());
-    boolean closed = !(context.map().stream(stream.id()) instanceof StreamInfo current && current.open());
+    boolean closed =
+        !(context.map().stream(stream.id()) instanceof StreamInfo current && current.open());
     return closed || context.peers().silentNanos(stream.writer()) > 2 * Tuning.HEDGE_NANOS;
   }
 }

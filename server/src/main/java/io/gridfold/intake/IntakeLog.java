@@ -20,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The chunks that this node holds, of all streams, in one run of files, so that one sync serves them
- * all. The newest are also in memory. Owned by the main loop; one write at a time goes to the disk.
+ * The chunks that this node holds, of all streams, in one run of files, so that one sync serves
+ * them all. The newest are also in memory. Owned by the main loop; one write at a time goes to the
+ * disk.
  */
 public final class IntakeLog {
   private static final Logger LOG = LoggerFactory.getLogger(IntakeLog.class);
@@ -49,20 +50,32 @@ public final class IntakeLog {
     this.context = context;
     this.disk = context.env().disk();
     this.memoryLimit = context.tuning().memoryBytes() / 64;
-    syncTimer = context.env().meters().timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
+    syncTimer =
+        context
+            .env()
+            .meters()
+            .timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
   }
 
   /** Reads what earlier starts left. Nothing else may be called until it is done. */
   public void load(Runnable done) {
-    context.loop().offload(context.env().io(), () -> {
-      var found = new TreeMap<String, List<Place>>();
-      LogFile.list(disk).forEach(path -> found.put(path, LogFile.scan(disk, path)));
-      return found;
-    }, found -> {
-      found.forEach(this::index);
-      nextFile = found.isEmpty() ? 0 : LogFile.number(found.lastKey().substring(LogFile.FOLDER.length() + 1)) + 1;
-      done.run();
-    });
+    context
+        .loop()
+        .offload(
+            context.env().io(),
+            () -> {
+              var found = new TreeMap<String, List<Place>>();
+              LogFile.list(disk).forEach(path -> found.put(path, LogFile.scan(disk, path)));
+              return found;
+            },
+            found -> {
+              found.forEach(this::index);
+              nextFile =
+                  found.isEmpty()
+                      ? 0
+                      : LogFile.number(found.lastKey().substring(LogFile.FOLDER.length() + 1)) + 1;
+              done.run();
+            });
   }
 
   /** Whether the chunk is on the disk or on its way there. */
@@ -79,7 +92,10 @@ public final class IntakeLog {
     return damageCount;
   }
 
-  /** Stores a chunk, and runs the task once it is synced. Drops it if the disk is full or far behind. */
+  /**
+   * Stores a chunk, and runs the task once it is synced. Drops it if the disk is full or far
+   * behind.
+   */
   void append(ChunkKey key, Chunk chunk, Runnable synced) {
     if (places.containsKey(key)) {
       synced.run();
@@ -100,8 +116,8 @@ public final class IntakeLog {
   }
 
   /**
-   * Returns a reader of the chunks, for another thread to call. It leaves out those that are lacking
-   * or damaged, and stops once it has a few megabytes.
+   * Returns a reader of the chunks, for another thread to call. It leaves out those that are
+   * lacking or damaged, and stops once it has a few megabytes.
    */
   public Supplier<Map<ChunkKey, Chunk>> reader(List<ChunkKey> keys) {
     var sources = new LinkedHashMap<ChunkKey, Supplier<@Nullable Chunk>>();
@@ -128,7 +144,9 @@ public final class IntakeLog {
   void collect(Predicate<ChunkKey> needed) {
     if (writing) {
       // The file in hand may be about to get a needed chunk; only older ones are certain.
-      collect(files.isEmpty() ? List.of() : List.copyOf(files.keySet()).subList(0, files.size() - 1), needed);
+      collect(
+          files.isEmpty() ? List.of() : List.copyOf(files.keySet()).subList(0, files.size() - 1),
+          needed);
     } else {
       collect(List.copyOf(files.keySet()), needed);
     }
@@ -142,19 +160,26 @@ public final class IntakeLog {
         held.forEach(place -> places.remove(place.key(), place));
         LogFile open = file != null && file.path().equals(path) ? file : null;
         file = open == null ? file : null;
-        context.env().background().execute(() -> {
-          if (open != null) {
-            open.close();
-          }
-          disk.delete(path);
-        });
+        context
+            .env()
+            .background()
+            .execute(() -> {
+              if (open != null) {
+                open.close();
+              }
+              disk.delete(path);
+            });
       }
     }
   }
 
   /** Checks a random chunk of each file. */
   void scrub() {
-    var sample = files.values().stream().filter(held -> !held.isEmpty()).map(held -> held.get(context.env().random().nextInt(held.size()))).toList();
+    var sample =
+        files.values().stream()
+            .filter(held -> !held.isEmpty())
+            .map(held -> held.get(context.env().random().nextInt(held.size())))
+            .toList();
     if (!sample.isEmpty()) {
       context.env().background().execute(() -> sample.forEach(this::readOrForget));
     }
@@ -163,12 +188,17 @@ public final class IntakeLog {
   private @Nullable Chunk readOrForget(Place place) {
     Chunk chunk = LogFile.read(disk, place);
     if (chunk == null) {
-      context.loop().execute(() -> {
-        if (places.remove(place.key(), place)) {
-          LOG.warn("{} is damaged at byte {}; fetching that chunk from another replica", place.path(), place.offset());
-          damageCount++;
-        }
-      });
+      context
+          .loop()
+          .execute(() -> {
+            if (places.remove(place.key(), place)) {
+              LOG.warn(
+                  "{} is damaged at byte {}; fetching that chunk from another replica",
+                  place.path(),
+                  place.offset());
+              damageCount++;
+            }
+          });
     }
     return chunk;
   }
@@ -189,21 +219,26 @@ public final class IntakeLog {
     LogFile current = file;
     long number = nextFile++;
     long startedAtNanos = context.nowNanos();
-    context.loop().offload(context.env().io(), () -> writeBatch(current, number, batch), written -> {
-      syncTimer.accept(context.nowNanos() - startedAtNanos);
-      writing = false;
-      file = written.places.isEmpty() ? null : written.file;
-      if (written.file != null) {
-        index(written.file.path(), written.places);
-      }
-      for (ChunkKey key : batch.keySet()) {
-        List<Runnable> waiters = Objects.requireNonNull(syncing.remove(key));
-        if (places.containsKey(key)) {
-          waiters.forEach(Runnable::run);
-        }
-      }
-      write();
-    });
+    context
+        .loop()
+        .offload(
+            context.env().io(),
+            () -> writeBatch(current, number, batch),
+            written -> {
+              syncTimer.accept(context.nowNanos() - startedAtNanos);
+              writing = false;
+              file = written.places.isEmpty() ? null : written.file;
+              if (written.file != null) {
+                index(written.file.path(), written.places);
+              }
+              for (ChunkKey key : batch.keySet()) {
+                List<Runnable> waiters = Objects.requireNonNull(syncing.remove(key));
+                if (places.containsKey(key)) {
+                  waiters.forEach(Runnable::run);
+                }
+              }
+              write();
+            });
   }
 
   private Written writeBatch(@Nullable LogFile current, long number, Map<ChunkKey, Chunk> batch) {

@@ -8,8 +8,11 @@ import java.util.List;
 
 /** Between gateways, streams' writers and their replicas. */
 public sealed interface IntakeMessage extends Message {
-  /** Whole requests for a stream's writer, with the tiles that they touch as in a {@link ChunkRef}. */
-  record Append(long batch, int stream, Chunk requests, TileSet tiles, int unknownFromTile) implements IntakeMessage {
+  /**
+   * Whole requests for a stream's writer, with the tiles that they touch as in a {@link ChunkRef}.
+   */
+  record Append(long batch, int stream, Chunk requests, TileSet tiles, int unknownFromTile)
+      implements IntakeMessage {
     @Override
     public int bulkBytes() {
       return requests.bytes();

@@ -25,8 +25,10 @@ public final class IntakeReplica {
   /** How far one stream has been checked. */
   private static final class Check {
     long heldBelow;
+
     /** The stream's length at the previous check; newer chunks may still be on their way. */
     long dueBelow;
+
     boolean fetching;
     int attempts;
   }
@@ -47,10 +49,14 @@ public final class IntakeReplica {
   public void start() {
     check();
     context.loop().every(CHECK_NANOS, this::check);
-    context.loop().every(Tuning.SECONDS, () -> {
-      log.collect(this::isNeeded);
-      log.scrub();
-    });
+    context
+        .loop()
+        .every(
+            Tuning.SECONDS,
+            () -> {
+              log.collect(this::isNeeded);
+              log.scrub();
+            });
   }
 
   /** Whether the last check found every chunk that this node should hold. */
@@ -63,13 +69,28 @@ public final class IntakeReplica {
       if (!log.has(store.key())) {
         onArrival.accept(store.key(), store.chunk());
       }
-      log.append(store.key(), store.chunk(), () -> context.peers().send(writer, new ChunkStored(store.key())));
+      log.append(
+          store.key(),
+          store.chunk(),
+          () -> context.peers().send(writer, new ChunkStored(store.key())));
     }
   }
 
   public void onFetch(NodeId from, FetchChunks fetch) {
     var reader = log.reader(fetch.keys());
-    context.env().heavy().execute(() -> context.peers().send(from, new FetchedChunks(fetch.call(), reader.get().entrySet().stream().map(found -> new StoreChunk(found.getKey(), found.getValue())).toList())));
+    context
+        .env()
+        .heavy()
+        .execute(() ->
+            context
+                .peers()
+                .send(
+                    from,
+                    new FetchedChunks(
+                        fetch.call(),
+                        reader.get().entrySet().stream()
+                            .map(found -> new StoreChunk(found.getKey(), found.getValue()))
+                            .toList())));
   }
 
   /** Whether a chunk is in the buffer, or may yet be. */
@@ -92,11 +113,14 @@ public final class IntakeReplica {
     for (StreamInfo stream : context.map().streams()) {
       if (stream.replicas().contains(context.self())) {
         long length = context.cuts().progress(stream.id()).length();
-        Check check = checks.computeIfAbsent(stream.id(), _ -> {
-          var fresh = new Check();
-          fresh.dueBelow = length;
-          return fresh;
-        });
+        Check check =
+            checks.computeIfAbsent(
+                stream.id(),
+                _ -> {
+                  var fresh = new Check();
+                  fresh.dueBelow = length;
+                  return fresh;
+                });
         whole &= repair(stream, check);
         check.dueBelow = length;
       }
@@ -106,27 +130,48 @@ public final class IntakeReplica {
   /** Fetches what is lacking, and says whether nothing is. */
   private boolean repair(StreamInfo stream, Check check) {
     check.heldBelow = Math.max(check.heldBelow, context.cuts().progress(stream.id()).trimmed());
-    while (check.heldBelow < check.dueBelow && log.isDurable(new ChunkKey(stream.id(), check.heldBelow))) {
+    while (check.heldBelow < check.dueBelow
+        && log.isDurable(new ChunkKey(stream.id(), check.heldBelow))) {
       check.heldBelow++;
     }
-    var lacking = java.util.stream.LongStream.range(check.heldBelow, check.dueBelow).mapToObj(index -> new ChunkKey(stream.id(), index)).filter(key -> !log.has(key)).limit(FETCH_CHUNKS).toList();
+    var lacking =
+        java.util.stream.LongStream.range(check.heldBelow, check.dueBelow)
+            .mapToObj(index -> new ChunkKey(stream.id(), index))
+            .filter(key -> !log.has(key))
+            .limit(FETCH_CHUNKS)
+            .toList();
     var others = stream.replicas().stream().filter(node -> !node.equals(context.self())).toList();
     if (!lacking.isEmpty() && !check.fetching && !others.isEmpty()) {
       check.fetching = true;
       NodeId source = context.bestFirst(others, check.attempts).getFirst();
-      context.peers().call(source, call -> new FetchChunks(call, lacking), FetchedChunks.class, Tuning.SECONDS, Peers.GiveUp.AT_TIMEOUT, reply -> {
-        check.fetching = false;
-        if (reply == null || reply.chunks().isEmpty()) {
-          check.attempts++;
-          return;
-        }
-        ChunkKey last = reply.chunks().getLast().key();
-        reply.chunks().forEach(found -> log.append(found.key(), found.chunk(), () -> {
-          if (found.key().equals(last) && context.map().stream(stream.id()) != null) {
-            repair(stream, check);
-          }
-        }));
-      });
+      context
+          .peers()
+          .call(
+              source,
+              call -> new FetchChunks(call, lacking),
+              FetchedChunks.class,
+              Tuning.SECONDS,
+              Peers.GiveUp.AT_TIMEOUT,
+              reply -> {
+                check.fetching = false;
+                if (reply == null || reply.chunks().isEmpty()) {
+                  check.attempts++;
+                  return;
+                }
+                ChunkKey last = reply.chunks().getLast().key();
+                reply
+                    .chunks()
+                    .forEach(found ->
+                        log.append(
+                            found.key(),
+                            found.chunk(),
+                            () -> {
+                              if (found.key().equals(last)
+                                  && context.map().stream(stream.id()) != null) {
+                                repair(stream, check);
+                              }
+                            }));
+              });
     }
     return check.heldBelow >= check.dueBelow;
   }

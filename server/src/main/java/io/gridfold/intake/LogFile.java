@@ -43,7 +43,10 @@ public final class LogFile {
 
   /** The paths of a node's files, oldest first. */
   public static List<String> list(Disk disk) {
-    return disk.list(FOLDER).stream().filter(name -> name.matches("\\d{16}\\.log")).map(name -> FOLDER + "/" + name).toList();
+    return disk.list(FOLDER).stream()
+        .filter(name -> name.matches("\\d{16}\\.log"))
+        .map(name -> FOLDER + "/" + name)
+        .toList();
   }
 
   String path() {
@@ -63,7 +66,12 @@ public final class LogFile {
     chunks.forEach((key, chunk) -> {
       byte[] bytes = Wire.encode(chunk);
       places.add(new Place(key, path, size, bytes.length));
-      var record = ByteBuffer.allocate(HEADER_BYTES + bytes.length).putInt(bytes.length).putInt(key.stream()).putLong(key.index()).putInt(crc(bytes, 0, bytes.length));
+      var record =
+          ByteBuffer.allocate(HEADER_BYTES + bytes.length)
+              .putInt(bytes.length)
+              .putInt(key.stream())
+              .putLong(key.index())
+              .putInt(crc(bytes, 0, bytes.length));
       write(record.putInt(crc(record.array(), 0, HEADER_BYTES - 4)).put(bytes).flip());
     });
     output.sync();
@@ -79,7 +87,9 @@ public final class LogFile {
     output.append(bytes);
   }
 
-  /** The whole records of a file. A damaged chunk is skipped, and a damaged header ends the file. */
+  /**
+   * The whole records of a file. A damaged chunk is skipped, and a damaged header ends the file.
+   */
   public static List<Place> scan(Disk disk, String path) {
     var places = new ArrayList<Place>();
     long size = disk.size(path);
@@ -89,7 +99,9 @@ public final class LogFile {
       if (header.getInt(HEADER_BYTES - 4) != crc(bytes, 0, HEADER_BYTES - 4)) {
         break;
       }
-      var place = new Place(new ChunkKey(header.getInt(4), header.getLong(8)), path, offset, header.getInt(0));
+      var place =
+          new Place(
+              new ChunkKey(header.getInt(4), header.getLong(8)), path, offset, header.getInt(0));
       if (readRecord(disk, place) != null) {
         places.add(place);
       }
@@ -101,14 +113,18 @@ public final class LogFile {
   /** The chunk, or null if it is damaged or gone. */
   public static @Nullable Chunk read(Disk disk, Place place) {
     byte[] record = readRecord(disk, place);
-    return record == null ? null : Wire.decode(Arrays.copyOfRange(record, HEADER_BYTES, record.length), Chunk.class);
+    return record == null
+        ? null
+        : Wire.decode(Arrays.copyOfRange(record, HEADER_BYTES, record.length), Chunk.class);
   }
 
   private static byte @Nullable [] readRecord(Disk disk, Place place) {
     try {
       byte[] record = disk.read(place.path, place.offset, HEADER_BYTES + place.length);
       var header = ByteBuffer.wrap(record);
-      boolean whole = header.getInt(HEADER_BYTES - 4) == crc(record, 0, HEADER_BYTES - 4) && header.getInt(HEADER_BYTES - 8) == crc(record, HEADER_BYTES, place.length);
+      boolean whole =
+          header.getInt(HEADER_BYTES - 4) == crc(record, 0, HEADER_BYTES - 4)
+              && header.getInt(HEADER_BYTES - 8) == crc(record, HEADER_BYTES, place.length);
       return whole ? record : null;
     } catch (DamagedFileException _) {
       return null;

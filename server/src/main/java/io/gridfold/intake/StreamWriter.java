@@ -80,7 +80,9 @@ final class StreamWriter {
     }
   }
 
-  /** Answers for the chunks below an index: with the cut that added them, or 0 if it is not known. */
+  /**
+   * Answers for the chunks below an index: with the cut that added them, or 0 if it is not known.
+   */
   void settleBelow(long index, long cut) {
     while (!uncommitted.isEmpty() && uncommitted.firstKey() < index) {
       Unconfirmed chunk = uncommitted.pollFirstEntry().getValue();
@@ -106,7 +108,9 @@ final class StreamWriter {
     var tiles = new BitSet();
     int unknownFromTile = Integer.MAX_VALUE;
     long room = 4L * context.tuning().pageBytes();
-    for (var waiting = queued.entrySet().iterator(); waiting.hasNext() && room > 0; waiting.remove()) {
+    for (var waiting = queued.entrySet().iterator();
+        waiting.hasNext() && room > 0;
+        waiting.remove()) {
       var next = waiting.next();
       Append append = next.getValue();
       senders.add(next.getKey());
@@ -119,7 +123,15 @@ final class StreamWriter {
       return;
     }
     var chunk = new Chunk(parts);
-    var made = new Unconfirmed(new ChunkRef(new ChunkKey(stream.id(), nextIndex), chunk.bytes(), TileSet.of(tiles), unknownFromTile), chunk, senders);
+    var made =
+        new Unconfirmed(
+            new ChunkRef(
+                new ChunkKey(stream.id(), nextIndex),
+                chunk.bytes(),
+                TileSet.of(tiles),
+                unknownFromTile),
+            chunk,
+            senders);
     uncommitted.put(nextIndex++, made);
     send(made);
     repeater.later();
@@ -132,7 +144,8 @@ final class StreamWriter {
     chunk.sentAtNanos = context.nowNanos();
     var store = new StoreChunk(chunk.ref.key(), chunk.chunk);
     for (NodeId replica : stream.replicas()) {
-      if (!chunk.synced.contains(replica) && (context.map().isUp(replica) || chunk.patienceNanos > REPEAT_NANOS)) {
+      if (!chunk.synced.contains(replica)
+          && (context.map().isUp(replica) || chunk.patienceNanos > REPEAT_NANOS)) {
         context.peers().send(replica, store);
       }
     }

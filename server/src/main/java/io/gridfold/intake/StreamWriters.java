@@ -30,8 +30,13 @@ public final class StreamWriters {
 
   public void onAppend(NodeId gateway, Append append) {
     StreamInfo stream = context.map().stream(append.stream());
-    if (stream != null && stream.open() && stream.writer().equals(context.self()) && context.view().isRegistered()) {
-      writers.computeIfAbsent(stream.id(), _ -> new StreamWriter(context, stream)).append(gateway, append);
+    if (stream != null
+        && stream.open()
+        && stream.writer().equals(context.self())
+        && context.view().isRegistered()) {
+      writers
+          .computeIfAbsent(stream.id(), _ -> new StreamWriter(context, stream))
+          .append(gateway, append);
     } else {
       context.peers().send(gateway, new Appended(append.batch(), append.stream(), 0));
     }
@@ -56,7 +61,8 @@ public final class StreamWriters {
   }
 
   private void settle() {
-    writers.forEach((stream, writer) -> writer.settleBelow(context.cuts().progress(stream).trimmed(), 0));
+    writers.forEach(
+        (stream, writer) -> writer.settleBelow(context.cuts().progress(stream).trimmed(), 0));
     for (CutLog.Cut cut : context.cuts().after(seenCut)) {
       for (ChunkRef chunk : cut.chunks()) {
         StreamWriter writer = writers.get(chunk.key().stream());
@@ -65,12 +71,15 @@ public final class StreamWriters {
         }
       }
     }
-    writers.entrySet().removeIf(entry -> {
-      boolean open = context.map().stream(entry.getKey()) instanceof StreamInfo stream && stream.open();
-      if (!open) {
-        entry.getValue().close();
-      }
-      return !open;
-    });
+    writers
+        .entrySet()
+        .removeIf(entry -> {
+          boolean open =
+              context.map().stream(entry.getKey()) instanceof StreamInfo stream && stream.open();
+          if (!open) {
+            entry.getValue().close();
+          }
+          return !open;
+        });
   }
 }

@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** Keeps an even sample of the rows that this node takes, by which tiles are drawn. Owned by the main loop. */
+/**
+ * Keeps an even sample of the rows that this node takes, by which tiles are drawn. Owned by the
+ * main loop.
+ */
 public final class TrafficSampler {
   /** Where and when some of a dataset's {@code rows} new rows lie. */
   public record Sample(int dataset, long rows, int[] lonE7, int[] latE7, long[] timeMillis) {}
@@ -22,7 +25,10 @@ public final class TrafficSampler {
   }
 
   void see(int dataset, Rows rows) {
-    reservoirs.computeIfAbsent(dataset, _ -> new Reservoir(Math.clamp(1_024 / context.map().nodes().size(), 4, 64))).see(rows, context.env().random());
+    reservoirs
+        .computeIfAbsent(
+            dataset, _ -> new Reservoir(Math.clamp(1_024 / context.map().nodes().size(), 4, 64)))
+        .see(rows, context.env().random());
   }
 
   /** The samples since the last call. */
@@ -30,7 +36,13 @@ public final class TrafficSampler {
     var samples = new ArrayList<Sample>();
     reservoirs.forEach((dataset, kept) -> {
       int size = (int) Math.min(kept.seen, kept.lonE7.length);
-      samples.add(new Sample(dataset, kept.seen, Arrays.copyOf(kept.lonE7, size), Arrays.copyOf(kept.latE7, size), Arrays.copyOf(kept.timeMillis, size)));
+      samples.add(
+          new Sample(
+              dataset,
+              kept.seen,
+              Arrays.copyOf(kept.lonE7, size),
+              Arrays.copyOf(kept.latE7, size),
+              Arrays.copyOf(kept.timeMillis, size)));
     });
     reservoirs.clear();
     return samples;

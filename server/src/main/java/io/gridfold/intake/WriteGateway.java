@@ -30,8 +30,10 @@ public final class WriteGateway {
   private final Wishes wishes;
   private final Dispatcher dispatcher;
   private final TrafficSampler sampler;
+
   /** Every admitted request, oldest first, until those before it are answered too. */
   private final ArrayDeque<Write> admitted = new ArrayDeque<>();
+
   private final ArrayDeque<Write> queued = new ArrayDeque<>();
   private final Map<String, List<Write>> awaitingDataset = new HashMap<>();
   private final Pacer batcher;
@@ -43,10 +45,18 @@ public final class WriteGateway {
     this.context = context;
     this.wishes = wishes;
     this.sampler = sampler;
-    dispatcher = new Dispatcher(context, (batch, cut) -> context.ledger().freshness().confirm(cut, () -> acknowledge(batch, cut)));
+    dispatcher =
+        new Dispatcher(
+            context,
+            (batch, cut) ->
+                context.ledger().freshness().confirm(cut, () -> acknowledge(batch, cut)));
     batcher = new Pacer(context.loop(), () -> context.view().cutGapNanos() / 3, this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
-    rowsCounter = context.env().meters().counter("gridfold_rows_acknowledged_total", "Rows that this node has acknowledged.");
+    rowsCounter =
+        context
+            .env()
+            .meters()
+            .counter("gridfold_rows_acknowledged_total", "Rows that this node has acknowledged.");
   }
 
   public void write(String dataset, Rows rows, CompletableFuture<Long> done) {
@@ -55,8 +65,13 @@ public final class WriteGateway {
     String pressure = context.map().header().pressure();
     if (!pressure.isEmpty() && context.ledger().freshness().isInTouch()) {
       done.completeExceptionally(new Refusal(Reason.OVERLOADED, pressure));
-    } else if (!admitted.isEmpty() && admittedBytes + write.bytes() > context.tuning().memoryBytes() / 10) {
-      done.completeExceptionally(context.ledger().freshness().isInTouch() ? new Refusal(Reason.OVERLOADED, "writes are arriving faster than the cluster can store them") : Wishes.noMajority());
+    } else if (!admitted.isEmpty()
+        && admittedBytes + write.bytes() > context.tuning().memoryBytes() / 10) {
+      done.completeExceptionally(
+          context.ledger().freshness().isInTouch()
+              ? new Refusal(
+                  Reason.OVERLOADED, "writes are arriving faster than the cluster can store them")
+              : Wishes.noMajority());
     } else {
       admitted.add(write);
       admittedBytes += write.bytes();
@@ -80,7 +95,8 @@ public final class WriteGateway {
       var tilings = new HashMap<Integer, Tiling>();
       for (long room = context.tuning().pageBytes(); room > 0 && !queued.isEmpty(); ) {
         Write write = queued.remove();
-        Dataset dataset = context.view().isRegistered() ? context.map().dataset(write.dataset()) : null;
+        Dataset dataset =
+            context.view().isRegistered() ? context.map().dataset(write.dataset()) : null;
         if (dataset == null) {
           create(write);
         } else {
@@ -92,7 +108,12 @@ public final class WriteGateway {
       }
       if (!writes.isEmpty()) {
         int nextTile = context.map().header().nextIds().tile();
-        context.loop().offload(context.env().foreground(), () -> Batch.of(writes, tilings, nextTile), dispatcher::dispatch);
+        context
+            .loop()
+            .offload(
+                context.env().foreground(),
+                () -> Batch.of(writes, tilings, nextTile),
+                dispatcher::dispatch);
       }
     }
   }
@@ -103,32 +124,41 @@ public final class WriteGateway {
     waiting.add(write);
     if (waiting.size() == 1) {
       var created = new CompletableFuture<Long>();
-      Runnable retry = () -> {
-        awaitingDataset.remove(name);
-        waiting.stream().filter(other -> !other.done().isDone()).forEach(this::enqueue);
-      };
-      context.loop().after(created, _ -> retry.run(), failure -> {
-        if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
-          waiting.forEach(other -> other.done().completeExceptionally(refusal));
-        }
-        retry.run();
-      });
+      Runnable retry =
+          () -> {
+            awaitingDataset.remove(name);
+            waiting.stream().filter(other -> !other.done().isDone()).forEach(this::enqueue);
+          };
+      context
+          .loop()
+          .after(
+              created,
+              _ -> retry.run(),
+              failure -> {
+                if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+                  waiting.forEach(other -> other.done().completeExceptionally(refusal));
+                }
+                retry.run();
+              });
       wishes.wish(Wish.Kind.CREATE, name, 0, created);
     }
   }
 
   private void acknowledge(Batch batch, long cut) {
-    batch.writes().forEach((dataset, writes) -> {
-      for (Write write : writes) {
-        if (context.map().dataset(dataset) != null) {
-          rowsCounter.accept(write.rows().size());
-          write.done().complete(cut);
-        } else if (!write.done().isDone()) {
-          // The dataset was deleted meanwhile, so the write comes after that and creates it anew.
-          enqueue(write);
-        }
-      }
-    });
+    batch
+        .writes()
+        .forEach((dataset, writes) -> {
+          for (Write write : writes) {
+            if (context.map().dataset(dataset) != null) {
+              rowsCounter.accept(write.rows().size());
+              write.done().complete(cut);
+            } else if (!write.done().isDone()) {
+              // The dataset was deleted meanwhile, so the write comes after that and creates it
+              // anew.
+              enqueue(write);
+            }
+          }
+        });
   }
 
   private void forgetAnswered() {
@@ -143,7 +173,13 @@ public final class WriteGateway {
         sweeper.later();
         break;
       }
-      write.done().completeExceptionally(context.ledger().freshness().isInTouch() ? new Refusal(Reason.UNAVAILABLE, "the write was not confirmed in time; send it again") : Wishes.noMajority());
+      write
+          .done()
+          .completeExceptionally(
+              context.ledger().freshness().isInTouch()
+                  ? new Refusal(
+                      Reason.UNAVAILABLE, "the write was not confirmed in time; send it again")
+                  : Wishes.noMajority());
     }
     forgetAnswered();
   }

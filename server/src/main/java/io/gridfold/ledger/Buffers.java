@@ -6,8 +6,12 @@ import io.gridfold.env.Tuning;
 public final class Buffers {
   private Buffers() {}
 
-  /** The limit for one copy of the buffer, given that three copies are spread over the streams' nodes. */
+  /**
+   * The limit for one copy of the buffer, given that three copies are spread over the streams'
+   * nodes.
+   */
   public static long limitBytes(ClusterMap map, Tuning tuning) {
-    return tuning.bufferBytes() * Math.max(1, map.streams().stream().filter(StreamInfo::open).count() / 3);
+    return tuning.bufferBytes()
+        * Math.max(1, map.streams().stream().filter(StreamInfo::open).count() / 3);
   }
 }

@@ -12,7 +12,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes, streams, datasets and tiles. Only ledger entries change it; its records are immutable. */
+/**
+ * The nodes, streams, datasets and tiles. Only ledger entries change it; its records are immutable.
+ */
 public final class ClusterMap {
   private final Map<NodeId, NodeInfo> nodes = new LinkedHashMap<>();
   private final Map<Integer, StreamInfo> streams = new TreeMap<>();
@@ -84,7 +86,14 @@ public final class ClusterMap {
 
   /** The shapes of a dataset's tiles, planned ones included. */
   public Tiling tiling(int dataset) {
-    return tilings.computeIfAbsent(dataset, _ -> new Tiling(tiles.values().stream().map(Tile::shape).filter(shape -> shape.dataset() == dataset).toList()));
+    return tilings.computeIfAbsent(
+        dataset,
+        _ ->
+            new Tiling(
+                tiles.values().stream()
+                    .map(Tile::shape)
+                    .filter(shape -> shape.dataset() == dataset)
+                    .toList()));
   }
 
   void apply(Change change) {
@@ -120,6 +129,15 @@ public final class ClusterMap {
 
   /** The change that makes this map out of an empty one. */
   Change image() {
-    return new Change(changedAt, header, List.copyOf(nodes()), List.of(), List.copyOf(streams()), List.copyOf(datasets()), List.of(), List.copyOf(tiles()), List.of());
+    return new Change(
+        changedAt,
+        header,
+        List.copyOf(nodes()),
+        List.of(),
+        List.copyOf(streams()),
+        List.copyOf(datasets()),
+        List.of(),
+        List.copyOf(tiles()),
+        List.of());
   }
 }

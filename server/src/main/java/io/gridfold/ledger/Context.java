@@ -34,7 +34,10 @@ public record Context(Env env, Tuning tuning, Peers peers, Ledger ledger) {
     return ledger.cuts();
   }
 
-  /** The nodes from the given place on: those that answer, then the silent ones and those that are down. */
+  /**
+   * The nodes from the given place on: those that answer, then the silent ones and those that are
+   * down.
+   */
   public List<NodeId> bestFirst(List<NodeId> nodes, int first) {
     List<NodeId> ordered = peers.inTurn(nodes, first);
     ordered.sort(Comparator.comparing(node -> !map().isUp(node)));

@@ -40,7 +40,9 @@ public final class CutLog {
 
   /** The retained cuts after this one that added chunks. Valid until the next entry. */
   public List<Cut> after(long cut) {
-    int at = Collections.binarySearch(cuts, new Cut(cut, List.of()), Comparator.comparingLong(Cut::number));
+    int at =
+        Collections.binarySearch(
+            cuts, new Cut(cut, List.of()), Comparator.comparingLong(Cut::number));
     return cuts.subList(at >= 0 ? at + 1 : -at - 1, cuts.size());
   }
 
@@ -96,7 +98,8 @@ public final class CutLog {
     for (Cut cut : trimmed) {
       for (ChunkRef chunk : cut.chunks) {
         int stream = chunk.key().stream();
-        progress.put(stream, new Progress(stream, chunk.key().index() + 1, progress(stream).length));
+        progress.put(
+            stream, new Progress(stream, chunk.key().index() + 1, progress(stream).length));
         touch(trimmedTouch, chunk, cut.number);
         bufferBytes -= chunk.bytes();
       }
@@ -115,7 +118,12 @@ public final class CutLog {
   }
 
   Image image() {
-    var tiles = lastTouch.keySet().stream().map(Long::intValue).sorted().map(tile -> new Touch(tile, lastTouch(tile), trimmedTouch(tile))).toList();
+    var tiles =
+        lastTouch.keySet().stream()
+            .map(Long::intValue)
+            .sorted()
+            .map(tile -> new Touch(tile, lastTouch(tile), trimmedTouch(tile)))
+            .toList();
     return new Image(List.copyOf(cuts), List.copyOf(progress.values()), tiles);
   }
 

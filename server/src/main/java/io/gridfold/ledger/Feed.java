@@ -34,7 +34,8 @@ public final class Feed {
   private final Peers peers;
   private final LedgerView view;
   private final Relays relays;
-  private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::cut).thenComparingLong(Waiter::order));
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::cut).thenComparingLong(Waiter::order));
   private final Map<NodeId, Subscriber> subscribers = new LinkedHashMap<>();
   private final Set<NodeId> wantImage = new LinkedHashSet<>();
   private final Pacer pusher;
@@ -63,7 +64,10 @@ public final class Feed {
     env.loop().every(RENEW_NANOS, this::renew);
   }
 
-  /** Runs the task once the view has the cut, which the source has. Forgets it after a request's time. */
+  /**
+   * Runs the task once the view has the cut, which the source has. Forgets it after a request's
+   * time.
+   */
   public void await(long cut, NodeId source, Runnable then) {
     if (cut <= view.cut()) {
       then.run();
@@ -80,7 +84,10 @@ public final class Feed {
   public void onFollow(NodeId from, Follow follow) {
     sendAfter(from, follow.afterCut());
     if (follow.subscribe()) {
-      subscribers.put(from, new Subscriber(Math.max(follow.afterCut(), view.cut()), env.loop().nanoTime() + LEASE_NANOS));
+      subscribers.put(
+          from,
+          new Subscriber(
+              Math.max(follow.afterCut(), view.cut()), env.loop().nanoTime() + LEASE_NANOS));
     }
   }
 
@@ -96,11 +103,15 @@ public final class Feed {
   }
 
   public void onImage(LedgerImage message) {
-    env.loop().offload(env.foreground(), () -> new LedgerState(Wire.decode(message.image(), LedgerState.Image.class)), state -> {
-      if (isOurs(message.clusterId())) {
-        view.learn(state);
-      }
-    });
+    env.loop()
+        .offload(
+            env.foreground(),
+            () -> new LedgerState(Wire.decode(message.image(), LedgerState.Image.class)),
+            state -> {
+              if (isOurs(message.clusterId())) {
+                view.learn(state);
+              }
+            });
   }
 
   private boolean isOurs(long clusterId) {
@@ -156,7 +167,9 @@ public final class Feed {
       fetchedAtNanos = now;
       NodeId parent = relays.parent();
       peers.probe(knowsMore);
-      peers.send(peers.isSilent(knowsMore) && parent != null ? parent : knowsMore, new Follow(view.cut(), false));
+      peers.send(
+          peers.isSilent(knowsMore) && parent != null ? parent : knowsMore,
+          new Follow(view.cut(), false));
     }
     overdueCut = waiters.element().cut;
     fetcher.later();
@@ -186,9 +199,10 @@ public final class Feed {
     var image = view.image();
     var nodes = List.copyOf(wantImage);
     wantImage.clear();
-    env.foreground().execute(() -> {
-      var message = new LedgerImage(image.map().header().clusterId(), Wire.encode(image));
-      nodes.forEach(node -> peers.send(node, message));
-    });
+    env.foreground()
+        .execute(() -> {
+          var message = new LedgerImage(image.map().header().clusterId(), Wire.encode(image));
+          nodes.forEach(node -> peers.send(node, message));
+        });
   }
 }

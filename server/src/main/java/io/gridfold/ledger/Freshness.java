@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Freshness {
   private static final long IN_TOUCH_NANOS = 2_500 * Tuning.MILLIS;
 
-  /** A relayed waiter needs a round with the seats themselves, or two relays could ask each other. */
+  /**
+   * A relayed waiter needs a round with the seats themselves, or two relays could ask each other.
+   */
   private record Waiter(long deadlineNanos, boolean relayed, LongConsumer then) {}
 
   private final Loop loop;
@@ -53,22 +55,28 @@ public final class Freshness {
     this.relays = relays;
     starter = new Pacer(loop, this::gapNanos, this::begin);
     widener = new Pacer(loop, () -> Tuning.HEDGE_NANOS / 6, this::widen);
-    roundTimer = env.meters().timer("gridfold_fresh_round_seconds", "Time that a fresh-cut round takes.");
+    roundTimer =
+        env.meters().timer("gridfold_fresh_round_seconds", "Time that a fresh-cut round takes.");
   }
 
   public void start() {
     view.onAdvance(this::check);
-    loop.every(IN_TOUCH_NANOS / 5, () -> {
-      long now = loop.nanoTime();
-      waiting.removeIf(waiter -> now - waiter.deadlineNanos > 0);
-      served.removeIf(waiter -> now - waiter.deadlineNanos > 0);
-      if (confirmedCut == 0 || now - confirmedAtNanos > IN_TOUCH_NANOS / 4) {
-        fresh(_ -> {});
-      }
-    });
+    loop.every(
+        IN_TOUCH_NANOS / 5,
+        () -> {
+          long now = loop.nanoTime();
+          waiting.removeIf(waiter -> now - waiter.deadlineNanos > 0);
+          served.removeIf(waiter -> now - waiter.deadlineNanos > 0);
+          if (confirmedCut == 0 || now - confirmedAtNanos > IN_TOUCH_NANOS / 4) {
+            fresh(_ -> {});
+          }
+        });
   }
 
-  /** Gives a cut that the view has, and that is at least every cut confirmed anywhere before this call. */
+  /**
+   * Gives a cut that the view has, and that is at least every cut confirmed anywhere before this
+   * call.
+   */
   public void fresh(LongConsumer then) {
     enqueue(false, then);
   }
@@ -93,13 +101,16 @@ public final class Freshness {
 
   /** Only for a registered node: one that is not may know less than it once said. */
   public void onAsk(NodeId from, AskCut ask) {
-    feed.await(ask.atLeast(), from, () -> {
-      if (ask.relay()) {
-        enqueue(true, cut -> peers.send(from, new TellCut(ask.round(), cut, true)));
-      } else {
-        peers.send(from, new TellCut(ask.round(), view.cut(), false));
-      }
-    });
+    feed.await(
+        ask.atLeast(),
+        from,
+        () -> {
+          if (ask.relay()) {
+            enqueue(true, cut -> peers.send(from, new TellCut(ask.round(), cut, true)));
+          } else {
+            peers.send(from, new TellCut(ask.round(), view.cut(), false));
+          }
+        });
   }
 
   public void onTell(NodeId from, TellCut tell) {
@@ -195,9 +206,14 @@ public final class Freshness {
     for (NodeId seat : group) {
       missing -= current.knows(seat, target) ? 1 : 0;
     }
-    int first = group.contains(peers.self()) ? group.indexOf(quickest == null ? peers.self() : quickest) : peers.self().hashCode();
+    int first =
+        group.contains(peers.self())
+            ? group.indexOf(quickest == null ? peers.self() : quickest)
+            : peers.self().hashCode();
     for (NodeId seat : peers.inTurn(group, first)) {
-      if (!current.knows(seat, target) && missing-- > 0 && askedFor.getOrDefault(seat, -1L) < target) {
+      if (!current.knows(seat, target)
+          && missing-- > 0
+          && askedFor.getOrDefault(seat, -1L) < target) {
         askedFor.put(seat, target);
         peers.send(seat, new AskCut(current.id, target, false));
       }

@@ -47,7 +47,10 @@ final class LayerTree {
     for (int axis = 0; axis < 2; axis++) {
       ToIntFunction<Box> from = axis == 0 ? Box::lonFromE7 : Box::latFromE7;
       ToIntFunction<Box> until = axis == 0 ? Box::lonUntilE7 : Box::latUntilE7;
-      var sorted = members.stream().sorted(Comparator.comparingInt(i -> from.applyAsInt(shapes.get(i).box()))).toList();
+      var sorted =
+          members.stream()
+              .sorted(Comparator.comparingInt(i -> from.applyAsInt(shapes.get(i).box())))
+              .toList();
       int reach = Integer.MIN_VALUE;
       for (int low = 1; low < count; low++) {
         reach = Math.max(reach, until.applyAsInt(shapes.get(sorted.get(low - 1)).box()));
@@ -61,7 +64,10 @@ final class LayerTree {
       }
     }
     if (bestLow == 0) {
-      throw new IllegalStateException("the tiles of layer " + shapes.get(members.getFirst()).layer() + " are not the leaves of a k-d tree");
+      throw new IllegalStateException(
+          "the tiles of layer "
+              + shapes.get(members.getFirst()).layer()
+              + " are not the leaves of a k-d tree");
     }
     nodes[at + LOW] = build(shapes, best.subList(0, bestLow));
     nodes[at + LOW + 1] = build(shapes, best.subList(bestLow, count));

@@ -3,7 +3,10 @@ package io.gridfold.ledger;
 import io.gridfold.env.Message;
 import java.util.List;
 
-/** What other roles ask of the ledger's leader. None has a reply: senders watch the ledger, and repeat. */
+/**
+ * What other roles ask of the ledger's leader. None has a reply: senders watch the ledger, and
+ * repeat.
+ */
 public sealed interface LeaderMessage extends Message {
   /** Chunks that may go into a cut, in the order of their stream. */
   record Report(List<ChunkRef> chunks) implements LeaderMessage {}

@@ -30,8 +30,13 @@ public final class LedgerMachine implements Consensus.Machine {
 
   public LedgerMachine(Env env, LedgerView view, GroupListener listener) {
     this.mainLoop = env.loop();
-    snapshotsCounter = env.meters().counter("gridfold_ledger_snapshots_total", "Snapshots of the ledger that this node has taken.");
-    snapshotGauge = env.meters().gauge("gridfold_ledger_snapshot_bytes", "The size of the last one.");
+    snapshotsCounter =
+        env.meters()
+            .counter(
+                "gridfold_ledger_snapshots_total",
+                "Snapshots of the ledger that this node has taken.");
+    snapshotGauge =
+        env.meters().gauge("gridfold_ledger_snapshot_bytes", "The size of the last one.");
     this.view = view;
     this.listener = listener;
   }

@@ -3,7 +3,9 @@ package io.gridfold.ledger;
 import io.gridfold.env.NodeId;
 import org.jspecify.annotations.Nullable;
 
-/** What the entries so far add up to. Every copy is the same at the same cut. One loop owns each. */
+/**
+ * What the entries so far add up to. Every copy is the same at the same cut. One loop owns each.
+ */
 final class LedgerState {
   /** A snapshot. */
   record Image(long cut, @Nullable NodeId leader, Change map, CutLog.Image cuts) {}

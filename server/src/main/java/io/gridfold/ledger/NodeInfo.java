@@ -8,7 +8,17 @@ import io.gridfold.env.NodeId;
  * @param incarnation the cut that registered its present start
  * @param bootNonce what that start chose, so that it can recognise its own registration
  */
-public record NodeInfo(NodeId id, String address, String url, String machine, String zone, int cores, long incarnation, long bootNonce, Health health, boolean draining) {
+public record NodeInfo(
+    NodeId id,
+    String address,
+    String url,
+    String machine,
+    String zone,
+    int cores,
+    long incarnation,
+    long bootNonce,
+    Health health,
+    boolean draining) {
   /** How long the leader has gone without hearing from a node. */
   public enum Health {
     UP,
@@ -28,6 +38,7 @@ public record NodeInfo(NodeId id, String address, String url, String machine, St
   }
 
   public NodeInfo with(long newIncarnation, Health newHealth, boolean nowDraining) {
-    return new NodeInfo(id, address, url, machine, zone, cores, newIncarnation, bootNonce, newHealth, nowDraining);
+    return new NodeInfo(
+        id, address, url, machine, zone, cores, newIncarnation, bootNonce, newHealth, nowDraining);
   }
 }

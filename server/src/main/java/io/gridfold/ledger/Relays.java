@@ -63,7 +63,15 @@ public final class Relays {
     plannedAt = map.nodesChangedAt();
     Seats seats = map.header().seats();
     NodeId self = peers.self();
-    List<NodeId> relays = map.nodes().size() <= fanOut || seats.contains(self) ? List.of() : map.nodes().stream().filter(node -> node.isUp() && !seats.contains(node.id())).map(NodeInfo::id).sorted(byHash(0)).limit((long) Math.sqrt(map.nodes().size())).toList();
+    List<NodeId> relays =
+        map.nodes().size() <= fanOut || seats.contains(self)
+            ? List.of()
+            : map.nodes().stream()
+                .filter(node -> node.isUp() && !seats.contains(node.id()))
+                .map(NodeInfo::id)
+                .sorted(byHash(0))
+                .limit((long) Math.sqrt(map.nodes().size()))
+                .toList();
     leaf = !relays.isEmpty() && !relays.contains(self);
     Comparator<NodeId> mine = byHash(self.hashCode());
     var chosen = new LinkedHashSet<NodeId>();
@@ -78,6 +86,7 @@ public final class Relays {
 
   /** An order that hardly changes when nodes come and go, and differs for each salt. */
   private static Comparator<NodeId> byHash(int salt) {
-    return Comparator.comparingInt(node -> org.agrona.collections.Hashing.hash(((long) salt << 32) + node.hashCode()));
+    return Comparator.comparingInt(
+        node -> org.agrona.collections.Hashing.hash(((long) salt << 32) + node.hashCode()));
   }
 }

@@ -4,7 +4,8 @@ import io.gridfold.env.NodeId;
 import java.util.List;
 
 /**
- * The nodes whose majority proves a cut fresh. While they change, a majority of each list is needed.
+ * The nodes whose majority proves a cut fresh. While they change, a majority of each list is
+ * needed.
  *
  * @param next empty unless they are changing
  */

@@ -13,7 +13,13 @@ import java.util.stream.Stream;
  * @param replicas those that queries ask, once the tile is no longer planned
  * @param incoming those that are still copying it
  */
-public record Tile(Shape shape, Stage stage, long bornAt, long placedAt, List<NodeId> replicas, List<NodeId> incoming) {
+public record Tile(
+    Shape shape,
+    Stage stage,
+    long bornAt,
+    long placedAt,
+    List<NodeId> replicas,
+    List<NodeId> incoming) {
   /** Where a tile's first rows come from, and whether it answers yet. */
   public enum Stage {
     /** A dataset's first tile, which began empty. */
@@ -38,6 +44,8 @@ public record Tile(Shape shape, Stage stage, long bornAt, long placedAt, List<No
 
   /** Every node that follows this tile's cuts. */
   public List<NodeId> holders() {
-    return incoming.isEmpty() ? replicas : Stream.concat(replicas.stream(), incoming.stream()).toList();
+    return incoming.isEmpty()
+        ? replicas
+        : Stream.concat(replicas.stream(), incoming.stream()).toList();
   }
 }

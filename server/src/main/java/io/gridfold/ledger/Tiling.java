@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the tiles of one dataset that a reading or a box falls in. Immutable, so any thread may use it. */
+/**
+ * Finds the tiles of one dataset that a reading or a box falls in. Immutable, so any thread may use
+ * it.
+ */
 public final class Tiling {
   /** Takes a row and the place of its tile in {@link #shapes}. */
   public interface RowVisitor {
@@ -27,7 +30,13 @@ public final class Tiling {
       byLayer.computeIfAbsent(shapes.get(i).layer(), _ -> new ArrayList<>()).add(i);
     }
     byLayer.values().forEach(members -> layers.add(new Layer(shapes, members)));
-    timeEdges = layers.stream().flatMapToLong(layer -> java.util.stream.LongStream.of(layer.fromMillis, layer.untilMillis)).sorted().distinct().toArray();
+    timeEdges =
+        layers.stream()
+            .flatMapToLong(
+                layer -> java.util.stream.LongStream.of(layer.fromMillis, layer.untilMillis))
+            .sorted()
+            .distinct()
+            .toArray();
   }
 
   public List<Shape> shapes() {
@@ -78,7 +87,10 @@ public final class Tiling {
   }
 
   private LayerTree[] treesAt(long timeMillis) {
-    return layers.stream().filter(layer -> layer.fromMillis <= timeMillis && timeMillis < layer.untilMillis).map(layer -> layer.tree(shapes)).toArray(LayerTree[]::new);
+    return layers.stream()
+        .filter(layer -> layer.fromMillis <= timeMillis && timeMillis < layer.untilMillis)
+        .map(layer -> layer.tree(shapes))
+        .toArray(LayerTree[]::new);
   }
 
   private static final class Layer {
@@ -91,8 +103,10 @@ public final class Tiling {
 
     Layer(List<Shape> shapes, List<Integer> members) {
       this.members = members.stream().mapToInt(Integer::intValue).toArray();
-      fromMillis = members.stream().mapToLong(i -> shapes.get(i).box().fromMillis()).min().orElseThrow();
-      untilMillis = members.stream().mapToLong(i -> shapes.get(i).box().untilMillis()).max().orElseThrow();
+      fromMillis =
+          members.stream().mapToLong(i -> shapes.get(i).box().fromMillis()).min().orElseThrow();
+      untilMillis =
+          members.stream().mapToLong(i -> shapes.get(i).box().untilMillis()).max().orElseThrow();
     }
 
     LayerTree tree(List<Shape> shapes) {

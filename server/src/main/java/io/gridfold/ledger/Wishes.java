@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the leader for a client's change to the map until the map shows it. Owned by the main loop. */
+/**
+ * Asks the leader for a client's change to the map until the map shows it. Owned by the main loop.
+ */
 public final class Wishes {
   private static final long REPEAT_NANOS = 100 * Tuning.MILLIS;
 
@@ -37,7 +39,14 @@ public final class Wishes {
   /** Why the map cannot grant a wish, or null if it can. */
   public static @Nullable Refusal obstacle(Wish wish, ClusterMap map) {
     return switch (wish.kind()) {
-      case CREATE -> map.dataset(wish.name()) == null && map.datasets().size() >= Dataset.MAX_COUNT ? new Refusal(Reason.INVALID, "the cluster already holds " + Dataset.MAX_COUNT + " datasets, which is its limit") : null;
+      case CREATE ->
+          map.dataset(wish.name()) == null && map.datasets().size() >= Dataset.MAX_COUNT
+              ? new Refusal(
+                  Reason.INVALID,
+                  "the cluster already holds "
+                      + Dataset.MAX_COUNT
+                      + " datasets, which is its limit")
+              : null;
       case RETAIN, DELETE -> map.dataset(wish.name()) == null ? noDataset(wish.name()) : null;
       case DRAIN -> drainObstacle(new NodeId(wish.name()), map);
     };
@@ -48,30 +57,43 @@ public final class Wishes {
   }
 
   public static Refusal noMajority() {
-    return new Refusal(Reason.UNAVAILABLE, "this node cannot reach a majority of the ledger's members");
+    return new Refusal(
+        Reason.UNAVAILABLE, "this node cannot reach a majority of the ledger's members");
   }
 
   private static @Nullable Refusal drainObstacle(NodeId id, ClusterMap map) {
     if (map.node(id) == null) {
       return new Refusal(Reason.NOT_FOUND, "there is no node named " + id);
     }
-    long staying = map.nodes().stream().filter(node -> !node.isLeaving() && !node.id().equals(id)).count();
-    return staying >= 3 ? null : new Refusal(Reason.INVALID, "draining " + id + " would leave " + staying + " nodes, and three copies need 3; add a node first");
+    long staying =
+        map.nodes().stream().filter(node -> !node.isLeaving() && !node.id().equals(id)).count();
+    return staying >= 3
+        ? null
+        : new Refusal(
+            Reason.INVALID,
+            "draining "
+                + id
+                + " would leave "
+                + staying
+                + " nodes, and three copies need 3; add a node first");
   }
 
   /** Ends the future with the confirmed cut at which the map first showed the change. */
-  public void wish(Wish.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
+  public void wish(
+      Wish.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
     loop.schedule(Tuning.REQUEST_NANOS, () -> done.completeExceptionally(noMajority()));
-    ledger.freshness().fresh(_ -> {
-      var wish = new Wish(kind, name, retentionMillis, 0);
-      Dataset dataset = ledger.map().dataset(name);
-      var made = new Pending(wish, dataset == null ? 0 : dataset.id(), done);
-      if (!settle(made)) {
-        pending.add(made);
-        send(wish);
-        sender.later();
-      }
-    });
+    ledger
+        .freshness()
+        .fresh(_ -> {
+          var wish = new Wish(kind, name, retentionMillis, 0);
+          Dataset dataset = ledger.map().dataset(name);
+          var made = new Pending(wish, dataset == null ? 0 : dataset.id(), done);
+          if (!settle(made)) {
+            pending.add(made);
+            send(wish);
+            sender.later();
+          }
+        });
   }
 
   private boolean settle(Pending made) {
@@ -97,7 +119,8 @@ public final class Wishes {
       case CREATE -> dataset != null;
       case RETAIN -> dataset != null && dataset.retentionMillis() == made.wish.retentionMillis();
       case DELETE -> made.datasetId != 0 && map.dataset(made.datasetId) == null;
-      case DRAIN -> map.node(new NodeId(made.wish.name())) instanceof NodeInfo node && node.draining();
+      case DRAIN ->
+          map.node(new NodeId(made.wish.name())) instanceof NodeInfo node && node.draining();
     };
   }
 
@@ -112,7 +135,8 @@ public final class Wishes {
   private void send(Wish wish) {
     NodeId leader = ledger.view().leader();
     if (leader != null) {
-      peers.send(leader, new Wish(wish.kind(), wish.name(), wish.retentionMillis(), ledger.view().cut()));
+      peers.send(
+          leader, new Wish(wish.kind(), wish.name(), wish.retentionMillis(), ledger.view().cut()));
     }
   }
 }

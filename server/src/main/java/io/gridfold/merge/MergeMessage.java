@@ -8,7 +8,10 @@ import java.util.List;
 
 /** Slices on their way to tile replicas. */
 public sealed interface MergeMessage extends Message {
-  /** Slices cut by the boxes of the map at {@code mapCut}. They cover the boxes of that map and later ones. */
+  /**
+   * Slices cut by the boxes of the map at {@code mapCut}. They cover the boxes of that map and
+   * later ones.
+   */
   record Slices(long mapCut, List<Slice> slices) implements MergeMessage {
     @Override
     public int bulkBytes() {

@@ -37,7 +37,12 @@ public final class MergeWorker {
   public MergeWorker(Context context) {
     this.context = context;
     pausedUntilNanos = context.nowNanos();
-    chunksCounter = context.env().meters().counter("gridfold_chunks_sliced_total", "Chunks that this node's merge worker has sliced.");
+    chunksCounter =
+        context
+            .env()
+            .meters()
+            .counter(
+                "gridfold_chunks_sliced_total", "Chunks that this node's merge worker has sliced.");
   }
 
   public void pause(long nanos) {
@@ -51,7 +56,9 @@ public final class MergeWorker {
 
   public void onChunk(ChunkKey key, Chunk chunk) {
     StreamInfo stream = context.map().stream(key.stream());
-    if (stream == null || context.nowNanos() - pausedUntilNanos < 0 || slicingBytes > context.tuning().memoryBytes() / 32) {
+    if (stream == null
+        || context.nowNanos() - pausedUntilNanos < 0
+        || slicingBytes > context.tuning().memoryBytes() / 32) {
       return;
     }
     boolean owner = stream.writer().equals(context.self());
@@ -61,17 +68,33 @@ public final class MergeWorker {
     }
     slicingBytes += chunk.bytes();
     var tilings = new TreeMap<Integer, Tiling>();
-    chunk.parts().forEach(part -> tilings.put(part.dataset(), context.map().tiling(part.dataset())));
+    chunk
+        .parts()
+        .forEach(part -> tilings.put(part.dataset(), context.map().tiling(part.dataset())));
     long mapCut = context.map().changedAt();
-    context.loop().offload(context.env().foreground(), () -> Slicer.slice(chunk, tilings, tile -> owner || own.contains(tile)), slices -> {
-      slicing.remove(key);
-      slicingBytes -= chunk.bytes();
-      chunksCounter.accept(1);
-      push(key, slices, mapCut, node -> node.equals(context.self()) || (owner && !stream.replicas().contains(node) && context.map().isUp(node)));
-    });
+    context
+        .loop()
+        .offload(
+            context.env().foreground(),
+            () -> Slicer.slice(chunk, tilings, tile -> owner || own.contains(tile)),
+            slices -> {
+              slicing.remove(key);
+              slicingBytes -= chunk.bytes();
+              chunksCounter.accept(1);
+              push(
+                  key,
+                  slices,
+                  mapCut,
+                  node ->
+                      node.equals(context.self())
+                          || (owner
+                              && !stream.replicas().contains(node)
+                              && context.map().isUp(node)));
+            });
   }
 
-  private void push(ChunkKey key, Map<Integer, byte[]> rowsByTile, long mapCut, Predicate<NodeId> fed) {
+  private void push(
+      ChunkKey key, Map<Integer, byte[]> rowsByTile, long mapCut, Predicate<NodeId> fed) {
     var byNode = new LinkedHashMap<NodeId, List<Slice>>();
     rowsByTile.forEach((id, rows) -> {
       if (context.map().tile(id) instanceof Tile tile) {
@@ -88,7 +111,11 @@ public final class MergeWorker {
   private Set<Integer> ownTiles() {
     if (ownTilesAt != context.map().changedAt()) {
       ownTilesAt = context.map().changedAt();
-      ownTiles = context.map().tiles().stream().filter(tile -> tile.holders().contains(context.self())).map(Tile::id).collect(Collectors.toUnmodifiableSet());
+      ownTiles =
+          context.map().tiles().stream()
+              .filter(tile -> tile.holders().contains(context.self()))
+              .map(Tile::id)
+              .collect(Collectors.toUnmodifiableSet());
     }
     return ownTiles;
   }

@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Answers tile replicas that read their rows from the buffer themselves. Called on the main loop. */
+/**
+ * Answers tile replicas that read their rows from the buffer themselves. Called on the main loop.
+ */
 public final class SliceServer {
   private static final byte[] NO_ROWS = RowsCodec.encode(Rows.NONE);
 
@@ -31,20 +33,28 @@ public final class SliceServer {
 
   public void onPull(NodeId from, Pull pull) {
     var reader = log.reader(pull.chunks());
-    context.env().foreground().execute(() -> {
-      var tilings = new TreeMap<Integer, Tiling>();
-      pull.shapes().stream().collect(Collectors.groupingBy(Shape::dataset)).forEach((dataset, shapes) -> tilings.put(dataset, new Tiling(shapes)));
-      Map<ChunkKey, Chunk> chunks = reader.get();
-      var slices = new ArrayList<Slice>();
-      chunks.forEach((key, chunk) -> {
-        Map<Integer, byte[]> rows = Slicer.slice(chunk, tilings, _ -> true);
-        pull.shapes().forEach(shape -> slices.add(new Slice(key, shape.tile(), rows.getOrDefault(shape.tile(), NO_ROWS))));
-      });
-      if (!slices.isEmpty()) {
-        // The boxes are the puller's own, so it needs no newer map to use them.
-        context.peers().send(from, new Slices(0, slices));
-      }
-      context.peers().send(from, new Pulled(pull.call(), chunks.size()));
-    });
+    context
+        .env()
+        .foreground()
+        .execute(() -> {
+          var tilings = new TreeMap<Integer, Tiling>();
+          pull.shapes().stream()
+              .collect(Collectors.groupingBy(Shape::dataset))
+              .forEach((dataset, shapes) -> tilings.put(dataset, new Tiling(shapes)));
+          Map<ChunkKey, Chunk> chunks = reader.get();
+          var slices = new ArrayList<Slice>();
+          chunks.forEach((key, chunk) -> {
+            Map<Integer, byte[]> rows = Slicer.slice(chunk, tilings, _ -> true);
+            pull.shapes()
+                .forEach(shape ->
+                    slices.add(
+                        new Slice(key, shape.tile(), rows.getOrDefault(shape.tile(), NO_ROWS))));
+          });
+          if (!slices.isEmpty()) {
+            // The boxes are the puller's own, so it needs no newer map to use them.
+            context.peers().send(from, new Slices(0, slices));
+          }
+          context.peers().send(from, new Pulled(pull.call(), chunks.size()));
+        });
   }
 }

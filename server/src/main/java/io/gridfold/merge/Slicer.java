@@ -17,10 +17,15 @@ final class Slicer {
   private Slicer() {}
 
   /** The chunk's rows for each wanted tile that has any, by tile id. */
-  static Map<Integer, byte[]> slice(Chunk chunk, Map<Integer, Tiling> tilings, IntPredicate wanted) {
+  static Map<Integer, byte[]> slice(
+      Chunk chunk, Map<Integer, Tiling> tilings, IntPredicate wanted) {
     var slices = new TreeMap<Integer, byte[]>();
     tilings.forEach((dataset, tiling) -> {
-      var parts = chunk.parts().stream().filter(part -> part.dataset() == dataset).map(part -> RowsCodec.decode(part.rows())).toList();
+      var parts =
+          chunk.parts().stream()
+              .filter(part -> part.dataset() == dataset)
+              .map(part -> RowsCodec.decode(part.rows()))
+              .toList();
       RowsBuilder[] builders = gather(parts, tiling, wanted);
       for (int shape = 0; shape < builders.length; shape++) {
         if (builders[shape] != null) {
@@ -39,12 +44,14 @@ final class Slicer {
     var routes = new ArrayList<IntArrayList>();
     for (Rows rows : parts) {
       var route = new IntArrayList(2 * rows.size(), -1);
-      tiling.route(rows, (shape, row) -> {
-        counts[shape]++;
-        sensorBytes[shape] += rows.sensorLength(row);
-        route.addInt(shape);
-        route.addInt(row);
-      });
+      tiling.route(
+          rows,
+          (shape, row) -> {
+            counts[shape]++;
+            sensorBytes[shape] += rows.sensorLength(row);
+            route.addInt(shape);
+            route.addInt(row);
+          });
       routes.add(route);
     }
     var builders = new RowsBuilder[shapes];

@@ -24,14 +24,17 @@ record Identity(long clusterId, long cut, int nextDataset, List<Dataset> dataset
     }
     byte[] file = disk.read(PATH, 0, (int) disk.size(PATH));
     byte[] body = Arrays.copyOfRange(file, Long.BYTES, file.length);
-    return ByteBuffer.wrap(file).getLong() == checksum(body) ? Wire.decode(body, Identity.class) : null;
+    return ByteBuffer.wrap(file).getLong() == checksum(body)
+        ? Wire.decode(body, Identity.class)
+        : null;
   }
 
   /** Says whether there was room. Blocks on the disk. */
   boolean write(Disk disk) {
     byte[] body = Wire.encode(this);
     try (Disk.Output output = disk.create(PATH + ".new")) {
-      output.append(ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body).flip());
+      output.append(
+          ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body).flip());
       output.sync();
       disk.rename(PATH + ".new", PATH);
       disk.syncFolder("");

@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** One node, with every role. It reaches the world only through its {@link Env}. Any thread may call it. */
+/**
+ * One node, with every role. It reaches the world only through its {@link Env}. Any thread may call
+ * it.
+ */
 public final class Node {
   private final Env env;
   private final Supplier<Parts> maker;
@@ -32,19 +35,32 @@ public final class Node {
 
   /** Every record that nodes send each other. */
   public static List<Class<? extends Message>> messageTypes() {
-    return Stream.of(PeerMessage.class, ConsensusMessage.class, LedgerMessage.class, LeaderMessage.class, IntakeMessage.class, MergeMessage.class, TileMessage.class, ControlMessage.class).flatMap(Node::records).toList();
+    return Stream.of(
+            PeerMessage.class,
+            ConsensusMessage.class,
+            LedgerMessage.class,
+            LeaderMessage.class,
+            IntakeMessage.class,
+            MergeMessage.class,
+            TileMessage.class,
+            ControlMessage.class)
+        .flatMap(Node::records)
+        .toList();
   }
 
   private static Stream<Class<? extends Message>> records(Class<?> type) {
-    return type.isSealed() ? Arrays.stream(type.getPermittedSubclasses()).flatMap(Node::records) : Stream.of(type.asSubclass(Message.class));
+    return type.isSealed()
+        ? Arrays.stream(type.getPermittedSubclasses()).flatMap(Node::records)
+        : Stream.of(type.asSubclass(Message.class));
   }
 
   public void start() {
-    env.loop().execute(() -> {
-      Parts parts = maker.get();
-      parts.start();
-      service.open(parts);
-    });
+    env.loop()
+        .execute(() -> {
+          Parts parts = maker.get();
+          parts.start();
+          service.open(parts);
+        });
   }
 
   public Service service() {

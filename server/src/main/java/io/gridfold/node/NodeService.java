@@ -32,11 +32,15 @@ final class NodeService implements Service {
 
   void open(Parts started) {
     parts = started;
-    LongConsumer readyGauge = env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
-    env.loop().every(READY_CHECK_NANOS, () -> {
-      ready = started.isReady();
-      readyGauge.accept(ready ? 1 : 0);
-    });
+    LongConsumer readyGauge =
+        env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
+    env.loop()
+        .every(
+            READY_CHECK_NANOS,
+            () -> {
+              ready = started.isReady();
+              readyGauge.accept(ready ? 1 : 0);
+            });
   }
 
   @Override
@@ -91,15 +95,16 @@ final class NodeService implements Service {
 
   @Override
   public void pauseMerging(MergeStage stage, Duration duration) {
-    var _ = onLoop((node, _) -> {
-      switch (stage) {
-        case SLICE -> node.roles.worker.pause(duration.toNanos());
-        case FOLD -> {
-          node.roles.stores.pauseFolding(true);
-          env.loop().schedule(duration.toNanos(), () -> node.roles.stores.pauseFolding(false));
-        }
-      }
-    });
+    var _ =
+        onLoop((node, _) -> {
+          switch (stage) {
+            case SLICE -> node.roles.worker.pause(duration.toNanos());
+            case FOLD -> {
+              node.roles.stores.pauseFolding(true);
+              env.loop().schedule(duration.toNanos(), () -> node.roles.stores.pauseFolding(false));
+            }
+          }
+        });
   }
 
   private CompletableFuture<Long> wish(Wish.Kind kind, String name, long retentionMillis) {
@@ -108,13 +113,15 @@ final class NodeService implements Service {
 
   private <T> CompletableFuture<T> onLoop(BiConsumer<Parts, CompletableFuture<T>> call) {
     var done = new CompletableFuture<T>();
-    env.loop().execute(() -> {
-      if (parts == null) {
-        done.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "this node is starting"));
-      } else {
-        call.accept(parts, done);
-      }
-    });
+    env.loop()
+        .execute(() -> {
+          if (parts == null) {
+            done.completeExceptionally(
+                new Refusal(Refusal.Reason.UNAVAILABLE, "this node is starting"));
+          } else {
+            call.accept(parts, done);
+          }
+        });
     return done;
   }
 }

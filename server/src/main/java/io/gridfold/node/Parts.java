@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A started node. At first it only follows the ledger, and takes part in Raft if it is a member. Its
- * other roles begin once it has read its disk and registered. Owned by the main loop.
+ * A started node. At first it only follows the ledger, and takes part in Raft if it is a member.
+ * Its other roles begin once it has read its disk and registered. Owned by the main loop.
  */
 final class Parts {
   private static final Logger LOG = LoggerFactory.getLogger(Parts.class);
@@ -53,16 +53,43 @@ final class Parts {
     this.config = config;
     var peers = new Peers(config.self(), env);
     var view = new LedgerView(config.self(), env.random().nextLong() | 1, tuning);
-    var relays = new Relays(peers, view, tuning.fanOut(), Stream.concat(config.founders().stream(), config.seeds().stream()).toList());
+    var relays =
+        new Relays(
+            peers,
+            view,
+            tuning.fanOut(),
+            Stream.concat(config.founders().stream(), config.seeds().stream()).toList());
     var feed = new Feed(env, peers, view, relays);
-    context = new Context(env, tuning, peers, new Ledger(view, feed, new Freshness(env, peers, view, feed, relays)));
+    context =
+        new Context(
+            env,
+            tuning,
+            peers,
+            new Ledger(view, feed, new Freshness(env, peers, view, feed, relays)));
     view.onAdvance(this::advance);
     machine = new LedgerMachine(env, view, this::onGroup);
-    consensus = Consensus.start(env, new Consensus.Options(config.self(), config.founders(), tuning.electionNanos(), tuning.snapshotEvery(), config.absent()), machine);
+    consensus =
+        Consensus.start(
+            env,
+            new Consensus.Options(
+                config.self(),
+                config.founders(),
+                tuning.electionNanos(),
+                tuning.snapshotEvery(),
+                config.absent()),
+            machine);
     sequencer = new Sequencer(context, consensus);
-    roles = new Roles(context, settings, relays, () -> !view.map().header().seats().contains(config.self()) || machine.appliedCut() >= view.incarnation());
+    roles =
+        new Roles(
+            context,
+            settings,
+            relays,
+            () ->
+                !view.map().header().seats().contains(config.self())
+                    || machine.appliedCut() >= view.incarnation());
     cutGauge = env.meters().gauge("gridfold_cut", "The newest cut that this node knows.");
-    bufferGauge = env.meters().gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
+    bufferGauge =
+        env.meters().gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
   }
 
   void start() {
@@ -70,13 +97,22 @@ final class Parts {
     env.network().listen(this::receive);
     context.ledger().freshness().start();
     context.ledger().feed().start();
-    roles.log.load(() -> env.loop().offload(env.io(), () -> TileFolders.list(env.disk()), found -> {
-      folders = found;
-      env.loop().<@Nullable Identity>offload(env.io(), () -> Identity.read(env.disk()), identity -> {
-        registrar = new Registrar(context, config, identity);
-        registrar.wake();
-      });
-    }));
+    roles.log.load(() ->
+        env.loop()
+            .offload(
+                env.io(),
+                () -> TileFolders.list(env.disk()),
+                found -> {
+                  folders = found;
+                  env.loop()
+                      .<@Nullable Identity>offload(
+                          env.io(),
+                          () -> Identity.read(env.disk()),
+                          identity -> {
+                            registrar = new Registrar(context, config, identity);
+                            registrar.wake();
+                          });
+                }));
   }
 
   boolean isReady() {
@@ -126,7 +162,8 @@ final class Parts {
         }
       }
       case ControlMessage.AskStatus ask -> sequencer.onAskStatus(from, ask);
-      case ControlMessage.Heartbeats beats when !beats.passOn() -> sequencer.onHeartbeats(beats.beats());
+      case ControlMessage.Heartbeats beats when !beats.passOn() ->
+          sequencer.onHeartbeats(beats.beats());
       default -> {
         if (amongMembers) {
           roles.receive(from, message);

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Registers this start in the ledger, and keeps the folder's {@link Identity} current. Owned by the main loop. */
+/**
+ * Registers this start in the ledger, and keeps the folder's {@link Identity} current. Owned by the
+ * main loop.
+ */
 final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
   private static final long REPEAT_NANOS = 200 * Tuning.MILLIS;
@@ -35,7 +38,8 @@ final class Registrar {
 
   /** Call it at the start, and whenever the view advances. */
   void wake() {
-    if (!context.view().isRegistered() || writtenCatalogCut != context.map().header().catalogCut()) {
+    if (!context.view().isRegistered()
+        || writtenCatalogCut != context.map().header().catalogCut()) {
       pacer.soon();
     }
   }
@@ -43,29 +47,52 @@ final class Registrar {
   private void check() {
     Change.Header header = context.map().header();
     if (folderClusterId != 0 && header.clusterId() != 0 && header.clusterId() != folderClusterId) {
-      throw new IllegalStateException("this node's folder holds data of another cluster; start it with an empty folder, or salvage the data with `gridfold recover`");
+      throw new IllegalStateException(
+          "this node's folder holds data of another cluster; start it with an empty folder, or salvage the data with `gridfold recover`");
     }
     if (!context.view().isRegistered()) {
       join();
     } else if (!writing) {
       writing = true;
-      var identity = new Identity(header.clusterId(), context.view().cut(), header.nextIds().dataset(), List.copyOf(context.map().datasets()));
-      context.loop().offload(context.env().io(), () -> identity.write(context.env().disk()), written -> {
-        writing = false;
-        writtenCatalogCut = written ? header.catalogCut() : writtenCatalogCut;
-        wake();
-      });
+      var identity =
+          new Identity(
+              header.clusterId(),
+              context.view().cut(),
+              header.nextIds().dataset(),
+              List.copyOf(context.map().datasets()));
+      context
+          .loop()
+          .offload(
+              context.env().io(),
+              () -> identity.write(context.env().disk()),
+              written -> {
+                writing = false;
+                writtenCatalogCut = written ? header.catalogCut() : writtenCatalogCut;
+                wake();
+              });
     }
   }
 
   private void join() {
     NodeId leader = context.view().leader();
     if (leader != null) {
-      var node = new NodeInfo(config.self(), config.address(), config.url(), config.machine(), config.zone(), config.cores(), 0, context.view().bootNonce(), NodeInfo.Health.UP, false);
+      var node =
+          new NodeInfo(
+              config.self(),
+              config.address(),
+              config.url(),
+              config.machine(),
+              config.zone(),
+              config.cores(),
+              0,
+              context.view().bootNonce(),
+              NodeInfo.Health.UP,
+              false);
       context.peers().send(leader, new Join(node, context.view().cut()));
     }
     if (++tries % TRIES_PER_WARNING == 0) {
-      LOG.warn("still waiting to join; check that the ledger's members are running and can be reached");
+      LOG.warn(
+          "still waiting to join; check that the ledger's members are running and can be reached");
     }
     pacer.later();
   }

@@ -30,7 +30,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** The roles that handle readings, and the way of each message to its own. Owned by the main loop. */
+/**
+ * The roles that handle readings, and the way of each message to its own. Owned by the main loop.
+ */
 final class Roles {
   final IntakeLog log;
   final Stores stores;
@@ -47,7 +49,9 @@ final class Roles {
   private final ReadServer reads;
   private final CopyServer copies;
 
-  /** {@code ledgerCaughtUp} says whether this node's Raft log, if it should have one, is current. */
+  /**
+   * {@code ledgerCaughtUp} says whether this node's Raft log, if it should have one, is current.
+   */
   Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
     var sampler = new TrafficSampler(context);
     log = new IntakeLog(context);
@@ -62,7 +66,13 @@ final class Roles {
     reads = new ReadServer(context, tiles);
     copies = new CopyServer(context, tiles);
     queries = new QueryGateway(context, tiles);
-    heart = new Heart(context, relays, tiles, sampler, () -> intake.isWhole() && ledgerCaughtUp.getAsBoolean());
+    heart =
+        new Heart(
+            context,
+            relays,
+            tiles,
+            sampler,
+            () -> intake.isWhole() && ledgerCaughtUp.getAsBoolean());
   }
 
   void start(List<TileFolders.Found> folders) {
@@ -98,7 +108,8 @@ final class Roles {
       case TileMessage.AskCopy ask -> copies.onAskCopy(from, ask);
       case TileMessage.AskBytes ask -> copies.onAskBytes(from, ask);
       case Heartbeats beats -> heart.onLeafBeats(beats.beats());
-      default -> throw new IllegalStateException("no role takes " + message.getClass().getSimpleName());
+      default ->
+          throw new IllegalStateException("no role takes " + message.getClass().getSimpleName());
     }
   }
 }

@@ -26,9 +26,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every reading that some stopped nodes' folders still hold, in tiles or in the buffer, without
- * the ledger. A dataset is a set, so it does not matter that most come more than once. It may include
- * writes that were never acknowledged. Every method blocks on the disks.
+ * Reads every reading that some stopped nodes' folders still hold, in tiles or in the buffer,
+ * without the ledger. A dataset is a set, so it does not matter that most come more than once. It
+ * may include writes that were never acknowledged. Every method blocks on the disks.
  */
 public final class Salvage {
   private static final int PAGE_ROWS = 32_768;
@@ -42,9 +42,13 @@ public final class Salvage {
   public Salvage(List<Env> folders, StoreSettings settings) {
     this.folders = folders;
     this.settings = settings;
-    var identities = folders.stream().map(env -> Identity.read(env.disk())).filter(Objects::nonNull).toList();
+    var identities =
+        folders.stream().map(env -> Identity.read(env.disk())).filter(Objects::nonNull).toList();
     if (identities.stream().map(Identity::clusterId).distinct().count() != 1) {
-      throw new IllegalArgumentException(identities.isEmpty() ? "none of these folders belongs to a Gridfold node" : "these folders belong to different clusters");
+      throw new IllegalArgumentException(
+          identities.isEmpty()
+              ? "none of these folders belongs to a Gridfold node"
+              : "these folders belong to different clusters");
     }
     newest = Collections.max(identities, Comparator.comparingLong(Identity::cut));
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
@@ -52,7 +56,8 @@ public final class Salvage {
 
   /** The datasets as the best-informed folder last knew them. */
   public Service.Catalog catalog() {
-    return new Service.Catalog(newest.cut(), newest.datasets().stream().map(Dataset::info).toList());
+    return new Service.Catalog(
+        newest.cut(), newest.datasets().stream().map(Dataset::info).toList());
   }
 
   /** Hands over the readings, and a sentence for each thing that had to be left out. */
@@ -65,9 +70,14 @@ public final class Salvage {
       }
       for (String path : LogFile.list(env.disk())) {
         for (LogFile.Place place : LogFile.scan(env.disk(), path)) {
-          for (Chunk.Part part : LogFile.read(env.disk(), place) instanceof Chunk chunk ? chunk.parts() : List.<Chunk.Part>of()) {
+          for (Chunk.Part part :
+              LogFile.read(env.disk(), place) instanceof Chunk chunk
+                  ? chunk.parts()
+                  : List.<Chunk.Part>of()) {
             if (dataset(part.dataset(), losses) instanceof Dataset dataset) {
-              pages.accept(new Export.Page(dataset.name(), retained(RowsCodec.decode(part.rows()), dataset)));
+              pages.accept(
+                  new Export.Page(
+                      dataset.name(), retained(RowsCodec.decode(part.rows()), dataset)));
             }
           }
         }
@@ -75,7 +85,12 @@ public final class Salvage {
     }
   }
 
-  private void readTile(Env env, String folder, Dataset dataset, Consumer<Export.Page> pages, Consumer<String> losses) {
+  private void readTile(
+      Env env,
+      String folder,
+      Dataset dataset,
+      Consumer<Export.Page> pages,
+      Consumer<String> losses) {
     try {
       if (Stores.of(env, settings).open(folder, _ -> {}) instanceof TileStore store) {
         TileVersion version = store.current();
@@ -93,7 +108,8 @@ public final class Salvage {
   /** Null for a dataset that was deleted, or made too late for any folder to know its name. */
   private @Nullable Dataset dataset(int id, Consumer<String> losses) {
     if (id >= newest.nextDataset()) {
-      losses.accept("rows of a dataset that was created in the cluster's last moments have no name");
+      losses.accept(
+          "rows of a dataset that was created in the cluster's last moments have no name");
     }
     return datasets.get(id);
   }

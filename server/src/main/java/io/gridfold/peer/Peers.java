@@ -36,7 +36,12 @@ public final class Peers {
     WHEN_SILENT
   }
 
-  private record Call(NodeId to, long sentAtNanos, long timeoutNanos, GiveUp giveUp, Consumer<@Nullable Reply> done) {}
+  private record Call(
+      NodeId to,
+      long sentAtNanos,
+      long timeoutNanos,
+      GiveUp giveUp,
+      Consumer<@Nullable Reply> done) {}
 
   private final NodeId self;
   private final Loop loop;
@@ -71,9 +76,22 @@ public final class Peers {
   }
 
   /** Sends a request, and gives its reply, or null if there is none in time. */
-  public <R extends Reply> void call(NodeId to, LongFunction<Message> request, Class<R> replyType, long timeoutNanos, GiveUp giveUp, Consumer<@Nullable R> done) {
+  public <R extends Reply> void call(
+      NodeId to,
+      LongFunction<Message> request,
+      Class<R> replyType,
+      long timeoutNanos,
+      GiveUp giveUp,
+      Consumer<@Nullable R> done) {
     long id = newId();
-    calls.put(id, new Call(to, loop.nanoTime(), timeoutNanos, giveUp, reply -> done.accept(reply == null ? null : replyType.cast(reply))));
+    calls.put(
+        id,
+        new Call(
+            to,
+            loop.nanoTime(),
+            timeoutNanos,
+            giveUp,
+            reply -> done.accept(reply == null ? null : replyType.cast(reply))));
     send(to, request.apply(id));
     callSweeper.later();
   }

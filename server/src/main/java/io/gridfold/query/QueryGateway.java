@@ -24,8 +24,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes clients' reads: admits or refuses each, gets it a fresh cut, scatters it, and starts it again
- * at a newer cut if it gets stuck, until its time is up. Owned by the main loop.
+ * Takes clients' reads: admits or refuses each, gets it a fresh cut, scatters it, and starts it
+ * again at a newer cut if it gets stuck, until its time is up. Owned by the main loop.
  */
 public final class QueryGateway {
   private static final long RESTART_NANOS = 10 * Tuning.MILLIS;
@@ -60,10 +60,15 @@ public final class QueryGateway {
     this.context = context;
     chooser = new ReplicaChooser(context, tiles);
     sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 3, this::sweep);
-    restartsCounter = context.env().meters().counter("gridfold_query_restarts_total", "Reads that started again at a newer cut.");
+    restartsCounter =
+        context
+            .env()
+            .meters()
+            .counter("gridfold_query_restarts_total", "Reads that started again at a newer cut.");
   }
 
-  public void aggregate(String dataset, List<Buckets> parts, CompletableFuture<Service.Answer> done) {
+  public void aggregate(
+      String dataset, List<Buckets> parts, CompletableFuture<Service.Answer> done) {
     admit(new AggregateQuestion(dataset, parts, done));
   }
 
@@ -78,10 +83,15 @@ public final class QueryGateway {
   /** The datasets at a fresh cut, which is an export of no boxes. */
   public void catalog(CompletableFuture<Service.Catalog> done) {
     var opened = new CompletableFuture<Export>();
-    context.loop().after(opened, export -> {
-      export.close();
-      done.complete(export.catalog());
-    }, done::completeExceptionally);
+    context
+        .loop()
+        .after(
+            opened,
+            export -> {
+              export.close();
+              done.complete(export.catalog());
+            },
+            done::completeExceptionally);
     exportAll(List.of(), opened);
   }
 
@@ -99,8 +109,14 @@ public final class QueryGateway {
 
   private void admit(Question question) {
     var reading = new Reading(question, context.nowNanos() + Tuning.REQUEST_NANOS);
-    if (!readings.isEmpty() && admittedBytes + reading.bytes > context.tuning().memoryBytes() / 16) {
-      question.future().completeExceptionally(inTouch() ? new Refusal(Reason.OVERLOADED, "this node has too many queries in hand") : Wishes.noMajority());
+    if (!readings.isEmpty()
+        && admittedBytes + reading.bytes > context.tuning().memoryBytes() / 16) {
+      question
+          .future()
+          .completeExceptionally(
+              inTouch()
+                  ? new Refusal(Reason.OVERLOADED, "this node has too many queries in hand")
+                  : Wishes.noMajority());
       return;
     }
     readings.add(reading);
@@ -114,24 +130,28 @@ public final class QueryGateway {
   }
 
   private void begin(Reading reading) {
-    context.ledger().freshness().fresh(cut -> {
-      if (!readings.contains(reading)) {
-        return;
-      }
-      // Any tiling serves any cut, since replicas refuse what they lack. The datasets must be the cut's.
-      if (context.map().header().catalogCut() > cut) {
-        begin(reading);
-        return;
-      }
-      try {
-        var scatter = new Scatter(context, chooser, reading.question, cut);
-        reading.scatter = scatter;
-        byScatter.put(scatter.id, reading);
-      } catch (Refusal refusal) {
-        reading.question.future().completeExceptionally(refusal);
-      }
-      check(reading);
-    });
+    context
+        .ledger()
+        .freshness()
+        .fresh(cut -> {
+          if (!readings.contains(reading)) {
+            return;
+          }
+          // Any tiling serves any cut, since replicas refuse what they lack. The datasets must be
+          // the cut's.
+          if (context.map().header().catalogCut() > cut) {
+            begin(reading);
+            return;
+          }
+          try {
+            var scatter = new Scatter(context, chooser, reading.question, cut);
+            reading.scatter = scatter;
+            byScatter.put(scatter.id, reading);
+          } catch (Refusal refusal) {
+            reading.question.future().completeExceptionally(refusal);
+          }
+          check(reading);
+        });
   }
 
   private void check(Reading reading) {
@@ -143,7 +163,9 @@ public final class QueryGateway {
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);
       endScatter(reading, Set.of());
-      context.loop().schedule(Math.min(reading.restarts++, 10) * RESTART_NANOS, () -> begin(reading));
+      context
+          .loop()
+          .schedule(Math.min(reading.restarts++, 10) * RESTART_NANOS, () -> begin(reading));
     }
   }
 
@@ -165,7 +187,13 @@ public final class QueryGateway {
     for (Reading reading : List.copyOf(readings)) {
       if (context.nowNanos() - reading.deadlineNanos > 0) {
         boolean hadCut = reading.scatter != null || reading.restarts > 0;
-        reading.question.future().completeExceptionally(hadCut && inTouch() ? new Refusal(Reason.UNAVAILABLE, "no replica of some tile answered in time") : Wishes.noMajority());
+        reading
+            .question
+            .future()
+            .completeExceptionally(
+                hadCut && inTouch()
+                    ? new Refusal(Reason.UNAVAILABLE, "no replica of some tile answered in time")
+                    : Wishes.noMajority());
       } else if (reading.scatter != null) {
         reading.scatter.hedge();
       }

@@ -27,7 +27,11 @@ final class ScanQuestion implements Question {
   private List<Dataset> datasets = List.of();
   private long cut;
 
-  ScanQuestion(Context context, Function<ClusterMap, List<Dataset>> chooser, List<Box> boxes, CompletableFuture<Export> future) {
+  ScanQuestion(
+      Context context,
+      Function<ClusterMap, List<Dataset>> chooser,
+      List<Box> boxes,
+      CompletableFuture<Export> future) {
     this.context = context;
     this.chooser = chooser;
     this.boxes = boxes;
@@ -35,7 +39,9 @@ final class ScanQuestion implements Question {
   }
 
   static Service.Catalog catalog(long cut, Collection<Dataset> datasets) {
-    return new Service.Catalog(cut, datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList());
+    return new Service.Catalog(
+        cut,
+        datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList());
   }
 
   @Override

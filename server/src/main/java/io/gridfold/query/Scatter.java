@@ -117,7 +117,9 @@ final class Scatter {
   /** Tells the nodes that may still be working on the read, other than those given, to stop. */
   void end(Set<NodeId> keeping) {
     if (hedged || unanswered > 0 || question.parts().isEmpty()) {
-      nodes.stream().filter(node -> !keeping.contains(node)).forEach(node -> context.peers().send(node, new EndRead(id)));
+      nodes.stream()
+          .filter(node -> !keeping.contains(node))
+          .forEach(node -> context.peers().send(node, new EndRead(id)));
     }
   }
 
@@ -135,7 +137,9 @@ final class Scatter {
       NodeId node = chooser.choose(pending.share, pending.asked, byNode.keySet());
       if (node == null) {
         // Every replica has been asked. One that is slow may yet answer, for a while.
-        stuck |= pending.absent.containsAll(pending.asked) || now - pending.askedAtNanos > 3 * LOST_NANOS;
+        stuck |=
+            pending.absent.containsAll(pending.asked)
+                || now - pending.askedAtNanos > 3 * LOST_NANOS;
       } else {
         pending.asked.add(node);
         pending.askedAtNanos = now;
@@ -143,6 +147,7 @@ final class Scatter {
       }
     }
     nodes.addAll(byNode.keySet());
-    byNode.forEach((node, its) -> context.peers().send(node, new Read(id, cut, its, question.parts())));
+    byNode.forEach(
+        (node, its) -> context.peers().send(node, new Read(id, cut, its, question.parts())));
   }
 }

@@ -53,13 +53,17 @@ final class TileExport implements Export {
 
   /** Starts renewing the scans, and returns their nodes. */
   Set<NodeId> keepOpen() {
-    context.loop().schedule(KEEP_NANOS, () -> {
-      if (context.nowNanos() - usedAtNanos > IDLE_NANOS) {
-        end();
-      } else if (!closed) {
-        keepOpen().forEach(node -> context.peers().send(node, new KeepRead(read)));
-      }
-    });
+    context
+        .loop()
+        .schedule(
+            KEEP_NANOS,
+            () -> {
+              if (context.nowNanos() - usedAtNanos > IDLE_NANOS) {
+                end();
+              } else if (!closed) {
+                keepOpen().forEach(node -> context.peers().send(node, new KeepRead(read)));
+              }
+            });
     return nodes;
   }
 
@@ -87,25 +91,44 @@ final class TileExport implements Export {
       end();
       future.complete(Optional.empty());
     } else if (closed) {
-      future.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "the export was left idle for too long, or has failed"));
+      future.completeExceptionally(
+          new Refusal(
+              Refusal.Reason.UNAVAILABLE, "the export was left idle for too long, or has failed"));
     } else {
-      context.peers().call(scan.node, call -> new NextPage(call, read, scan.share, page), ScanPage.class, Tuning.SECONDS, Peers.GiveUp.AT_TIMEOUT, reply -> onPage(future, scan, reply, tries));
+      context
+          .peers()
+          .call(
+              scan.node,
+              call -> new NextPage(call, read, scan.share, page),
+              ScanPage.class,
+              Tuning.SECONDS,
+              Peers.GiveUp.AT_TIMEOUT,
+              reply -> onPage(future, scan, reply, tries));
     }
   }
 
-  private void onPage(CompletableFuture<Optional<Page>> future, Scan scan, @Nullable ScanPage reply, int tries) {
+  private void onPage(
+      CompletableFuture<Optional<Page>> future, Scan scan, @Nullable ScanPage reply, int tries) {
     if (reply == null && tries < TRIES) {
       fetch(future, tries + 1);
     } else if (reply == null || !reply.whole()) {
       end();
-      future.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "node " + scan.node + " was lost during the export; start it again"));
+      future.completeExceptionally(
+          new Refusal(
+              Refusal.Reason.UNAVAILABLE,
+              "node " + scan.node + " was lost during the export; start it again"));
     } else if (reply.rows().length == 0) {
       scans.remove();
       page = 0;
       future.complete(Optional.of(new Page(scan.dataset, Rows.NONE)));
     } else {
       page++;
-      context.loop().offload(context.env().heavy(), () -> RowsCodec.decode(reply.rows()), rows -> future.complete(Optional.of(new Page(scan.dataset, rows))));
+      context
+          .loop()
+          .offload(
+              context.env().heavy(),
+              () -> RowsCodec.decode(reply.rows()),
+              rows -> future.complete(Optional.of(new Page(scan.dataset, rows))));
     }
   }
 

@@ -46,7 +46,11 @@ final class Acquirer {
     pace = new CopyPace(context);
     pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
     retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
-    copiesCounter = context.env().meters().counter("gridfold_tile_copies_total", "Tile replicas that were copied from a peer.");
+    copiesCounter =
+        context
+            .env()
+            .meters()
+            .counter("gridfold_tile_copies_total", "Tile replicas that were copied from a peer.");
   }
 
   void wake() {
@@ -54,11 +58,19 @@ final class Acquirer {
   }
 
   private boolean isQuiet(Replica replica) {
-    return !replica.tile.isPlanned() && context.cuts().lastTouch(replica.id()) <= context.view().trim();
+    return !replica.tile.isPlanned()
+        && context.cuts().lastTouch(replica.id()) <= context.view().trim();
   }
 
   private void startSome() {
-    var idle = tiles.all().stream().filter(replica -> replica.follower == null && !replica.busy).sorted(Comparator.comparing(this::isQuiet).thenComparing(replica -> replica.triedOwnFiles).thenComparing(replica -> -replica.id())).toList();
+    var idle =
+        tiles.all().stream()
+            .filter(replica -> replica.follower == null && !replica.busy)
+            .sorted(
+                Comparator.comparing(this::isQuiet)
+                    .thenComparing(replica -> replica.triedOwnFiles)
+                    .thenComparingInt(replica -> -replica.id()))
+            .toList();
     for (Replica replica : idle) {
       if (context.nowNanos() - replica.retryAtNanos < 0) {
         retrier.later();
@@ -70,7 +82,10 @@ final class Acquirer {
     }
   }
 
-  /** One try at filling one replica's folder. It always ends, once, in {@link #succeed} or {@link #fail}. */
+  /**
+   * One try at filling one replica's folder. It always ends, once, in {@link #succeed} or {@link
+   * #fail}.
+   */
   final class Attempt {
     final Replica replica;
     private @Nullable TileStore store;
@@ -84,16 +99,22 @@ final class Acquirer {
       Tile tile = replica.tile;
       if (!replica.triedOwnFiles) {
         replica.triedOwnFiles = true;
-        onDisk(() -> stores.open(replica.folder(), this::reportDamage), opened -> {
-          if (opened == null) {
-            end();
-            tiles.settle(replica);
-          } else if (Objects.requireNonNull(opened.durable()).cut() >= context.view().incarnation() && context.view().isRegistered()) {
-            throw new IllegalStateException(replica.folder() + " holds cuts that the ledger has lost; stop the cluster and salvage its data with `gridfold recover`");
-          } else {
-            succeed(opened, Objects.requireNonNull(opened.durable()).cut());
-          }
-        });
+        onDisk(
+            () -> stores.open(replica.folder(), this::reportDamage),
+            opened -> {
+              if (opened == null) {
+                end();
+                tiles.settle(replica);
+              } else if (Objects.requireNonNull(opened.durable()).cut()
+                      >= context.view().incarnation()
+                  && context.view().isRegistered()) {
+                throw new IllegalStateException(
+                    replica.folder()
+                        + " holds cuts that the ledger has lost; stop the cluster and salvage its data with `gridfold recover`");
+              } else {
+                succeed(opened, Objects.requireNonNull(opened.durable()).cut());
+              }
+            });
       } else if (tile.stage() == Tile.Stage.FIRST && context.cuts().trimmedTouch(tile.id()) == 0) {
         create(empty -> succeed(empty, tile.bornAt()));
       } else if (tile.isPlanned()) {
@@ -104,29 +125,36 @@ final class Acquirer {
     }
 
     void create(Consumer<TileStore> then) {
-      onDisk(() -> stores.create(replica.folder(), this::reportDamage), created -> {
-        store = created;
-        then.accept(created);
-      });
+      onDisk(
+          () -> stores.create(replica.folder(), this::reportDamage),
+          created -> {
+            store = created;
+            then.accept(created);
+          });
     }
 
     void install(byte[] manifest, long cut) {
-      onDisk(() -> stores.install(replica.folder(), manifest, this::reportDamage), installed -> {
-        copiesCounter.accept(1);
-        succeed(installed, cut);
-      });
+      onDisk(
+          () -> stores.install(replica.folder(), manifest, this::reportDamage),
+          installed -> {
+            copiesCounter.accept(1);
+            succeed(installed, cut);
+          });
     }
 
     /** Does blocking work. A full disk or a damaged file fails the attempt. */
     <T extends @Nullable Object> void onDisk(Supplier<T> work, Consumer<T> then) {
-      context.env().heavy().execute(() -> {
-        try {
-          T result = work.get();
-          context.loop().execute(() -> then.accept(result));
-        } catch (DiskFullException | DamagedFileException e) {
-          context.loop().execute(() -> fail(String.valueOf(e.getMessage())));
-        }
-      });
+      context
+          .env()
+          .heavy()
+          .execute(() -> {
+            try {
+              T result = work.get();
+              context.loop().execute(() -> then.accept(result));
+            } catch (DiskFullException | DamagedFileException e) {
+              context.loop().execute(() -> fail(String.valueOf(e.getMessage())));
+            }
+          });
     }
 
     void succeed(TileStore filled, long cut) {

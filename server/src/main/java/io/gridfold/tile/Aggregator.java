@@ -28,12 +28,19 @@ final class Aggregator {
 
   private final Context context;
   private final LongConsumer timer;
-  /** The large reads that are running, by id. Ids are random enough that nodes do not share them. */
+
+  /**
+   * The large reads that are running, by id. Ids are random enough that nodes do not share them.
+   */
   private final Map<Long, AtomicBoolean> cancelled = new ConcurrentHashMap<>();
 
   Aggregator(Context context) {
     this.context = context;
-    timer = context.env().meters().timer("gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
+    timer =
+        context
+            .env()
+            .meters()
+            .timer("gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
   }
 
   void start(NodeId from, Read read, List<Pinned> shares) {

@@ -9,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The committed chunks that one replica has yet to apply, and their slices. Owned by the main loop. */
+/**
+ * The committed chunks that one replica has yet to apply, and their slices. Owned by the main loop.
+ */
 final class Backlog {
   private static final long EARLY_NANOS = 2 * Tuning.SECONDS;
 
@@ -49,7 +51,9 @@ final class Backlog {
     if (need != null && need.rows == null) {
       need.rows = slice.rows();
       heldBytes += slice.rows().length;
-    } else if (need == null && !committed && early.putIfAbsent(slice.chunk(), new Early(slice.rows(), nowNanos)) == null) {
+    } else if (need == null
+        && !committed
+        && early.putIfAbsent(slice.chunk(), new Early(slice.rows(), nowNanos)) == null) {
       heldBytes += slice.rows().length;
     }
   }
@@ -69,7 +73,9 @@ final class Backlog {
     return heldBytes;
   }
 
-  /** The needs without a slice among the first chunks, up to a size, and at least the first cut's. */
+  /**
+   * The needs without a slice among the first chunks, up to a size, and at least the first cut's.
+   */
   List<Need> missing(long windowBytes) {
     var missing = new ArrayList<Need>();
     long room = windowBytes;

@@ -14,8 +14,9 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
- * Decides when replicas write their rows to files: after a while, sooner when the buffer is filling,
- * and at once when they take too much memory. It also paces scrubbing. Owned by the main loop.
+ * Decides when replicas write their rows to files: after a while, sooner when the buffer is
+ * filling, and at once when they take too much memory. It also paces scrubbing. Owned by the main
+ * loop.
  */
 final class Checkpointer {
   private static final int AT_ONCE = 2;
@@ -34,8 +35,16 @@ final class Checkpointer {
     this.context = context;
     this.tiles = tiles;
     retryAtNanos = context.nowNanos();
-    timer = context.env().meters().timer("gridfold_checkpoint_seconds", "Time that a tile's checkpoint takes.");
-    memoryGauge = context.env().meters().gauge("gridfold_unsealed_bytes", "Memory held by rows that are not yet in files.");
+    timer =
+        context
+            .env()
+            .meters()
+            .timer("gridfold_checkpoint_seconds", "Time that a tile's checkpoint takes.");
+    memoryGauge =
+        context
+            .env()
+            .meters()
+            .gauge("gridfold_unsealed_bytes", "Memory held by rows that are not yet in files.");
   }
 
   boolean hasRoom() {
@@ -68,10 +77,13 @@ final class Checkpointer {
       return;
     }
     Tuning tuning = context.tuning();
-    boolean urgent = context.cuts().bufferBytes() > Buffers.limitBytes(context.map(), tuning) / 4 || !context.map().header().pressure().isEmpty();
+    boolean urgent =
+        context.cuts().bufferBytes() > Buffers.limitBytes(context.map(), tuning) / 4
+            || !context.map().header().pressure().isEmpty();
     Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::nanos));
     // Tiles that are born together drift apart, because each falls due at an age of its own.
-    long dueNanos = tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
+    long dueNanos =
+        tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
     if (memoryBytes > tuning.memoryBytes() / 4) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
     } else if (oldest.nanos > dueNanos) {
@@ -83,21 +95,27 @@ final class Checkpointer {
     Follower follower = follower(replica);
     long startedAtNanos = context.nowNanos();
     running.add(replica.id());
-    context.loop().after(follower.store.checkpoint(), checkpoint -> {
-      running.remove(replica.id());
-      timer.accept(context.nowNanos() - startedAtNanos);
-      follower.onCheckpoint(checkpoint.cut(), startedAtNanos);
-      choose();
-    }, failure -> {
-      running.remove(replica.id());
-      if (failure instanceof DamagedFileException damage) {
-        follower.onDamage.accept(damage);
-      } else if (failure instanceof DiskFullException) {
-        retryAtNanos = context.nowNanos() + Tuning.SECONDS;
-      } else if (follower.equals(replica.follower)) {
-        throw new IllegalStateException("the checkpoint of tile " + replica.id() + " failed", failure);
-      }
-    });
+    context
+        .loop()
+        .after(
+            follower.store.checkpoint(),
+            checkpoint -> {
+              running.remove(replica.id());
+              timer.accept(context.nowNanos() - startedAtNanos);
+              follower.onCheckpoint(checkpoint.cut(), startedAtNanos);
+              choose();
+            },
+            failure -> {
+              running.remove(replica.id());
+              if (failure instanceof DamagedFileException damage) {
+                follower.onDamage.accept(damage);
+              } else if (failure instanceof DiskFullException) {
+                retryAtNanos = context.nowNanos() + Tuning.SECONDS;
+              } else if (follower.equals(replica.follower)) {
+                throw new IllegalStateException(
+                    "the checkpoint of tile " + replica.id() + " failed", failure);
+              }
+            });
   }
 
   private static Follower follower(Replica replica) {

@@ -13,13 +13,20 @@ final class CopyPace {
   CopyPace(Context context) {
     this.context = context;
     freeAtNanos = context.nowNanos();
-    bytesCounter = context.env().meters().counter("gridfold_copied_bytes_total", "Bytes of tiles asked from peers.");
+    bytesCounter =
+        context
+            .env()
+            .meters()
+            .counter("gridfold_copied_bytes_total", "Bytes of tiles asked from peers.");
   }
 
   /** Runs the task when it is the turn of this many bytes. */
   void take(int bytes, Runnable task) {
     long waitNanos = Math.max(0, freeAtNanos - context.nowNanos());
-    freeAtNanos = context.nowNanos() + waitNanos + bytes * Tuning.SECONDS / context.tuning().copyBytesPerSecond();
+    freeAtNanos =
+        context.nowNanos()
+            + waitNanos
+            + bytes * Tuning.SECONDS / context.tuning().copyBytesPerSecond();
     bytesCounter.accept(bytes);
     context.loop().schedule(waitNanos, task);
   }

@@ -12,7 +12,10 @@ import io.gridfold.tile.TileMessage.FileSize;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 
-/** Offers this node's checkpoints to peers, and keeps each readable while it is copied. Owned by the main loop. */
+/**
+ * Offers this node's checkpoints to peers, and keeps each readable while it is copied. Owned by the
+ * main loop.
+ */
 public final class CopyServer {
   private final Context context;
   private final Tiles tiles;
@@ -25,21 +28,45 @@ public final class CopyServer {
   }
 
   public void onAskCopy(NodeId from, AskCopy ask) {
-    Checkpoint checkpoint = tiles.follower(ask.tile()) instanceof Follower follower ? follower.store.durable() : null;
+    Checkpoint checkpoint =
+        tiles.follower(ask.tile()) instanceof Follower follower ? follower.store.durable() : null;
     if (checkpoint == null || checkpoint.cut() < context.cuts().trimmedTouch(ask.tile())) {
       context.peers().send(from, new CopyOffer(ask.call(), 0, 0, new byte[0], List.of()));
       return;
     }
     offers.put(from, ask.call(), checkpoint);
-    var files = checkpoint.files().stream().map(file -> new FileSize(file.name(), file.contents().byteSize())).toList();
-    context.peers().send(from, new CopyOffer(ask.call(), checkpoint.cut(), context.map().changedAt(), checkpoint.manifest(), files));
+    var files =
+        checkpoint.files().stream()
+            .map(file -> new FileSize(file.name(), file.contents().byteSize()))
+            .toList();
+    context
+        .peers()
+        .send(
+            from,
+            new CopyOffer(
+                ask.call(),
+                checkpoint.cut(),
+                context.map().changedAt(),
+                checkpoint.manifest(),
+                files));
   }
 
   public void onAskBytes(NodeId from, AskBytes ask) {
     Checkpoint checkpoint = offers.renew(from, ask.offer());
-    context.env().heavy().execute(() -> {
-      byte[] bytes = checkpoint == null ? new byte[0] : checkpoint.files().get(ask.file()).contents().asSlice(ask.offset(), ask.length()).toArray(ValueLayout.JAVA_BYTE);
-      context.peers().send(from, new FileBytes(ask.call(), bytes));
-    });
+    context
+        .env()
+        .heavy()
+        .execute(() -> {
+          byte[] bytes =
+              checkpoint == null
+                  ? new byte[0]
+                  : checkpoint
+                      .files()
+                      .get(ask.file())
+                      .contents()
+                      .asSlice(ask.offset(), ask.length())
+                      .toArray(ValueLayout.JAVA_BYTE);
+          context.peers().send(from, new FileBytes(ask.call(), bytes));
+        });
   }
 }

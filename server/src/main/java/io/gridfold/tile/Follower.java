@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store that follows the cuts. It applies them in order, each only when it has all of that cut's
- * slices, and keeps the recent versions. Owned by the main loop; one task at a time writes the store.
+ * slices, and keeps the recent versions. Owned by the main loop; one task at a time writes the
+ * store.
  */
 final class Follower {
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
@@ -51,7 +52,12 @@ final class Follower {
   private long dirtySinceNanos;
 
   /** Takes a store that durably holds exactly the tile's rows at {@code baseCut}. */
-  Follower(Context context, Host host, TileStore store, long baseCut, Consumer<DamagedFileException> onDamage) {
+  Follower(
+      Context context,
+      Host host,
+      TileStore store,
+      long baseCut,
+      Consumer<DamagedFileException> onDamage) {
     this.context = context;
     this.host = host;
     this.store = store;
@@ -96,7 +102,9 @@ final class Follower {
   /** How long the oldest cut that is not applied has waited. */
   long behindNanos() {
     Backlog.Need first = backlog.first();
-    return applying != null ? context.nowNanos() - applying.seenAtNanos() : first == null ? 0 : context.nowNanos() - first.seenAtNanos;
+    return applying != null
+        ? context.nowNanos() - applying.seenAtNanos()
+        : first == null ? 0 : context.nowNanos() - first.seenAtNanos;
   }
 
   /** Whether it has once drawn level with the cuts. */

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Fills a planned tile with the rows that already lie in its box, as of one cut, from the tiles that
- * it will replace. Those keep serving meanwhile. Owned by the main loop.
+ * Fills a planned tile with the rows that already lie in its box, as of one cut, from the tiles
+ * that it will replace. Those keep serving meanwhile. Owned by the main loop.
  */
 final class HandOver {
   private final Context context;
@@ -27,7 +27,13 @@ final class HandOver {
   void start(RowSource source) {
     Tile tile = attempt.replica.tile;
     String dataset = Objects.requireNonNull(context.map().dataset(tile.shape().dataset())).name();
-    attempt.create(store -> context.loop().after(source.export(dataset, List.of(tile.box())), export -> next(export, store), this::fail));
+    attempt.create(store ->
+        context
+            .loop()
+            .after(
+                source.export(dataset, List.of(tile.box())),
+                export -> next(export, store),
+                this::fail));
   }
 
   private void next(Export export, TileStore store) {
@@ -36,31 +42,46 @@ final class HandOver {
       attempt.fail("it was moved away");
       return;
     }
-    context.loop().after(export.next(), page -> {
-      if (page.isPresent()) {
-        add(export, store, page.get().rows());
-        return;
-      }
-      export.close();
-      long cut = export.catalog().cut();
-      attempt.onDisk(() -> store.add(cut, List.of()), _ -> context.loop().after(store.checkpoint(), _ -> attempt.succeed(store, cut), this::fail));
-    }, this::fail);
+    context
+        .loop()
+        .after(
+            export.next(),
+            page -> {
+              if (page.isPresent()) {
+                add(export, store, page.get().rows());
+                return;
+              }
+              export.close();
+              long cut = export.catalog().cut();
+              attempt.onDisk(
+                  () -> store.add(cut, List.of()),
+                  _ ->
+                      context
+                          .loop()
+                          .after(store.checkpoint(), _ -> attempt.succeed(store, cut), this::fail));
+            },
+            this::fail);
   }
 
   /** Rows go in at cut 0, so a checkpoint of a part is never taken for the whole. */
   private void add(Export export, TileStore store, Rows rows) {
-    attempt.onDisk(() -> store.add(0, List.of(rows)), _ -> {
-      if (store.size().memoryBytes() > context.tuning().memoryBytes() / 32) {
-        context.loop().after(store.checkpoint(), _ -> next(export, store), this::fail);
-      } else {
-        next(export, store);
-      }
-    });
+    attempt.onDisk(
+        () -> store.add(0, List.of(rows)),
+        _ -> {
+          if (store.size().memoryBytes() > context.tuning().memoryBytes() / 32) {
+            context.loop().after(store.checkpoint(), _ -> next(export, store), this::fail);
+          } else {
+            next(export, store);
+          }
+        });
   }
 
   private void fail(Throwable failure) {
-    if (!(failure instanceof Refusal || failure instanceof DiskFullException || failure instanceof DamagedFileException)) {
-      throw new IllegalStateException("the hand-over to tile " + attempt.replica.id() + " failed", failure);
+    if (!(failure instanceof Refusal
+        || failure instanceof DiskFullException
+        || failure instanceof DamagedFileException)) {
+      throw new IllegalStateException(
+          "the hand-over to tile " + attempt.replica.id() + " failed", failure);
     }
     attempt.fail(String.valueOf(failure.getMessage()));
   }

@@ -15,7 +15,12 @@ import java.util.List;
  * @param behind the tiles that it holds, but whose cuts it applies late
  * @param caughtUp whether every tile that queries may ask it for has drawn level with the cuts
  */
-public record Holdings(long durableThrough, List<Integer> lacking, List<Integer> behind, boolean caughtUp, long mergeLagNanos) {
+public record Holdings(
+    long durableThrough,
+    List<Integer> lacking,
+    List<Integer> behind,
+    boolean caughtUp,
+    long mergeLagNanos) {
   private static final long BEHIND_NANOS = 120 * Tuning.MILLIS;
 
   /** One replica's size, and the time spent on its queries since the node took it. */
@@ -58,7 +63,13 @@ public record Holdings(long durableThrough, List<Integer> lacking, List<Integer>
     for (Replica replica : tiles.all()) {
       if (replica.follower != null) {
         TileStore.Size size = replica.follower.store.size();
-        loads.add(new Load(replica.id(), size.rows(), size.sealedRows(), size.sealedBytes(), replica.queryNanos.get()));
+        loads.add(
+            new Load(
+                replica.id(),
+                size.rows(),
+                size.sealedRows(),
+                size.sealedBytes(),
+                replica.queryNanos.get()));
       }
     }
     return loads;

@@ -27,11 +27,14 @@ final class Leases<T> {
   /** Keeps the value unless one is already kept, and returns the one that is. */
   T put(NodeId node, long id, T value) {
     sweeper.later();
-    return leases.computeIfAbsent(new Key(node, id), _ -> new Lease<>(value, loop.nanoTime())).value;
+    return leases.computeIfAbsent(new Key(node, id), _ -> new Lease<>(value, loop.nanoTime()))
+        .value;
   }
 
   @Nullable T renew(NodeId node, long id) {
-    Lease<T> lease = leases.computeIfPresent(new Key(node, id), (_, old) -> new Lease<>(old.value, loop.nanoTime()));
+    Lease<T> lease =
+        leases.computeIfPresent(
+            new Key(node, id), (_, old) -> new Lease<>(old.value, loop.nanoTime()));
     return lease == null ? null : lease.value;
   }
 

@@ -47,7 +47,13 @@ final class Puller {
     this.tiles = tiles;
     this.worker = worker;
     pacer = new Pacer(context.loop(), () -> GRACE_NANOS / 2, this::pull);
-    pulledCounter = context.env().meters().counter("gridfold_chunks_pulled_total", "Chunks whose slices were read from the buffer because no push brought them.");
+    pulledCounter =
+        context
+            .env()
+            .meters()
+            .counter(
+                "gridfold_chunks_pulled_total",
+                "Chunks whose slices were read from the buffer because no push brought them.");
   }
 
   void wake() {
@@ -66,8 +72,13 @@ final class Puller {
         pacer.later();
         ChunkKey key = need.chunk.key();
         var lane = new Lane(key.stream(), caughtUp);
-        if (context.nowNanos() - need.seenAtNanos >= GRACE_NANOS && !pulling.contains(lane) && !worker.isSlicing(key)) {
-          wanted.computeIfAbsent(lane, _ -> new TreeMap<>()).computeIfAbsent(key.index(), _ -> new ArrayList<>()).add(replica.tile.shape());
+        if (context.nowNanos() - need.seenAtNanos >= GRACE_NANOS
+            && !pulling.contains(lane)
+            && !worker.isSlicing(key)) {
+          wanted
+              .computeIfAbsent(lane, _ -> new TreeMap<>())
+              .computeIfAbsent(key.index(), _ -> new ArrayList<>())
+              .add(replica.tile.shape());
         }
       }
     }
@@ -75,26 +86,43 @@ final class Puller {
     wanted.forEach(this::send);
   }
 
-  private void send(Lane lane, TreeMap<Long, List<Shape>> shapesByIndex) {
+  private void send(Lane lane, Map<Long, List<Shape>> shapesByIndex) {
     StreamInfo stream = context.map().stream(lane.stream);
     if (stream == null) {
       return;
     }
-    var chunks = shapesByIndex.keySet().stream().limit(MAX_CHUNKS).map(index -> new ChunkKey(lane.stream, index)).toList();
-    var shapes = shapesByIndex.values().stream().limit(MAX_CHUNKS).flatMap(List::stream).distinct().toList();
+    var chunks =
+        shapesByIndex.keySet().stream()
+            .limit(MAX_CHUNKS)
+            .map(index -> new ChunkKey(lane.stream, index))
+            .toList();
+    var shapes =
+        shapesByIndex.values().stream().limit(MAX_CHUNKS).flatMap(List::stream).distinct().toList();
     int own = stream.replicas().indexOf(context.self());
     int failed = failures.getOrDefault(lane.stream, 0);
-    NodeId source = context.bestFirst(stream.replicas(), (own >= 0 ? own : context.self().hashCode() & 0xffff) + failed).getFirst();
+    NodeId source =
+        context
+            .bestFirst(
+                stream.replicas(), (own >= 0 ? own : context.self().hashCode() & 0xffff) + failed)
+            .getFirst();
     pulling.add(lane);
-    context.peers().call(source, call -> new Pull(call, chunks, shapes), Pulled.class, Tuning.SECONDS, Peers.GiveUp.WHEN_SILENT, reply -> {
-      pulling.remove(lane);
-      if (reply == null || reply.chunks() == 0) {
-        failures.put(lane.stream, failed + 1);
-        pacer.later();
-      } else {
-        pulledCounter.accept(reply.chunks());
-        pacer.soon();
-      }
-    });
+    context
+        .peers()
+        .call(
+            source,
+            call -> new Pull(call, chunks, shapes),
+            Pulled.class,
+            Tuning.SECONDS,
+            Peers.GiveUp.WHEN_SILENT,
+            reply -> {
+              pulling.remove(lane);
+              if (reply == null || reply.chunks() == 0) {
+                failures.put(lane.stream, failed + 1);
+                pacer.later();
+              } else {
+                pulledCounter.accept(reply.chunks());
+                pacer.soon();
+              }
+            });
   }
 }

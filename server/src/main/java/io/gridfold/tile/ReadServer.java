@@ -16,8 +16,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 
 /**
- * Answers reads of this node's replicas. A read waits until its tiles have reached its cut, and then
- * pins their versions at exactly that cut. Owned by the main loop.
+ * Answers reads of this node's replicas. A read waits until its tiles have reached its cut, and
+ * then pins their versions at exactly that cut. Owned by the main loop.
  */
 public final class ReadServer {
   private static final class Waiting {
@@ -88,7 +88,15 @@ public final class ReadServer {
       sweeper.later();
       if (!one.saidBehind && context.nowNanos() - one.sinceNanos > Peers.PATIENCE_NANOS) {
         one.saidBehind = true;
-        context.peers().send(one.from, new Results(one.read.read(), one.read.shares().stream().map(share -> Result.of(share, Outcome.BEHIND)).toList()));
+        context
+            .peers()
+            .send(
+                one.from,
+                new Results(
+                    one.read.read(),
+                    one.read.shares().stream()
+                        .map(share -> Result.of(share, Outcome.BEHIND))
+                        .toList()));
       }
     }
   }
@@ -99,7 +107,9 @@ public final class ReadServer {
       return false;
     }
     for (Share share : read.shares()) {
-      if (tiles.follower(share.tile()) instanceof Follower follower && follower.hasCaughtUp() && !follower.hasReached(read.cut())) {
+      if (tiles.follower(share.tile()) instanceof Follower follower
+          && follower.hasCaughtUp()
+          && !follower.hasReached(read.cut())) {
         return false;
       }
     }
@@ -107,9 +117,12 @@ public final class ReadServer {
     var results = new ArrayList<Result>();
     for (Share share : read.shares()) {
       Replica replica = tiles.replica(share.tile());
-      if (replica == null || !(replica.follower instanceof Follower follower) || !follower.hasReached(read.cut())) {
+      if (replica == null
+          || !(replica.follower instanceof Follower follower)
+          || !follower.hasReached(read.cut())) {
         results.add(Result.of(share, Outcome.ABSENT));
-      } else if (replica.kept.contains(share.clip()) && follower.versionAt(read.cut()) instanceof TileVersion version) {
+      } else if (replica.kept.contains(share.clip())
+          && follower.versionAt(read.cut()) instanceof TileVersion version) {
         pinned.add(new Pinned(share, version, replica.queryNanos, follower.onDamage));
       } else {
         results.add(Result.of(share, Outcome.OUTDATED));

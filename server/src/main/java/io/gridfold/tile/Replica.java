@@ -11,16 +11,22 @@ final class Replica {
   final AtomicLong queryNanos = new AtomicLong();
 
   Tile tile;
+
   /** The tile's box, less what retention has dropped. Only this much is sure to be whole. */
   Box kept;
+
   /** Null until the rows are there. */
   @Nullable Follower follower;
+
   /** Whether a task is using the folder to fill, close or delete it. */
   boolean busy;
+
   /** Whether the map has taken the tile away. */
   boolean retired;
+
   /** Whether the folder's own files have been tried, or are known to be no good. */
   boolean triedOwnFiles;
+
   int attempts;
   long retryAtNanos;
 

@@ -20,8 +20,10 @@ final class Scans {
 
   private static final class Scan {
     final Pinned pinned;
+
     /** Used by one heavy task at a time, while {@code reading}. */
     TileVersion.@Nullable Cursor cursor;
+
     boolean reading;
     int page = -1;
     long lastCall;
@@ -65,17 +67,27 @@ final class Scans {
       scan.page++;
       scan.lastCall = ask.call();
       scan.reading = true;
-      context.loop().<byte @Nullable []>offload(context.env().heavy(), () -> read(scan), rows -> {
-        scan.reading = false;
-        scan.rows = rows;
-        reply(from, scan);
-      });
+      context
+          .loop()
+          .<byte @Nullable []>offload(
+              context.env().heavy(),
+              () -> read(scan),
+              rows -> {
+                scan.reading = false;
+                scan.rows = rows;
+                reply(from, scan);
+              });
     }
   }
 
   private void reply(NodeId to, Scan scan) {
     if (!scan.reading) {
-      context.peers().send(to, new ScanPage(scan.lastCall, scan.rows != null, scan.rows == null ? new byte[0] : scan.rows));
+      context
+          .peers()
+          .send(
+              to,
+              new ScanPage(
+                  scan.lastCall, scan.rows != null, scan.rows == null ? new byte[0] : scan.rows));
     }
   }
 

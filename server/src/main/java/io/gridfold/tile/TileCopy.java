@@ -15,12 +15,16 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once a peer has
- * offered something whole, and the copy counts only once it is verified. Owned by the main loop.
+ * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once a peer
+ * has offered something whole, and the copy counts only once it is verified. Owned by the main
+ * loop.
  */
 final class TileCopy {
   private static final int TRIES = 4;
-  /** Syncing as it goes keeps a copy from piling up writes that the buffer's syncs would wait for. */
+
+  /**
+   * Syncing as it goes keeps a copy from piling up writes that the buffer's syncs would wait for.
+   */
   private static final int PAGES_PER_SYNC = 8;
 
   private final Context context;
@@ -28,6 +32,7 @@ final class TileCopy {
   private final CopyPace pace;
   private final Disk disk;
   private final String folder;
+
   /** Used by one task at a time. */
   private Disk.@Nullable Output output;
 
@@ -49,16 +54,26 @@ final class TileCopy {
       return;
     }
     NodeId node = context.bestFirst(others, tile.id() + attempt.replica.attempts).getFirst();
-    context.peers().call(node, call -> new AskCopy(call, tile.id()), CopyOffer.class, Tuning.SECONDS, Peers.GiveUp.AT_TIMEOUT, offer -> {
-      if (offer == null || offer.cut() == 0 || offer.mapCut() > context.view().cut()) {
-        attempt.fail(node + " has offered no copy");
-        return;
-      }
-      attempt.onDisk(() -> {
-        disk.delete(folder);
-        return new Source(node, offer);
-      }, source -> copy(source, 0, 0, 1));
-    });
+    context
+        .peers()
+        .call(
+            node,
+            call -> new AskCopy(call, tile.id()),
+            CopyOffer.class,
+            Tuning.SECONDS,
+            Peers.GiveUp.AT_TIMEOUT,
+            offer -> {
+              if (offer == null || offer.cut() == 0 || offer.mapCut() > context.view().cut()) {
+                attempt.fail(node + " has offered no copy");
+                return;
+              }
+              attempt.onDisk(
+                  () -> {
+                    disk.delete(folder);
+                    return new Source(node, offer);
+                  },
+                  source -> copy(source, 0, 0, 1));
+            });
   }
 
   private void copy(Source source, int file, long offset, int tries) {
@@ -68,16 +83,40 @@ final class TileCopy {
     }
     long size = source.offer.files().get(file).bytes();
     int length = (int) Math.min(context.tuning().pageBytes(), size - offset);
-    pace.take(length, () -> context.peers().call(source.node, call -> new AskBytes(call, source.offer.call(), file, offset, length), FileBytes.class, Tuning.SECONDS, Peers.GiveUp.AT_TIMEOUT, reply -> {
-      if (reply == null && tries < TRIES) {
-        copy(source, file, offset, tries + 1);
-      } else if (reply == null || reply.bytes().length != length || attempt.replica.retired) {
-        attempt.onDisk(this::closeFile, _ -> attempt.fail("the copy from " + source.node + " broke off"));
-      } else {
-        boolean last = offset + length == size;
-        attempt.onDisk(() -> write(source.offer.files().get(file).name(), offset, reply.bytes(), last), _ -> copy(source, last ? file + 1 : file, last ? 0 : offset + length, 1));
-      }
-    }));
+    pace.take(
+        length,
+        () ->
+            context
+                .peers()
+                .call(
+                    source.node,
+                    call -> new AskBytes(call, source.offer.call(), file, offset, length),
+                    FileBytes.class,
+                    Tuning.SECONDS,
+                    Peers.GiveUp.AT_TIMEOUT,
+                    reply -> {
+                      if (reply == null && tries < TRIES) {
+                        copy(source, file, offset, tries + 1);
+                      } else if (reply == null
+                          || reply.bytes().length != length
+                          || attempt.replica.retired) {
+                        attempt.onDisk(
+                            this::closeFile,
+                            _ -> attempt.fail("the copy from " + source.node + " broke off"));
+                      } else {
+                        boolean last = offset + length == size;
+                        attempt.onDisk(
+                            () ->
+                                write(
+                                    source.offer.files().get(file).name(),
+                                    offset,
+                                    reply.bytes(),
+                                    last),
+                            _ ->
+                                copy(
+                                    source, last ? file + 1 : file, last ? 0 : offset + length, 1));
+                      }
+                    }));
   }
 
   private boolean write(String name, long offset, byte[] bytes, boolean last) {

@@ -19,6 +19,13 @@ public final class TileFolders {
 
   /** Blocks on the disk. */
   public static List<Found> list(Disk disk) {
-    return disk.list(ROOT).stream().filter(name -> name.matches("\\d{1,9}-\\d{1,9}")).map(name -> new Found(ROOT + "/" + name, Integer.parseInt(name.substring(0, name.indexOf('-'))), Integer.parseInt(name.substring(name.indexOf('-') + 1)))).toList();
+    return disk.list(ROOT).stream()
+        .filter(name -> name.matches("\\d{1,9}-\\d{1,9}"))
+        .map(name ->
+            new Found(
+                ROOT + "/" + name,
+                Integer.parseInt(name.substring(0, name.indexOf('-'))),
+                Integer.parseInt(name.substring(name.indexOf('-') + 1))))
+        .toList();
   }
 }

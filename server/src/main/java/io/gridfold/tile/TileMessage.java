@@ -17,7 +17,8 @@ public sealed interface TileMessage extends Message {
   record Share(int number, int tile, Box clip, int part) {}
 
   /** Asks for totals at a cut, or with no {@code parts}, opens scans at that cut. */
-  record Read(long read, long cut, List<Share> shares, List<Buckets> parts) implements TileMessage {}
+  record Read(long read, long cut, List<Share> shares, List<Buckets> parts)
+      implements TileMessage {}
 
   /** How a replica dealt with a share. */
   enum Outcome {
@@ -77,10 +78,12 @@ public sealed interface TileMessage extends Message {
    *
    * @param mapCut its files may lack rows that the map at this cut no longer gives the tile
    */
-  record CopyOffer(long call, long cut, long mapCut, byte[] manifest, List<FileSize> files) implements TileMessage, Reply {}
+  record CopyOffer(long call, long cut, long mapCut, byte[] manifest, List<FileSize> files)
+      implements TileMessage, Reply {}
 
   /** Asks for part of a file of the offer that answered the call {@code offer}. */
-  record AskBytes(long call, long offer, int file, long offset, int length) implements TileMessage {}
+  record AskBytes(long call, long offer, int file, long offset, int length)
+      implements TileMessage {}
 
   /** The bytes, or none if the offer has lapsed. */
   record FileBytes(long call, byte[] bytes) implements TileMessage, Reply {

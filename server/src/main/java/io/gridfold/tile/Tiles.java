@@ -52,25 +52,28 @@ public final class Tiles {
     checkpointer = new Checkpointer(context, this);
     acquirer = new Acquirer(context, this, stores, rowSource);
     Meters meters = context.env().meters();
-    damageCounter = meters.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
-    LongConsumer lagTimer = meters.timer("gridfold_merge_lag_seconds", "Time from a cut until its rows are in cells.");
-    host = new Follower.Host() {
-      @Override
-      public boolean mayApply() {
-        return checkpointer.hasRoom();
-      }
+    damageCounter =
+        meters.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
+    LongConsumer lagTimer =
+        meters.timer("gridfold_merge_lag_seconds", "Time from a cut until its rows are in cells.");
+    host =
+        new Follower.Host() {
+          @Override
+          public boolean mayApply() {
+            return checkpointer.hasRoom();
+          }
 
-      @Override
-      public void onApplied() {
-        puller.wake();
-        progressListeners.forEach(Runnable::run);
-      }
+          @Override
+          public void onApplied() {
+            puller.wake();
+            progressListeners.forEach(Runnable::run);
+          }
 
-      @Override
-      public LongConsumer lagTimer() {
-        return lagTimer;
-      }
-    };
+          @Override
+          public LongConsumer lagTimer() {
+            return lagTimer;
+          }
+        };
   }
 
   /** Takes the folders that were on the disk at the start. */
@@ -78,7 +81,16 @@ public final class Tiles {
     for (TileFolders.Found found : folders) {
       if (!isMine(context.map().tile(found.tile()))) {
         // Done as a replica, so that nothing else uses the folder until it is gone.
-        var stray = new Replica(new Tile(new Shape(found.tile(), found.dataset(), 0, Box.ALL), Tile.Stage.PLANNED, 0, 0, List.of(), List.of()), 0);
+        var stray =
+            new Replica(
+                new Tile(
+                    new Shape(found.tile(), found.dataset(), 0, Box.ALL),
+                    Tile.Stage.PLANNED,
+                    0,
+                    0,
+                    List.of(),
+                    List.of()),
+                0);
         stray.retired = true;
         replicas.put(found.tile(), stray);
         settle(stray);
@@ -95,14 +107,17 @@ public final class Tiles {
       reconcile();
     }
     var touched = new ArrayList<Follower>();
-    for (CutLog.Cut cut : replicas.isEmpty() ? List.<CutLog.Cut>of() : context.cuts().after(seenCut)) {
+    for (CutLog.Cut cut :
+        replicas.isEmpty() ? List.<CutLog.Cut>of() : context.cuts().after(seenCut)) {
       for (ChunkRef chunk : cut.chunks()) {
-        chunk.tiles().forEach(tile -> {
-          if (follower(tile) instanceof Follower follower) {
-            follower.need(cut.number(), chunk);
-            touched.add(follower);
-          }
-        });
+        chunk
+            .tiles()
+            .forEach(tile -> {
+              if (follower(tile) instanceof Follower follower) {
+                follower.need(cut.number(), chunk);
+                touched.add(follower);
+              }
+            });
       }
     }
     seenCut = context.view().cut();
@@ -117,20 +132,28 @@ public final class Tiles {
     if (pushed && heldSliceBytes > context.tuning().memoryBytes() / 16) {
       return;
     }
-    context.ledger().feed().await(message.mapCut(), from, () -> {
-      for (Slice slice : message.slices()) {
-        if (follower(slice.tile()) instanceof Follower follower) {
-          boolean committed = slice.chunk().index() < context.cuts().progress(slice.chunk().stream()).length();
-          follower.backlog.offer(slice, committed, context.nowNanos());
-          heldSliceBytes += slice.rows().length;
-        }
-      }
-      for (Slice slice : message.slices()) {
-        if (follower(slice.tile()) instanceof Follower follower) {
-          follower.apply();
-        }
-      }
-    });
+    context
+        .ledger()
+        .feed()
+        .await(
+            message.mapCut(),
+            from,
+            () -> {
+              for (Slice slice : message.slices()) {
+                if (follower(slice.tile()) instanceof Follower follower) {
+                  boolean committed =
+                      slice.chunk().index()
+                          < context.cuts().progress(slice.chunk().stream()).length();
+                  follower.backlog.offer(slice, committed, context.nowNanos());
+                  heldSliceBytes += slice.rows().length;
+                }
+              }
+              for (Slice slice : message.slices()) {
+                if (follower(slice.tile()) instanceof Follower follower) {
+                  follower.apply();
+                }
+              }
+            });
   }
 
   /** Whether this node holds the tile and would answer for a fresh cut at once. */
@@ -156,19 +179,25 @@ public final class Tiles {
     return replica == null ? null : replica.follower;
   }
 
-  /** Starts following from a store that holds the tile at a cut, if the buffer reaches back to it. */
-  void follow(Replica replica, TileStore store, long baseCut, Consumer<DamagedFileException> onDamage) {
+  /**
+   * Starts following from a store that holds the tile at a cut, if the buffer reaches back to it.
+   */
+  void follow(
+      Replica replica, TileStore store, long baseCut, Consumer<DamagedFileException> onDamage) {
     var follower = new Follower(context, host, store, baseCut, onDamage);
     replica.busy = false;
     replica.follower = follower;
-    if (replica.retired || baseCut < Math.max(replica.tile.bornAt(), context.cuts().trimmedTouch(replica.id()))) {
+    if (replica.retired
+        || baseCut < Math.max(replica.tile.bornAt(), context.cuts().trimmedTouch(replica.id()))) {
       drop(replica);
       return;
     }
     store.retain(replica.kept);
     if (context.cuts().lastTouch(replica.id()) > baseCut) {
       for (CutLog.Cut cut : context.cuts().after(baseCut)) {
-        cut.chunks().stream().filter(chunk -> chunk.tiles().contains(replica.id())).forEach(chunk -> follower.need(cut.number(), chunk));
+        cut.chunks().stream()
+            .filter(chunk -> chunk.tiles().contains(replica.id()))
+            .forEach(chunk -> follower.need(cut.number(), chunk));
       }
       puller.wake();
     }
@@ -180,20 +209,27 @@ public final class Tiles {
     drop(replica);
   }
 
-  /** Goes on with a replica that has no follower: deletes it if it is retired, or acquires it again. */
+  /**
+   * Goes on with a replica that has no follower: deletes it if it is retired, or acquires it again.
+   */
   void settle(Replica replica) {
     replica.busy = replica.retired;
     if (!replica.retired) {
       acquirer.wake();
       return;
     }
-    context.loop().offload(context.env().background(), () -> {
-      context.env().disk().delete(replica.folder());
-      return replica.id();
-    }, id -> {
-      replicas.remove(id);
-      reconcile();
-    });
+    context
+        .loop()
+        .offload(
+            context.env().background(),
+            () -> {
+              context.env().disk().delete(replica.folder());
+              return replica.id();
+            },
+            id -> {
+              replicas.remove(id);
+              reconcile();
+            });
   }
 
   private void drop(Replica replica) {
@@ -209,7 +245,8 @@ public final class Tiles {
   }
 
   private boolean isMine(@Nullable Tile tile) {
-    return tile != null && (tile.replicas().contains(context.self()) || tile.incoming().contains(context.self()));
+    return tile != null
+        && (tile.replicas().contains(context.self()) || tile.incoming().contains(context.self()));
   }
 
   private void reconcile() {
@@ -234,14 +271,17 @@ public final class Tiles {
   private void update(Replica replica, Tile tile) {
     Box before = replica.kept;
     replica.tile = tile;
-    replica.kept = Objects.requireNonNull(context.map().dataset(tile.shape().dataset())).retained(tile.box());
+    replica.kept =
+        Objects.requireNonNull(context.map().dataset(tile.shape().dataset())).retained(tile.box());
     Follower follower = replica.follower;
     if (follower == null) {
       return;
     }
     long trimmedTouch = context.cuts().trimmedTouch(tile.id());
-    if (follower.lastTouch() < trimmedTouch || (follower.backlog.first() instanceof Backlog.Need first && first.cut <= trimmedTouch)) {
-      LOG.info("tile {} fell behind the buffer, and will be copied from another replica", tile.id());
+    if (follower.lastTouch() < trimmedTouch
+        || (follower.backlog.first() instanceof Backlog.Need first && first.cut <= trimmedTouch)) {
+      LOG.info(
+          "tile {} fell behind the buffer, and will be copied from another replica", tile.id());
       drop(replica);
     } else if (!before.equals(replica.kept)) {
       follower.store.retain(replica.kept);

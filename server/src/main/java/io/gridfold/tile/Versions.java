@@ -5,7 +5,10 @@ import io.gridfold.store.TileVersion;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's versions of the last second. Each holds from its cut until the next. Owned by the main loop. */
+/**
+ * A replica's versions of the last second. Each holds from its cut until the next. Owned by the
+ * main loop.
+ */
 final class Versions {
   private static final long KEEP_NANOS = Tuning.SECONDS;
 
