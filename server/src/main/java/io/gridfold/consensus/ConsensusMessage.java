@@ -41,8 +41,9 @@ public sealed interface ConsensusMessage extends Message {
    * The sender's log matches the leader's through an index.
    *
    * @param settled the sender has heard from all the members since its start, so its copy counts
+   * @param blank it started with no log and has not caught up since, so it is not promoted yet
    */
-  record RaftAccept(int term, long index, boolean settled, Ticket ticket)
+  record RaftAccept(int term, long index, boolean settled, boolean blank, Ticket ticket)
       implements ConsensusMessage {}
 
   /** The sender's log, which ends at {@code lastIndex}, cannot go on at {@code refusedIndex}. */

@@ -70,7 +70,7 @@ final class Followers {
     if (follower == null) {
       return;
     }
-    if (accept.settled()) {
+    if (accept.settled() && !accept.blank()) {
       peer(from).countedMillis = loop.millis();
     }
     // A promoted learner counts once it holds its promotion, which is how a later start can tell.
@@ -131,7 +131,7 @@ final class Followers {
     return follower != null && follower.matchIndex() >= index && recent(peer(node).heardMillis);
   }
 
-  /** Whether the follower answers, and its copy counts. */
+  /** Whether the follower answers, its copy counts, and it is not blank. */
   boolean counts(NodeId node) {
     return recent(peer(node).countedMillis);
   }

@@ -110,6 +110,12 @@ final class Log {
     changedFromIndex = CLEAN;
   }
 
+  /** Writes the file afresh, which undoes any damage to it. */
+  void rewrite() {
+    replaceFile = true;
+    sync();
+  }
+
   void close() {
     file.close();
   }

@@ -49,6 +49,11 @@ final class Member implements RaftLoop.Listener, Transport {
   /** A node that is no member sleeps once nobody has spoken to it for this long. */
   private static final long SLEEP_AFTER_MILLIS = 3 * RaftLoop.TIMEOUT_MILLIS;
 
+  /**
+   * Five minutes at the usual time-out. An idle group takes no snapshot that would mend the file.
+   */
+  private static final int TICKS_PER_REWRITE = 6_000;
+
   private final Env env;
   private final NodeId self;
   private final Log log;
@@ -66,6 +71,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private long calledMillis;
   private long acceptedMillis;
   private int lostElections;
+  private long ticks;
 
   Member(Env env, Options options, Log log, Applier applier, Random random, Participant owner) {
     this.env = env;
@@ -152,7 +158,7 @@ final class Member implements RaftLoop.Listener, Transport {
     switch (message) {
       case BootWho _ -> rollCall.ask(from);
       case BootAsk ask -> onAsk(from, ask);
-      case BootAnswer answer -> guard.hear(from, answer);
+      case BootAnswer answer -> rollCall.hear(from, answer);
       case RaftAccept accept -> followers.onAccept(from, accept);
       case RaftReject reject -> followers.onReject(from, reject);
       case RaftSnapshotAsk ask -> followers.onSnapshotAsk(from, ask);
@@ -206,10 +212,7 @@ final class Member implements RaftLoop.Listener, Transport {
   }
 
   private void onPreVote(NodeId from, RaftPreVote vote) {
-    if (!vote.granted() && vote.term() > state.term() + 1 && state.leader() == null) {
-      // MicroRaft stays in its term, so a longer log and a higher term could block each other.
-      raft.toFollower(vote.term());
-    } else if (mayStand()) {
+    if (mayStand()) {
       raft.handle(RaftMessages.incoming(from, vote));
     }
   }
@@ -226,7 +229,7 @@ final class Member implements RaftLoop.Listener, Transport {
       if (worthSending(message)) {
         NodeId to = RaftModels.node(target);
         long lastIndex = state.log().lastLogOrSnapshotIndex();
-        send(to, RaftMessages.outgoing(message, followers.session(to), lastIndex, guard.settled()));
+        send(to, RaftMessages.outgoing(message, followers.session(to), lastIndex, guard));
       }
     });
   }
@@ -262,6 +265,9 @@ final class Member implements RaftLoop.Listener, Transport {
     }
     if (state.role() == RaftRole.LEADER && !followers.quorate(rollCall.latest())) {
       raft.toFollower(state.term());
+    }
+    if (++ticks % TICKS_PER_REWRITE == 0) {
+      log.rewrite();
     }
     rollCall.tick();
     loop.after(RaftLoop.HEARTBEAT_MILLIS, this::tick);

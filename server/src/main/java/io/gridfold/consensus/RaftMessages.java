@@ -41,8 +41,7 @@ final class RaftMessages {
    * @param session the receiver's, if this member leads
    * @param lastIndex the end of this member's log
    */
-  static ConsensusMessage outgoing(
-      RaftMessage message, long session, long lastIndex, boolean settled) {
+  static ConsensusMessage outgoing(RaftMessage message, long session, long lastIndex, Guard guard) {
     int term = message.getTerm();
     return switch (message) {
       case AppendEntriesRequest m ->
@@ -56,7 +55,8 @@ final class RaftMessages {
           new RaftAccept(
               term,
               m.getLastLogIndex(),
-              settled,
+              guard.settled(),
+              guard.blank(),
               new Ticket(m.getQuerySequenceNumber(), m.getFlowControlSequenceNumber()));
       case AppendEntriesFailureResponse m ->
           new RaftReject(

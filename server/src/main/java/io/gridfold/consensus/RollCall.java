@@ -59,6 +59,14 @@ final class RollCall {
             ask.boot(), raft.state().term(), last(), guard.known(), latest(), guard.blank()));
   }
 
+  void hear(NodeId peer, BootAnswer answer) {
+    guard.hear(peer, answer);
+    // A refused pre-vote raises no term, so a longer log and a higher term could block each other.
+    if (raft.state().leader() == null && answer.term() > raft.state().term()) {
+      raft.toFollower(answer.term());
+    }
+  }
+
   void onCall(NodeId from) {
     if (!guard.known().has(from) || !guard.known().has(self)) {
       callers.add(from);

@@ -52,7 +52,7 @@ final class Cluster {
   private boolean observe(Host from, Host to, Message message) {
     if (message instanceof RaftAppend append) {
       history.led(from, append.term());
-    } else if (message instanceof RaftAccept accept && accept.settled()) {
+    } else if (message instanceof RaftAccept accept && accept.settled() && !accept.blank()) {
       tape(from).counted = true;
     }
     return filter.passes(from, to, message);

@@ -11,6 +11,7 @@ import io.gridfold.consensus.ConsensusMessage.BootAnswer;
 import io.gridfold.consensus.ConsensusMessage.BootAsk;
 import io.gridfold.consensus.ConsensusMessage.RaftAccept;
 import io.gridfold.consensus.Position;
+import io.gridfold.consensus.Salvage;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
@@ -174,6 +175,50 @@ final class ComingBackTest {
     cluster.hosts.forEach(Host::crash);
     cluster.startAll();
     assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 10 * SECONDS));
+  }
+
+  @Test
+  void aSalvagedSurvivorLeadsAloneAndFencesOffTheOldMajority() {
+    cluster.commit(25);
+    cluster.awaitCaughtUp(cluster.hosts);
+    Host survivor = cluster.others(cluster.leader()).getFirst();
+    cluster.hosts.forEach(Host::losePower);
+    var tape = new Tape(survivor, cluster.history, 64);
+    survivor.start(env -> Salvage.read(env.disk(), tape).refound(survivor.id()));
+    survivor.losePower();
+    assertEquals(25, tape.count);
+    cluster.others(survivor).forEach(cluster::start);
+    assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 5 * SECONDS));
+    cluster.start(survivor);
+    cluster.commit(5);
+    world.runFor(5 * SECONDS);
+    assertEquals(List.of(survivor), cluster.leaders());
+    cluster.hosts.forEach(h -> assertEquals(List.of(survivor.id()), cluster.tape(h).voters));
+    cluster.seat(cluster.hosts);
+    survivor.crash();
+    cluster.commit(1);
+    assertEquals(31, cluster.history.size());
+  }
+
+  @Test
+  void anIdleGroupMendsItsFiles() {
+    cluster.commit(5);
+    cluster.hosts.forEach(host -> host.disk().loseFile("ledger/log"));
+    world.runFor(301 * SECONDS);
+    cluster.hosts.forEach(Host::losePower);
+    cluster.startAll().commit(1);
+    assertEquals(6, cluster.history.size());
+  }
+
+  @Test
+  void theEmptiedHalfOfAPairCatchesUpThoughNothingIsKnownToBeCommitted() {
+    var pair = new Cluster(1, 2, 2);
+    pair.snapshotEvery = 5_000;
+    pair.startAll().commit(600);
+    pair.hosts.forEach(Host::losePower);
+    pair.hosts.getFirst().disk().wipe();
+    pair.startAll().commit(1);
+    assertEquals(601, pair.history.size());
   }
 
   @Test
