@@ -15,6 +15,7 @@ import io.gridfold.cli.data.QueryCommand;
 import io.gridfold.cli.data.RestoreCommand;
 import io.gridfold.cli.local.DemoCommand;
 import io.gridfold.cli.local.LocalCommand;
+import io.gridfold.cli.node.NodeCommand;
 import io.gridfold.cli.security.InitCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -39,6 +40,7 @@ public final class Main {
     var commands = new LinkedHashMap<String, Supplier<Object>>();
     commands.put("demo", () -> new DemoCommand());
     commands.put("local", () -> new LocalCommand());
+    commands.put("node", () -> new NodeCommand());
     commands.put("init", () -> new InitCommand());
     commands.put("status", () -> new StatusCommand());
     commands.put("drain", () -> new DrainCommand());

@@ -1,0 +1,130 @@
+package io.gridfold.cli.node;
+
+import io.gridfold.env.Env;
+import io.gridfold.http.HttpServer;
+import io.gridfold.http.HttpSettings;
+import io.gridfold.http.Tokens;
+import io.gridfold.node.Node;
+import io.gridfold.node.NodeConfig;
+import io.gridfold.runtime.Fatal;
+import io.gridfold.runtime.FolderLock;
+import io.gridfold.runtime.PrometheusMeters;
+import io.gridfold.runtime.RealEnv;
+import io.gridfold.runtime.SecurityFolder;
+import io.gridfold.runtime.transport.PeerSettings;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life of a node's process, from its options to its end. */
+final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  private final long heapBytes = Runtime.getRuntime().maxMemory();
+  private final PrometheusMeters meters = new PrometheusMeters();
+  private final NodeOptions options;
+  private final NodeConfig config;
+  private final @Nullable SecurityFolder security;
+
+  private NodeProcess(NodeOptions options) throws IOException {
+    this.options = options;
+    config = options.toNodeConfig(Runtime.getRuntime().availableProcessors());
+    security = options.security == null ? null : new SecurityFolder(options.security);
+  }
+
+  /** Returns only by failing to start. */
+  static void run(NodeOptions options) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Fatal.halt(failure));
+    new NodeProcess(options).run();
+  }
+
+  private void run() throws IOException, InterruptedException {
+    var thresholds = Thresholds.of(heapBytes, options.thresholds);
+    HttpSettings httpSettings = httpSettings();
+    PeerSettings peerSettings = peerSettings();
+    try (var lock = new FolderLock(options.dir)) {
+      lock.claim("node " + options.name + " of cluster " + options.cluster);
+      Env env = RealEnv.start(options.dir, config.cores(), peerSettings, meters);
+      var node = new Node(env, config, thresholds.tuning(), thresholds.store());
+      // Both ports are open before the node acts, so a mistyped one disturbs no cluster.
+      HttpServer http = HttpServer.start(httpSettings, node.service());
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
+      announce();
+      node.start();
+      new CountDownLatch(1).await();
+    }
+  }
+
+  private PeerSettings peerSettings() throws IOException {
+    return new PeerSettings(
+        options.cluster,
+        config.self(),
+        options.peerBind(),
+        config.address(),
+        NodeOptions.addresses(options.founders),
+        NodeOptions.addresses(options.peerAddresses),
+        Node.messageTypes(),
+        heapBytes / 6,
+        security == null ? null : security.peerTls());
+  }
+
+  private HttpSettings httpSettings() throws IOException {
+    if (security != null) {
+      meters
+          .gauge("gridfold_certificate_expiry_seconds", "When this node's certificate ends")
+          .accept(security.checkCertificate(config.self()).getEpochSecond());
+    }
+    return new HttpSettings(
+        options.bind,
+        options.port,
+        new MultiThreadIoEventLoopGroup(
+            Math.max(1, config.cores() / 2),
+            new DefaultThreadFactory("http", true),
+            EpollIoHandler.newFactory()),
+        EpollServerSocketChannel.class,
+        security == null ? null : security.httpTls(),
+        security == null ? Tokens.NONE : Tokens.parse(security.tokenLines()),
+        meters,
+        meters::text,
+        heapBytes / 4,
+        options.baseMap);
+  }
+
+  private void announce() {
+    LOG.info(
+        "Node {} starts on {} cores and {} MiB of heap. Clients: {}, peers: {}, data: {}",
+        config.self(),
+        config.cores(),
+        heapBytes >> 20,
+        config.url(),
+        config.address(),
+        options.dir.toAbsolutePath());
+    if (options.insecure) {
+      LOG.warn("With --insecure, anyone who reaches this node can read and change everything.");
+    }
+    if (!config.absent().isEmpty()) {
+      LOG.warn(
+          "This node will not wait for {}. If they hold commits that the remaining ledger members"
+              + " lack, as after a disk was restored or replaced, those acknowledged writes are"
+              + " lost. Never start them on their old folders again, and drop --absent once"
+              + " 'gridfold status' shows three ledger members up.",
+          config.absent());
+    }
+  }
+
+  /**
+   * Everything acknowledged is on disk already, so only the requests in flight need waiting for.
+   */
+  private static void stop(HttpServer http) {
+    LOG.info("Stopping, once the requests in flight are answered.");
+    http.close();
+    LOG.info("Stopped.");
+    Runtime.getRuntime().halt(0);
+  }
+}
