@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
@@ -18,8 +19,8 @@ record Image(String name, MemorySegment bytes) {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private static final long ODD = 0xD1342543DE82EF95L;
-  private static final LongVector FIRST_WEIGHTS =
-      LongVector.zero(Planes.WORDS).addIndex(1).mul(2).add(1).mul(ODD);
+  private static final long[] WEIGHTS =
+      LongStream.range(0, Shape.MAX_LEAF_ROWS + 64).map(at -> (2 * at + 1) * ODD).toArray();
 
   /** Room for a block of this many words, its check and the padding that vectors need. */
   static long[] buffer(int words) {
@@ -58,12 +59,10 @@ record Image(String name, MemorySegment bytes) {
   private static long check(int offset, int words, long[] block) {
     LongVector sums = LongVector.zero(Planes.WORDS);
     sums.intoArray(block, words);
-    LongVector weights = FIRST_WEIGHTS;
     for (int at = 0; at < words; at += Planes.WORDS.length()) {
       LongVector some = LongVector.fromArray(Planes.WORDS, block, at);
       some = some.lanewise(VectorOperators.XOR, some.lanewise(VectorOperators.LSHR, 32));
-      sums = sums.add(some.mul(weights));
-      weights = weights.add(2 * ODD * Planes.WORDS.length());
+      sums = sums.add(some.mul(LongVector.fromArray(Planes.WORDS, WEIGHTS, at)));
     }
     return sums.reduceLanes(VectorOperators.ADD) + ~Pairs.of(offset, words) * ODD;
   }

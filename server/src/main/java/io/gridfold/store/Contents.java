@@ -29,6 +29,7 @@ final class Contents {
   private volatile Version version;
   private long cut;
   private boolean adding;
+  private boolean closeWanted;
   private @Nullable RowSet open;
   private int expectedRows;
   private @Nullable CompletableFuture<Checkpoint> wanted;
@@ -80,7 +81,7 @@ final class Contents {
 
   private synchronized void endAdd() {
     adding = false;
-    markIfWanted();
+    serveRequests();
   }
 
   private List<Arrivals> batches(List<Rows> offered) {
@@ -123,15 +124,25 @@ final class Contents {
       throw new IllegalStateException("a checkpoint is already under way");
     }
     wanted = result;
-    markIfWanted();
+    requestClose();
   }
 
-  private void markIfWanted() {
-    if (wanted != null && !adding) {
-      Tail tail = version.open();
-      version = version.withTails(tail == null ? List.of() : List.of(tail), null);
-      open = null;
-      expectedRows = 0;
+  /** Closes the open tail now, or at the end of the add that is under way. */
+  synchronized void requestClose() {
+    closeWanted = true;
+    serveRequests();
+  }
+
+  private void serveRequests() {
+    if (adding || !closeWanted) {
+      return;
+    }
+    Tail tail = version.open();
+    version = version.withTails(tail == null ? List.of() : List.of(tail), null);
+    open = null;
+    expectedRows = tail == null ? 0 : tail.rows() + tail.rows() / 4;
+    closeWanted = false;
+    if (wanted != null) {
       mark = new Mark(cut, version.closed(), wanted);
       wanted = null;
     }

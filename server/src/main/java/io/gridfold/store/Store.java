@@ -72,6 +72,14 @@ final class Store implements TileStore {
   }
 
   @Override
+  public void foldTail() {
+    if (node.folding.pass(wake)) {
+      contents.requestClose();
+      wake();
+    }
+  }
+
+  @Override
   public CompletableFuture<Checkpoint> checkpoint() {
     var result = new CompletableFuture<Checkpoint>();
     contents.requestMark(result);

@@ -29,6 +29,9 @@ public interface TileStore {
   /** The newest version: the same readings as the last one added, perhaps better arranged. */
   TileVersion current();
 
+  /** Folds the present tail into cells in the background, however short. Not while paused. */
+  void foldTail();
+
   /**
    * Makes everything added so far durable. Fails with {@link io.gridfold.env.DiskFullException},
    * after which the store goes on and may be asked again. Ask for one at a time.

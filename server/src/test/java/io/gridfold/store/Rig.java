@@ -77,6 +77,9 @@ final class Rig {
   void grow(int adds, int mostRows) {
     for (int i = 0; i < adds; i++) {
       add(random.nextInt(mostRows + 1));
+      if (random.nextInt(4) == 0) {
+        store.foldTail();
+      }
       work(random.nextInt(3));
       if (random.nextInt(8) == 0) {
         checkpoint();

@@ -75,12 +75,16 @@ class StoreTest {
     var rig = new Rig(StoreSettings.tiny(), Feed.Kind.TRAFFIC, 1);
     rig.stores.pauseFolding(true);
     rig.add(500);
+    rig.store.foldTail();
     rig.settle();
     assertEquals(rig.held.size(), rig.store.size().unfoldedRows());
     rig.verify();
     rig.stores.pauseFolding(false);
     rig.settle();
-    assertTrue(rig.store.size().unfoldedRows() < StoreSettings.tiny().tailRows());
+    rig.add(1);
+    rig.store.foldTail();
+    rig.settle();
+    assertEquals(0, rig.store.size().unfoldedRows());
     rig.verify();
   }
 
