@@ -17,6 +17,7 @@ import io.gridfold.cli.local.DemoCommand;
 import io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.node.NodeCommand;
 import io.gridfold.cli.security.InitCommand;
+import io.gridfold.sim.SimCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
@@ -49,6 +50,7 @@ public final class Main {
     commands.put("feed", () -> new FeedCommand());
     commands.put("bench", () -> new BenchCommand());
     commands.put("chaos", () -> new ChaosCommand());
+    commands.put("sim", () -> new SimCommand());
     commands.put("query", () -> new QueryCommand());
     commands.put("import", () -> new ImportCommand());
     commands.put("export", () -> new ExportCommand());

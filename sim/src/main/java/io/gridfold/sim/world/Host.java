@@ -16,6 +16,7 @@ public final class Host {
   private final Traffic traffic = new Traffic();
   private Runnable onStop = () -> {};
   private long starts;
+  private long pauses;
 
   @Nullable SimProcess process;
   @Nullable List<NodeId> configuredPeers;
@@ -63,6 +64,18 @@ public final class Host {
     var started = new SimProcess(this);
     process = started;
     started.run(() -> main.accept(started.env()));
+  }
+
+  /** Runs a task in the process, if there is one, at once and on none of its executors. */
+  public void run(Runnable task) {
+    if (process != null) {
+      process.run(task);
+    }
+  }
+
+  /** How many times a process has been paused. */
+  public long pauses() {
+    return pauses;
   }
 
   /** How many processes have been started, so also a name for the newest. */
@@ -116,10 +129,16 @@ public final class Host {
     }
   }
 
+  /** Withdraws a crash that has been set for a later step. */
+  public void disarm() {
+    crashAtStep(0, false);
+  }
+
   /** Like SIGSTOP: tasks, timers and messages wait, and the clocks go on. */
   public void pause() {
     if (process != null) {
       world.trace(() -> "PAUSE " + id);
+      pauses++;
       process.pause();
     }
   }
@@ -135,6 +154,7 @@ public final class Host {
   public void skewWallClock(long millis) {
     world.trace(() -> "SKEW " + id + " by " + millis + " ms");
     wallSkewMillis = millis;
+    world.largestSkewMillis = Math.max(world.largestSkewMillis, millis);
   }
 
   /** From the next start, the monotonic clock runs at this multiple of the true rate. */

@@ -3,12 +3,15 @@ package io.gridfold.sim.world;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One process's calls to its host's disk, before any of which it may crash. The world owns it. */
 final class ProcessDisk implements Disk {
+  private static final long STOP_NANOS = 2_000_000_000L;
+
   private final SimProcess process;
   private final SimDisk disk;
 
@@ -56,7 +59,16 @@ final class ProcessDisk implements Disk {
       @Override
       public void sync() {
         stepWhileOpen();
-        disk.sync(file);
+        try {
+          disk.sync(file);
+        } catch (UncheckedIOException failed) {
+          process.submit(
+              STOP_NANOS,
+              () ->
+                  process.world.fail(
+                      new AssertionError(process.host + " survived a failed sync", failed)));
+          throw failed;
+        }
       }
 
       @Override

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A host's disk, which outlives its processes, and what can befall it. The world owns it. */
@@ -24,10 +25,16 @@ public final class SimDisk {
   private long capacityBytes = ROOMY_BYTES;
   private boolean failsNextSync;
   private long failedSyncs;
+  private @Nullable Consumer<byte[]> onSync;
 
   SimDisk(World world, String host) {
     this.world = world;
     this.host = host;
+  }
+
+  /** Is given the bytes that each sync makes durable. */
+  public void onSync(Consumer<byte[]> listener) {
+    onSync = listener;
   }
 
   public Image snapshot() {
@@ -108,6 +115,9 @@ public final class SimDisk {
       failedSyncs++;
       file.tear(world.random());
       throw new UncheckedIOException(new FailedSync());
+    }
+    if (onSync != null) {
+      onSync.accept(file.unsynced());
     }
     file.sync();
   }

@@ -27,6 +27,10 @@ final class SimFile {
     mapping = null;
   }
 
+  byte[] unsynced() {
+    return read(syncedLength, length - syncedLength);
+  }
+
   void sync() {
     syncedLength = length;
   }

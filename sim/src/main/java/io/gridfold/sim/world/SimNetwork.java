@@ -36,6 +36,7 @@ public final class SimNetwork {
   private Weather weather = Weather.CALM;
   private Filter filter = (_, _, _) -> true;
   private boolean encodes;
+  private long heals;
 
   SimNetwork(World world) {
     this.world = world;
@@ -84,6 +85,19 @@ public final class SimNetwork {
   public void heal() {
     world.trace(() -> "HEAL");
     blocked.forEach(BitSet::clear);
+    heals++;
+  }
+
+  /** How many times partitions have been ended. */
+  public long heals() {
+    return heals;
+  }
+
+  /** Whether there are other hosts, and none gets what this one sends. */
+  public boolean isMuted(Host host) {
+    BitSet deaf = blocked.get(host.index);
+    int others = blocked.size() - 1;
+    return others > 0 && !deaf.get(host.index) && deaf.cardinality() == others;
   }
 
   private void carry(SimProcess sender, Host to, Message message) {

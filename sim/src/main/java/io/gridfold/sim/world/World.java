@@ -53,6 +53,8 @@ public final class World {
   /** The host whose task is running. */
   @Nullable Host active;
 
+  long largestSkewMillis;
+
   public World(long seed) {
     random = new SplittableRandom(seed);
     network = new SimNetwork(this);
@@ -102,6 +104,11 @@ public final class World {
   /** The true wall-clock time. */
   public long nowMillis() {
     return EPOCH_MILLIS + nowNanos / 1_000_000;
+  }
+
+  /** No host's wall clock has shown a later time than this. */
+  public long latestClockMillis() {
+    return nowMillis() + largestSkewMillis;
   }
 
   /** Runs an action outside any host. */

@@ -1,0 +1,101 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.check.History;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.client.Workload;
+import io.gridfold.sim.cluster.Cluster;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.fault.Faults;
+import io.gridfold.sim.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One seed: a cluster under clients and faults, then left to heal, then checked. The calling thread
+ * owns it.
+ */
+public final class Simulation {
+
+  /**
+   * A run in which every invariant held.
+   *
+   * @param counts the nodes' counters, the faults and the requests, as they were when the faults
+   *     ended, and the answers checked
+   */
+  public record Result(long fingerprint, Map<String, Long> counts) {}
+
+  private final World world;
+  private final Rig rig;
+  private final Cluster cluster;
+
+  private Simulation(World world) {
+    this.world = world;
+    int nodes = world.pick(List.of(1, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9));
+    int machines = world.random().nextInt(Math.min(3, nodes), nodes + 1);
+    world.network().setEncoding(world.chance(0.1));
+    rig = Rig.start(world, Settings.vary(world), nodes, machines);
+    cluster = rig.cluster();
+  }
+
+  /** Runs a new world, and throws an {@link AssertionError} that names the broken invariant. */
+  public static Result run(World world) {
+    return new Simulation(world).run();
+  }
+
+  private Result run() {
+    var workload = new Workload(cluster, rig.client(), rig.history());
+    var faults = new Faults(cluster, rig.health(), rig.client());
+    var counts = new TreeMap<String, Long>();
+    try {
+      world.runFor(world.random().nextLong(5 * SECONDS, 14 * SECONDS));
+      counts.putAll(world.meters().counts());
+      faults.stop();
+      world.runFor(SECONDS);
+      workload.stop();
+      rig.health().await(faults::isDoneDraining, "a drain goes on");
+      checkHealed(workload);
+      if (cluster.machines().size() > cluster.replicas() && world.chance(0.3)) {
+        cluster.on(world.pick(cluster.machines())).forEach(cluster::remove);
+        counts.put("fault machine lost for good", 1L);
+        checkHealed(workload);
+      }
+    } catch (AssertionError failure) {
+      // A wrong answer is often the cause of what failed later, so it is reported first.
+      rig.history().check();
+      throw failure;
+    }
+    History.Checked checked = rig.history().check();
+    counts.put("checked answers", (long) checked.answers());
+    counts.put("checked answers equal to a scan", (long) checked.exact());
+    counts.put("events", world.eventCount());
+    return new Result(world.fingerprint(), counts);
+  }
+
+  private void checkHealed(Workload workload) {
+    rig.health().await();
+    for (Member node : List.copyOf(cluster.members())) {
+      Batch batch = workload.newBatch();
+      rig.insist("a write via " + node, outcome -> rig.client().write(node, batch, outcome));
+    }
+    rig.insist("an export", outcome -> rig.client().exportAll(rig.anyNode(), outcome));
+    long writtenCut = rig.history().highestCut();
+    rig.health().await(() -> isTrimmed(writtenCut), "the buffer is not trimmed");
+    if (world.chance(0.3)) {
+      // With the buffer empty, only what the tiles made durable can answer now.
+      cluster.members().forEach(member -> member.host().losePower());
+      rig.health().await();
+      rig.insist("an export", outcome -> rig.client().exportAll(rig.anyNode(), outcome));
+    }
+  }
+
+  private boolean isTrimmed(long writtenCut) {
+    ClusterStatus status = rig.health().latest().orElseThrow();
+    return status.cut() >= writtenCut && status.bufferBytes() == 0;
+  }
+}

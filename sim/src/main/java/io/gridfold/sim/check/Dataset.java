@@ -1,0 +1,81 @@
+package io.gridfold.sim.check;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Everything that clients have sent to one dataset and learnt of it. The world owns it. */
+public final class Dataset {
+  final List<Reading> readings = new ArrayList<>();
+  final List<Batch> batches = new ArrayList<>();
+  final List<Attempt> deletions = new ArrayList<>();
+  final List<Observation> observations = new ArrayList<>();
+  final Horizons horizons = new Horizons(this);
+  private final Map<Reading, Integer> positions = new HashMap<>();
+  private final int index;
+  private final String name;
+
+  Dataset(int index, String name) {
+    this.index = index;
+    this.name = name;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public int batchCount() {
+    return batches.size();
+  }
+
+  /** Every distinct reading that has been put in a batch, markers included. */
+  public List<Reading> readings() {
+    return Collections.unmodifiableList(readings);
+  }
+
+  /** Makes a batch of these readings, none of them on the markers' latitude, and a marker. */
+  public Batch newBatch(List<Reading> rows) {
+    long latestMillis = rows.stream().mapToLong(Reading::timeMillis).max().orElseThrow();
+    Reading marker = Markers.of(index, batches.size(), latestMillis);
+    int[] held = Stream.concat(rows.stream(), Stream.of(marker)).mapToInt(this::intern).toArray();
+    batches.add(new Batch(this, batches.size(), marker, held));
+    return batches.getLast();
+  }
+
+  private int intern(Reading reading) {
+    return positions.computeIfAbsent(
+        reading,
+        _ -> {
+          readings.add(reading);
+          return readings.size() - 1;
+        });
+  }
+
+  /** Records that a deletion is being sent. */
+  public Attempt delete(long floorCut) {
+    deletions.add(new Attempt(floorCut));
+    return deletions.getLast();
+  }
+
+  /** Records that a retention is being sent. */
+  public void retain(long retentionMillis) {
+    horizons.allow(retentionMillis);
+  }
+
+  public void observe(Observation observation) {
+    observations.add(observation);
+  }
+
+  boolean mayBeDeletedIn(long afterCut, long throughCut) {
+    return !deletions.isEmpty()
+        && deletions.stream().anyMatch(deletion -> deletion.mayLieIn(afterCut, throughCut));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

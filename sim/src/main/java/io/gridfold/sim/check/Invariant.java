@@ -1,0 +1,36 @@
+package io.gridfold.sim.check;
+
+/** What must hold in every run. */
+public enum Invariant {
+  /** A write is acknowledged only after two machines have synced it, or the only one. */
+  P1_SYNCED_TWICE,
+  /** What an answer has once shown is in every later one, until deleted or expired. */
+  P1_NOTHING_LOST,
+  /** An acknowledged write is in every answer at its cut or later. */
+  P2_READS_SEE_WRITES,
+  /** Every answer equals a scan of the readings at its cut, each counted once. */
+  P3_EXACT,
+  /** A node that can reach no other gives no answer and no acknowledgement. */
+  P4_CUT_OFF_REFUSES,
+  /** An answer has all of a request's readings or none. */
+  ATOMIC_REQUESTS,
+  /** A request that starts after another has ended never gets a lower cut. */
+  CUTS_NEVER_GO_BACK,
+  /** All answers at one cut show the same requests and the same horizon. */
+  EQUAL_CUTS_EQUAL_ANSWERS,
+  /** A write that was refused as overloaded or invalid is in no answer. */
+  REFUSED_STORES_NOTHING,
+  /** A deletion removes all that was acknowledged before it. */
+  DELETED_STAYS_DELETED,
+  /** A horizon only advances, and never past what a retention allows. */
+  RETENTION_IS_KEPT,
+  /** Every request on a running node ends within 5 seconds, with an answer or a refusal. */
+  ENDS_IN_TIME,
+  /** Without faults, all nodes get ready, tiles get three replicas and the buffer is trimmed. */
+  HEALS;
+
+  /** The failure to throw when this does not hold. */
+  public AssertionError broken(String detail) {
+    return new AssertionError(name() + ": " + detail);
+  }
+}

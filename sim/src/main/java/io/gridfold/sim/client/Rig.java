@@ -1,0 +1,47 @@
+package io.gridfold.sim.client;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.sim.check.History;
+import io.gridfold.sim.check.Invariant;
+import io.gridfold.sim.client.Client.Outcome;
+import io.gridfold.sim.cluster.Cluster;
+import io.gridfold.sim.cluster.Health;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+
+/** A cluster with its operator, its client and their record: what every kind of run starts from. */
+public record Rig(World world, Cluster cluster, Health health, History history, Client client) {
+  private static final long INSIST_NANOS = 20 * SECONDS;
+
+  public static Rig start(World world, Settings settings, int nodes, int machines) {
+    world.trace(() -> nodes + " nodes on " + machines + " machines, " + settings);
+    var cluster = new Cluster(world, settings, nodes, machines);
+    var history = new History();
+    var health = new Health(cluster, nodes < 100 ? 200 * MILLIS : SECONDS);
+    return new Rig(world, cluster, health, history, new Client(cluster, history));
+  }
+
+  public Member anyNode() {
+    return world.pick(cluster.members());
+  }
+
+  /** Runs the world, sending a request again and again until it succeeds. */
+  public void insist(String what, Consumer<Outcome> request) {
+    long endNanos = world.nowNanos() + INSIST_NANOS;
+    var outcomes = new ArrayList<Boolean>();
+    while (!outcomes.contains(true)) {
+      if (world.nowNanos() >= endNanos) {
+        throw Invariant.HEALS.broken(what + " keeps failing");
+      }
+      world.runFor(outcomes.isEmpty() ? 0 : 200 * MILLIS);
+      outcomes.clear();
+      request.accept(outcomes::add);
+      world.runUntil(() -> !outcomes.isEmpty(), INSIST_NANOS);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.gridfold.sim.client;
+
+import static io.gridfold.env.Tuning.MILLIS;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.check.Dataset;
+import io.gridfold.sim.check.History;
+import io.gridfold.sim.client.Client.Outcome;
+import io.gridfold.sim.cluster.Cluster;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.World;
+import java.util.List;
+
+/**
+ * A random mix of every request, through random nodes. One dataset only grows, one gets retentions,
+ * and one is also deleted. The world owns it.
+ */
+public final class Workload {
+  private final Cluster cluster;
+  private final World world;
+  private final Client client;
+  private final Sensors sensors;
+  private final Questions questions;
+  private final Dataset kept;
+  private final Dataset expiring;
+  private final Dataset deleted;
+  private final boolean oneDataset;
+  private final long gapNanos;
+  private boolean stopped;
+
+  public Workload(Cluster cluster, Client client, History history) {
+    this.cluster = cluster;
+    this.client = client;
+    world = cluster.world();
+    sensors = new Sensors(world);
+    questions = new Questions(world);
+    kept = history.dataset("kept");
+    expiring = history.dataset("expiring");
+    deleted = history.dataset("deleted");
+    oneDataset = world.chance(0.4);
+    gapNanos = world.pick(List.of(60L, 100L, 200L)) * MILLIS;
+    tick();
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private void tick() {
+    if (!stopped) {
+      act(oneDataset || world.chance(0.5) ? kept : world.pick(List.of(expiring, deleted)));
+      // Bursts make requests share chunks, cuts and rounds.
+      world.after(world.random().nextLong(world.chance(0.3) ? 2 * MILLIS : gapNanos), this::tick);
+    }
+  }
+
+  private void act(Dataset dataset) {
+    Member node = anyNode();
+    int draw = world.random().nextInt(100);
+    if (draw < 45) {
+      write(node, newBatch(dataset), 2);
+    } else if (draw < 80) {
+      ask(node, dataset);
+    } else if (draw < 83) {
+      List<Box> boxes = world.chance(0.3) ? List.of(Box.ALL) : questions.boxes(dataset);
+      client.export(node, dataset, boxes, Outcome.IGNORE);
+    } else if (draw < 85) {
+      client.exportAll(node, Outcome.IGNORE);
+    } else if (draw < 87) {
+      client.abandon(node, dataset, questions.next(dataset), world.random().nextLong(5 * MILLIS));
+    } else if (draw < 93 || dataset.equals(kept)) {
+      client.listDatasets(node);
+    } else if (draw < 96 && dataset.equals(deleted)) {
+      client.delete(node, dataset);
+    } else {
+      client.setRetention(node, dataset, world.pick(List.of(0L, 1_000L, 3_000L, 86_400_000L)));
+    }
+  }
+
+  private Batch newBatch(Dataset dataset) {
+    int rows = world.random().nextInt(1, world.chance(0.05) ? 50 : 8);
+    return dataset.newBatch(sensors.next(dataset, rows));
+  }
+
+  /** A batch for the dataset that only grows. */
+  public Batch newBatch() {
+    return newBatch(kept);
+  }
+
+  private void write(Member node, Batch batch, int retries) {
+    client.write(
+        node,
+        batch,
+        acknowledged -> {
+          if (stopped) {
+            return;
+          }
+          if (acknowledged && world.chance(0.3)) {
+            ask(anyNode(), batch.dataset());
+          }
+          if (retries > 0 && world.chance(acknowledged ? 0.05 : 0.6)) {
+            world.after(
+                world.random().nextLong(300 * MILLIS), () -> write(anyNode(), batch, retries - 1));
+          }
+        });
+  }
+
+  private void ask(Member node, Dataset dataset) {
+    List<Buckets> parts =
+        world.chance(0.1)
+            ? List.of(questions.next(dataset), questions.next(dataset))
+            : List.of(questions.next(dataset));
+    client.aggregate(node, dataset, parts, world.chance(0.7), _ -> {}, Outcome.IGNORE);
+  }
+
+  private Member anyNode() {
+    return world.pick(cluster.members());
+  }
+}

@@ -1,0 +1,123 @@
+package io.gridfold.sim.cluster;
+
+import static io.gridfold.env.Tuning.MILLIS;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.node.NodeConfig;
+import io.gridfold.sim.check.Copies;
+import io.gridfold.sim.world.Host;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes of one run, and the supervisor that restarts each soon after it stops, unless it is
+ * held down. Node {@code i} is on machine {@code i} modulo their number. The world owns it.
+ */
+public final class Cluster {
+  private static final int REPLICAS = 3;
+
+  private final World world;
+  private final Settings settings;
+  private final List<NodeId> founders;
+  private final List<Member> members = new ArrayList<>();
+  private final Set<Member> heldDown = new HashSet<>();
+  private final Copies copies = new Copies();
+
+  /** Starts the nodes within a moment of each other. The first three found the ledger. */
+  public Cluster(World world, Settings settings, int nodes, int machines) {
+    this.world = world;
+    this.settings = settings;
+    founders =
+        IntStream.range(0, Math.min(REPLICAS, nodes)).mapToObj(i -> new NodeId("n" + i)).toList();
+    for (int i = 0; i < nodes; i++) {
+      join("m" + i % machines, founders);
+    }
+  }
+
+  /** Starts a new node, which knows only its seeds. */
+  public Member join(String machine, List<NodeId> seeds) {
+    Host host = world.addHost("n" + world.hosts().size());
+    boolean founds = founders.contains(host.id());
+    host.configurePeers(founds ? founders : List.of());
+    var config =
+        new NodeConfig(
+            host.id(),
+            host.address(),
+            "http://" + host.id() + ":8400",
+            machine,
+            "",
+            2,
+            founds ? founders : List.of(),
+            founds ? List.of() : seeds.stream().map(seed -> new NodeId(seed + ":7000")).toList(),
+            List.of());
+    var member = new Member(host, config, settings);
+    members.add(member);
+    host.disk().onSync(bytes -> copies.seeSynced(machine, bytes));
+    host.onStop(() -> startSoon(member));
+    startSoon(member);
+    return member;
+  }
+
+  private void startSoon(Member member) {
+    world.after(
+        world.random().nextLong(world.chance(0.5) ? 20 * MILLIS : 600 * MILLIS),
+        () -> {
+          if (!member.host().isUp() && !heldDown.contains(member) && members.contains(member)) {
+            member.start();
+          }
+        });
+  }
+
+  /** Keeps a node from starting until it is released. */
+  public void holdDown(Member member) {
+    heldDown.add(member);
+  }
+
+  public void release(Member member) {
+    if (heldDown.remove(member)) {
+      startSoon(member);
+    }
+  }
+
+  /** Stops a node for good. */
+  public void remove(Member member) {
+    world.trace(() -> "REMOVE " + member);
+    members.remove(member);
+    member.host().crash();
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Copies copies() {
+    return copies;
+  }
+
+  /** The nodes that have not been removed. */
+  public List<Member> members() {
+    return Collections.unmodifiableList(members);
+  }
+
+  public List<Member> on(String machine) {
+    return members.stream().filter(member -> member.machine().equals(machine)).toList();
+  }
+
+  public List<String> machines() {
+    return members.stream().map(Member::machine).distinct().toList();
+  }
+
+  /** How many copies the cluster keeps: three, or one if it has a lone founder. */
+  public int replicas() {
+    return founders.size();
+  }
+}

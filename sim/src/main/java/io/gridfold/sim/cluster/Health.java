@@ -1,0 +1,137 @@
+package io.gridfold.sim.cluster;
+
+import static io.gridfold.env.Tuning.MILLIS;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.api.ClusterStatus.NodeStatus;
+import io.gridfold.api.ClusterStatus.TileStatus;
+import io.gridfold.sim.check.Invariant;
+import io.gridfold.sim.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** An operator who keeps looking at the status page of one node or another. The world owns it. */
+public final class Health {
+  private static final long HEAL_NANOS = 60_000 * MILLIS;
+
+  private final Cluster cluster;
+  private final World world;
+  private @Nullable ClusterStatus latest;
+  private long askedNanos = -1;
+
+  public Health(Cluster cluster, long periodNanos) {
+    this.cluster = cluster;
+    world = cluster.world();
+    poll(periodNanos);
+  }
+
+  private void poll(long periodNanos) {
+    long now = world.nowNanos();
+    Member member = world.pick(cluster.members());
+    member
+        .service()
+        .ifPresent(service ->
+            member
+                .host()
+                .run(() -> {
+                  var _ = service.status().thenAccept(status -> see(status, now));
+                }));
+    world.after(periodNanos, () -> poll(periodNanos));
+  }
+
+  private void see(ClusterStatus status, long atNanos) {
+    if (status.fresh() && atNanos > askedNanos) {
+      latest = status;
+      askedNanos = atNanos;
+    }
+  }
+
+  /** The newest status that a leader vouched for. */
+  public Optional<ClusterStatus> latest() {
+    return Optional.ofNullable(latest);
+  }
+
+  public Optional<NodeStatus> of(Member member) {
+    return latest().stream()
+        .flatMap(status -> status.nodes().stream())
+        .filter(node -> node.name().equals(member.name()))
+        .findAny();
+  }
+
+  /** The nodes that were last seen in the ledger with one of these roles. */
+  public List<Member> inLedger(String... roles) {
+    List<String> names =
+        latest().stream()
+            .flatMap(status -> status.nodes().stream())
+            .filter(node -> List.of(roles).contains(node.ledger()))
+            .map(NodeStatus::name)
+            .toList();
+    return cluster.members().stream().filter(member -> names.contains(member.name())).toList();
+  }
+
+  /**
+   * What a status that was asked for after this time shows to be wrong, if anything: a node that is
+   * not ready, or a tile or the ledger without its replicas on distinct machines.
+   */
+  public Optional<String> problem(long sinceNanos) {
+    ClusterStatus status = latest;
+    if (status == null || askedNanos <= sinceNanos) {
+      return Optional.of("no fresh status");
+    }
+    Map<String, NodeStatus> nodes =
+        status.nodes().stream().collect(Collectors.toMap(NodeStatus::name, Function.identity()));
+    for (Member member : cluster.members()) {
+      NodeStatus node = nodes.get(member.name());
+      if (node == null || !node.health().equals("up") || !member.isReady()) {
+        return Optional.of(member + " is not up and ready: " + node);
+      }
+    }
+    Map<String, String> machines =
+        cluster.members().stream().collect(Collectors.toMap(Member::name, Member::machine));
+    for (TileStatus tile : status.tiles()) {
+      long spread =
+          tile.healthy().stream()
+              .filter(machines::containsKey)
+              .map(machines::get)
+              .distinct()
+              .count();
+      if (spread < cluster.replicas() || !tile.healthy().containsAll(tile.replicas())) {
+        return Optional.of("too few healthy replicas: " + tile);
+      }
+    }
+    List<Member> seated = inLedger("leader", "member");
+    if (seated.stream().map(Member::machine).distinct().count() < cluster.replicas()) {
+      return Optional.of("the ledger is only on " + seated);
+    }
+    return Optional.empty();
+  }
+
+  /** Runs the world until there is no problem. */
+  public void await() {
+    long sinceNanos = world.nowNanos();
+    await(() -> problem(sinceNanos));
+  }
+
+  /** Runs the world until the condition holds. */
+  public void await(BooleanSupplier fine, String complaint) {
+    await(() -> fine.getAsBoolean() ? Optional.empty() : Optional.of(complaint));
+  }
+
+  /** Runs the world until the supplier has no complaint. */
+  private void await(Supplier<Optional<String>> complaint) {
+    long endNanos = world.nowNanos() + HEAL_NANOS;
+    for (var wrong = complaint.get(); wrong.isPresent(); wrong = complaint.get()) {
+      if (world.nowNanos() >= endNanos) {
+        world.trace(() -> "last fresh status: " + latest);
+        throw Invariant.HEALS.broken(wrong.get());
+      }
+      world.runFor(100 * MILLIS);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.gridfold.sim.cluster;
+
+import static io.gridfold.env.Tuning.MILLIS;
+
+import io.gridfold.env.Tuning;
+import io.gridfold.sim.world.World;
+import io.gridfold.store.StoreSettings;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+
+/** The thresholds that every node of a run has. */
+public record Settings(Tuning tuning, StoreSettings store) {
+  public static Settings tiny() {
+    return new Settings(Tuning.tiny(), StoreSettings.tiny());
+  }
+
+  /** What a node with this much heap has in production. */
+  public static Settings standard(long memoryBytes) {
+    return new Settings(Tuning.standard(memoryBytes), StoreSettings.standard(memoryBytes / 8));
+  }
+
+  /** The tiny settings, varied by the world's seed. */
+  public static Settings vary(World world) {
+    return tiny()
+        .with("giveUpNanos", world.pick(List.of(1_500L, 3_000L, 20_000L)) * MILLIS)
+        .with("checkpointNanos", world.pick(List.of(100L, 500L, 500L, 2_000L)) * MILLIS)
+        .with("snapshotEvery", world.pick(List.of(5, 20, 100)))
+        .with("tileRowsPerSecond", world.pick(List.of(20, 60, 1_000)))
+        .with("tileMaxRows", world.pick(List.of(60L, 150L, 1_000L)))
+        .with("prefixRowsPerSecond", world.pick(List.of(15, 40, 1_000)))
+        .with("bufferBytes", world.pick(List.of(1L << 14, 1L << 20, 1L << 20, 1L << 20)))
+        .with("logFileBytes", world.pick(List.of(256L, 2_048L, 65_536L)))
+        .with("pageBytes", world.pick(List.of(256, 512, 8_192)))
+        .with("copyBytesPerSecond", world.pick(List.of(1L << 15, 1L << 20)))
+        .with("fanOut", world.pick(List.of(3, 4, 36)))
+        .with("leafRows", world.pick(List.of(2, 4, 16)))
+        .with("tailRows", world.pick(List.of(2, 8, 32)))
+        .with("slabRows", world.pick(List.of(16, 32, 128)))
+        .with("segmentRows", world.pick(List.of(24, 96, 1_000)));
+  }
+
+  /** These settings with another value for one component of either record. */
+  public Settings with(String component, Object value) {
+    return new Settings(replace(tuning, component, value), replace(store, component, value));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <R extends Record> R replace(R settings, String name, Object value) {
+    RecordComponent[] parts = settings.getClass().getRecordComponents();
+    try {
+      Object[] values = new Object[parts.length];
+      for (int i = 0; i < parts.length; i++) {
+        values[i] =
+            parts[i].getName().equals(name) ? value : parts[i].getAccessor().invoke(settings);
+      }
+      Class<?>[] types = Arrays.stream(parts).map(RecordComponent::getType).toArray(Class[]::new);
+      return (R) settings.getClass().getConstructor(types).newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("cannot set " + name + " to " + value, e);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.gridfold.sim.drill;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.check.Dataset;
+import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Questions;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Cars that report at a steady rate, through any node, each request sent again until it is
+ * acknowledged; and a dispatcher who asks about them. The world owns it.
+ */
+final class Fleet {
+  /**
+   * How much is sent, and where the cars are.
+   *
+   * @param radiusE7 how far a car may be from the centre of its town
+   * @param timeScale how many times faster than the clock the readings' times advance
+   */
+  record Load(
+      int rowsPerSecond,
+      int rowsPerRequest,
+      int queriesPerSecond,
+      int towns,
+      int radiusE7,
+      long timeScale) {}
+
+  private static final List<String> CARS =
+      IntStream.range(0, 10_000).mapToObj("car-%013d"::formatted).toList();
+
+  private final Rig rig;
+  private final World world;
+  private final Load load;
+  private final Dataset dataset;
+  private final Questions questions;
+  private final long startMillis;
+  private final long firstReadingMillis;
+  private boolean stopped;
+  private long unacknowledged;
+  private long acknowledgedRows;
+  private long answered;
+  private long refused;
+  private long mostRowsBuffered;
+
+  /** Starts at once. The first readings are this old. */
+  Fleet(Rig rig, Load load, long ageMillis) {
+    this.rig = rig;
+    this.load = load;
+    world = rig.world();
+    dataset = rig.history().dataset("speed");
+    questions = new Questions(world);
+    startMillis = world.nowMillis();
+    firstReadingMillis = startMillis - ageMillis;
+    Batch first = nextBatch();
+    rig.insist("the first write", outcome -> rig.client().write(rig.anyNode(), first, outcome));
+    repeat(SECONDS * load.rowsPerRequest / load.rowsPerSecond, this::report);
+    repeat(SECONDS / load.queriesPerSecond, this::ask);
+  }
+
+  private void repeat(long periodNanos, Runnable action) {
+    if (!stopped) {
+      action.run();
+      world.after(periodNanos, () -> repeat(periodNanos, action));
+    }
+  }
+
+  private Batch nextBatch() {
+    RandomGenerator random = world.random();
+    long nowMillis = firstReadingMillis + (world.nowMillis() - startMillis) * load.timeScale;
+    var rows = new ArrayList<Reading>();
+    // The marker is the last row of each request.
+    while (rows.size() < load.rowsPerRequest - 1) {
+      int town = random.nextInt(load.towns);
+      rows.add(
+          new Reading(
+              world.pick(CARS),
+              nowMillis - random.nextLong(world.chance(0.01) ? 60_000 : 200),
+              400_000_000 + town / 8 * 20_000_000 + random.nextInt(load.radiusE7 + 1),
+              town % 8 * 30_000_000 + random.nextInt(load.radiusE7 + 1),
+              random.nextLong(1_500) * 100_000));
+    }
+    return dataset.newBatch(rows);
+  }
+
+  private void report() {
+    unacknowledged++;
+    send(nextBatch());
+  }
+
+  private void send(Batch batch) {
+    rig.client()
+        .write(
+            rig.anyNode(),
+            batch,
+            acknowledged -> {
+              if (acknowledged) {
+                unacknowledged--;
+                acknowledgedRows += load.rowsPerRequest;
+              } else {
+                world.after(100 * MILLIS, () -> send(batch));
+              }
+            });
+  }
+
+  private void ask() {
+    rig.client()
+        .aggregate(
+            rig.anyNode(),
+            dataset,
+            List.of(load.towns > 2 ? nearACar() : questions.next(dataset)),
+            load.towns <= 2,
+            answer ->
+                mostRowsBuffered =
+                    Math.max(mostRowsBuffered, answer.totals().getFirst().rowsBuffered()),
+            succeeded -> {
+              answered += succeeded ? 1 : 0;
+              refused += succeeded ? 0 : 1;
+            });
+  }
+
+  /**
+   * A district over the last ten minutes, which touches only a few tiles however many there are.
+   */
+  private Buckets nearACar() {
+    Reading car = world.pick(dataset.readings());
+    int side = world.random().nextInt(1, load.radiusE7 / 2);
+    return Buckets.of(
+        new Box(
+            car.lonE7() - side,
+            car.lonE7() + side,
+            car.latE7() - side,
+            car.latE7() + side,
+            car.timeMillis() - 600_000,
+            car.timeMillis() + 600_000));
+  }
+
+  /** Stops, waits for every acknowledgement, asks once more about everything, and checks it all. */
+  void finish(Report report) {
+    stopped = true;
+    rig.health().await(() -> unacknowledged == 0, "writes stay unacknowledged");
+    List<Buckets> all = List.of(Buckets.of(Box.ALL));
+    rig.insist(
+        "a query",
+        outcome -> rig.client().aggregate(rig.anyNode(), dataset, all, true, _ -> {}, outcome));
+    report.put("rows acknowledged", acknowledgedRows);
+    report.put("queries answered", answered);
+    report.put("queries refused", refused);
+    report.put("answers equal to a scan", rig.history().check().exact());
+  }
+
+  long acknowledgedRows() {
+    return acknowledgedRows;
+  }
+
+  /** The most rows outside cells that any one query has scanned. */
+  long mostRowsBuffered() {
+    return mostRowsBuffered;
+  }
+}

@@ -1,0 +1,118 @@
+package io.gridfold.sim.fault;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.sim.cluster.Cluster;
+import io.gridfold.sim.cluster.Health;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.SimDisk;
+import io.gridfold.sim.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings nodes back with empty, old or damaged disks: on one machine at a time, until the status
+ * shows that the cluster has caught up. The world owns it.
+ */
+final class DiskLoss {
+  private final Cluster cluster;
+  private final World world;
+  private final Health health;
+  private final Map<Member, SimDisk.Image> backups = new HashMap<>();
+  private @Nullable String stricken;
+  private long struckNanos;
+  private boolean stopped;
+
+  DiskLoss(Cluster cluster, Health health) {
+    this.cluster = cluster;
+    this.health = health;
+    world = cluster.world();
+    backUp();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void backUp() {
+    Member member = world.pick(cluster.members());
+    backups.put(member, member.host().disk().snapshot());
+    if (!stopped) {
+      world.after(world.random().nextLong(SECONDS), this::backUp);
+    }
+  }
+
+  /** The machine whose disks may be harmed: the last one again, unless it has caught up. */
+  private String machine(String wanted) {
+    boolean caughtUp = health.problem(struckNanos + SECONDS).isEmpty();
+    return stricken == null || caughtUp ? wanted : stricken;
+  }
+
+  void strike() {
+    List<Member> there = cluster.on(machine(world.pick(cluster.machines())));
+    for (Member member : there) {
+      if (there.size() == 1 || world.chance(0.7)) {
+        harm(member, world.random().nextInt(5));
+      }
+    }
+  }
+
+  /**
+   * The hard case: one ledger member lags, the other two commit, then the leader goes away and the
+   * third returns without what it committed.
+   */
+  void strikeBehindLaggard() {
+    List<Member> leaders = health.inLedger("leader");
+    List<Member> followers = health.inLedger("member");
+    if (leaders.size() != 1 || followers.size() != 2) {
+      return;
+    }
+    Member leader = leaders.getFirst();
+    int which = world.random().nextInt(2);
+    Member third = followers.get(which);
+    backups.put(third, third.host().disk().snapshot());
+    world.network().isolate(List.of(followers.get(1 - which).host()));
+    world.after(
+        world.random().nextLong(100 * MILLIS, SECONDS),
+        () -> {
+          world.network().heal();
+          if (!stopped && machine(third.machine()).equals(third.machine())) {
+            cluster.holdDown(leader);
+            leader.host().crash();
+            harm(third, world.random().nextInt(3));
+            world.after(world.random().nextLong(4 * SECONDS), () -> cluster.release(leader));
+          }
+        });
+  }
+
+  private void harm(Member member, int how) {
+    stricken = member.machine();
+    struckNanos = world.nowNanos();
+    world.meters().counter("fault disks harmed", "").accept(1);
+    SimDisk disk = member.host().disk();
+    SimDisk.Image backup = backups.get(member);
+    if (how <= 2) {
+      member.host().crash();
+      if (how == 0 || backup == null) {
+        disk.wipe();
+      } else {
+        disk.rollBack(backup);
+      }
+      return;
+    }
+    for (int files = world.random().nextInt(1, 6); files > 0 && !disk.paths().isEmpty(); files--) {
+      if (how == 3) {
+        disk.flipBit(world.pick(disk.paths()));
+      } else {
+        disk.loseFile(world.pick(disk.paths()));
+      }
+    }
+    // Cached pages can hide damage, so only a restart makes sure that the node has met it.
+    long runsOnNanos = world.chance(0.5) ? 0 : world.random().nextLong(2 * SECONDS);
+    struckNanos += runsOnNanos;
+    world.after(runsOnNanos, member.host()::crash);
+  }
+}

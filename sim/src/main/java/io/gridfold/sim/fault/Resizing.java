@@ -1,0 +1,72 @@
+package io.gridfold.sim.fault;
+
+import static io.gridfold.env.Tuning.MILLIS;
+
+import io.gridfold.sim.client.Client;
+import io.gridfold.sim.cluster.Cluster;
+import io.gridfold.sim.cluster.Health;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An operator who adds nodes, and who drains others and removes them once the status allows it,
+ * leaving three machines at least. The world owns it.
+ */
+final class Resizing {
+  private static final int MAX_HOSTS = 10;
+
+  private final Cluster cluster;
+  private final World world;
+  private final Health health;
+  private final Client client;
+  private final List<Member> leaving = new ArrayList<>();
+
+  Resizing(Cluster cluster, Health health, Client client) {
+    this.cluster = cluster;
+    this.health = health;
+    this.client = client;
+    world = cluster.world();
+  }
+
+  boolean isDone() {
+    return leaving.isEmpty();
+  }
+
+  void step() {
+    Member target = world.pick(cluster.members());
+    long machinesLeft =
+        cluster.members().stream()
+            .filter(member -> !member.equals(target) && !leaving.contains(member))
+            .filter(member -> health.of(member).isPresent())
+            .map(Member::machine)
+            .distinct()
+            .count();
+    if (machinesLeft >= cluster.replicas() && leaving.isEmpty() && world.chance(0.6)) {
+      leaving.add(target);
+      drain(target);
+    } else if (world.hosts().size() < MAX_HOSTS) {
+      String machine = world.chance(0.5) ? target.machine() : "m" + world.hosts().size();
+      cluster.join(machine, cluster.members().stream().map(each -> each.host().id()).toList());
+    }
+  }
+
+  private void drain(Member target) {
+    client.drain(
+        world.pick(cluster.members()),
+        target,
+        accepted ->
+            world.after(
+                200 * MILLIS, accepted ? () -> removeOnceDrained(target) : () -> drain(target)));
+  }
+
+  private void removeOnceDrained(Member target) {
+    if (health.of(target).filter(node -> node.health().equals("drained")).isPresent()) {
+      cluster.remove(target);
+      leaving.remove(target);
+    } else {
+      world.after(100 * MILLIS, () -> removeOnceDrained(target));
+    }
+  }
+}
