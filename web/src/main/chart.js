@@ -1,28 +1,68 @@
 // A line chart over time that fills its parent's width.
+import { figure } from "./format.js";
 
-const INK = "#97a4b7";
 const RULE = { stroke: "#232d3d", width: 1 };
+const AXIS = {
+  stroke: "#97a4b7",
+  grid: RULE,
+  ticks: RULE,
+  font: "11px Inter, system-ui, sans-serif",
+};
+const DAY_SECONDS = 86_400;
+
+/** @type {(seconds: number, spacingSeconds: number) => string} */
+function timeLabel(seconds, spacingSeconds) {
+  const date = new Date(1000 * seconds);
+  if (spacingSeconds >= DAY_SECONDS) return date.toLocaleDateString();
+  return date.toTimeString().slice(0, spacingSeconds < 60 ? 8 : 5);
+}
 
 /**
+ * Each line has its own scale, the first on the left and the second on the right, since a maximum
+ * would otherwise flatten the average.
  * @param {HTMLElement} parent
- * @param {Record<string, string>} lines each line's colour, by its label
- * @returns {(points: (number | null)[][]) => void} shows points of epoch seconds, then each line's value
+ * @param {Record<string, string>} lines one or two colours, by their lines' labels
+ * @returns {(points: (number | null)[][]) => void} shows points: epoch seconds, then the values
  */
 export function chart(parent, lines) {
-  const axis = { stroke: INK, grid: RULE, ticks: RULE, font: "11px Inter, system-ui, sans-serif" };
   const height = () => (innerWidth < 700 ? 110 : 190);
+  /** @type {(show: (value: number) => string) => uPlot.Series.Value} */
+  const pointedOrLast = (show) => (self, value, series, index) => {
+    const shown = index === null ? self.data[series]?.at(-1) : value;
+    return typeof shown === "number" ? show(shown) : "–";
+  };
+  const entries = Object.entries(lines);
   const plot = new uPlot(
     {
       width: 300,
       height: height(),
       cursor: { drag: { x: false }, y: false },
       series: [
-        { label: "at", value: "{HH}:{mm}:{ss}" },
-        ...Object.entries(lines).map(([label, stroke]) => ({ label, stroke, width: 2 })),
+        { label: "at", value: pointedOrLast((seconds) => timeLabel(seconds, 1)) },
+        ...entries.map(([label, stroke]) => ({
+          label,
+          stroke,
+          scale: label,
+          width: 2,
+          value: pointedOrLast(figure),
+        })),
       ],
       axes: [
-        { ...axis, size: 38, space: 70 },
-        { ...axis, size: 52 },
+        {
+          ...AXIS,
+          size: 28,
+          space: 70,
+          values: (_, splits, _axis, _space, spacing) => splits.map((at) => timeLabel(at, spacing)),
+        },
+        ...entries.map(([scale, stroke], i) => ({
+          ...AXIS,
+          scale,
+          stroke,
+          size: 48,
+          space: 24,
+          side: i === 0 ? 3 : 1,
+          grid: { ...RULE, show: i === 0 },
+        })),
       ],
     },
     [[]],

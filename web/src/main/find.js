@@ -8,6 +8,9 @@ const SMALLEST_DEGREES = 0.004;
 /** A cell with less than this share of the fullest one's readings is countryside, or a stray. */
 const THIN = 0.002;
 
+/** The share of the readings that the view may leave out on each side. */
+const OUTSKIRTS = 0.08;
+
 /**
  * @param {string} dataset
  * @param {import("./api.js").Query} time
@@ -21,14 +24,31 @@ export async function findData(dataset, time, signal) {
     const { cells } = await grid(dataset, { ...time, bbox, cols: SIDE, rows: SIDE }, signal);
     if (cells.length === 0) return null;
     const patch = fullestPatch(cells);
-    const cols = patch.map((cell) => cell.col);
-    const rows = patch.map((cell) => cell.row);
+    const detailed = patch.length > 2 * SIDE;
+    const cols = extent(patch, "col", detailed ? OUTSKIRTS : 0);
+    const rows = extent(patch, "row", detailed ? OUTSKIRTS : 0);
     const [width, height] = [(east - west) / SIDE, (north - south) / SIDE];
     [west, east] = [west + Math.min(...cols) * width, west + (Math.max(...cols) + 1) * width];
     [south, north] = [south + Math.min(...rows) * height, south + (Math.max(...rows) + 1) * height];
-    if (patch.length > 2 * SIDE) break;
+    if (detailed) break;
   }
   return L.latLngBounds([south, west], [north, east]);
+}
+
+/**
+ * The columns or rows that some cells take, less a share of the readings at each end.
+ * @type {(cells: import("./api.js").Cell[], axis: "col" | "row", share: number) => number[]}
+ */
+function extent(cells, axis, share) {
+  const total = cells.reduce((sum, cell) => sum + cell.count, 0);
+  let before = 0;
+  return cells
+    .toSorted((a, b) => a[axis] - b[axis])
+    .filter((cell) => {
+      before += cell.count;
+      return before > share * total && before - cell.count < (1 - share) * total;
+    })
+    .map((cell) => cell[axis]);
 }
 
 /**

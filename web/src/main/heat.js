@@ -6,7 +6,7 @@ import { figure } from "./format.js";
 import { keepFresh } from "./freshness.js";
 import { follow, state, timeBounds } from "./state.js";
 
-const CELL_PIXELS = 5;
+const CELL_PIXELS = 4;
 const MOST_CELLS = 48_000;
 const MERCATOR_DEGREES = 85;
 const PERIOD_MILLIS = 2000;

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
@@ -16,6 +17,8 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
@@ -38,7 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final long NEVER = Long.MAX_VALUE;
-  private static final int PARKED_MESSAGE_BYTES = 1024;
+  private static final int PARKED_HEAD_BYTES = 1024;
 
   /** Connections past the limit that are still told why. Later ones are just closed. */
   private static final int COURTESY_CONNECTIONS = 256;
@@ -90,7 +93,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             super.channelRead(context, bytes);
           }
         };
-    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), new ChunkedWriteHandler(), this);
     if (excess > COURTESY_CONNECTIONS) {
       channel.close();
     }
@@ -106,8 +109,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
       // Reading stays on until now so that a client's leaving is noticed.
       channel.config().setAutoRead(false);
       parked.add((HttpObject) message);
-      parkedLease.grow(PARKED_MESSAGE_BYTES);
+      parkedLease.grow(parkedBytes(parked.getLast()));
     }
+  }
+
+  private static long parkedBytes(HttpObject message) {
+    return message instanceof HttpContent content
+        ? 2L * content.content().readableBytes()
+        : PARKED_HEAD_BYTES;
   }
 
   private boolean wantsInput() {
@@ -170,7 +179,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void resume() {
     resuming = true;
     while (!closing && !parked.isEmpty() && wantsInput()) {
-      parkedLease.grow(-PARKED_MESSAGE_BYTES);
+      parkedLease.grow(-parkedBytes(parked.element()));
       handle(parked.remove());
     }
     resuming = false;
@@ -185,7 +194,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     betweenRequests = false;
     allow(shared.limits.patience().dividedBy(5));
     channel.config().setAutoRead(true);
-    var tls = channel.pipeline().get(io.netty.handler.ssl.SslHandler.class);
+    var tls = channel.pipeline().get(SslHandler.class);
     (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
         .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
   }
@@ -212,9 +221,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (current == null) {
-      var unread =
-          new io.netty.handler.codec.http.DefaultHttpRequest(
-              HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+      var unread = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
       current = new Exchange(this, channel, shared, unread);
     }
     current.abandon(

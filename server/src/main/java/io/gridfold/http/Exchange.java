@@ -4,8 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -17,7 +18,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.stream.ChunkedStream;
 import io.netty.util.AsciiString;
+import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,13 +40,14 @@ final class Exchange {
   private static final AsciiString NOSNIFF_NAME = AsciiString.cached("x-content-type-options");
   private static final AsciiString NOSNIFF = AsciiString.cached("nosniff");
 
+  /** Netty copies what it sends into direct memory, which is scarce and shared with the peers. */
+  private static final int PIECE_BYTES = 64 << 10;
+
   final HttpRequest request;
   final Channel channel;
   final MemoryBudget.Lease lease;
   final HttpHeaders replyHeaders =
-      io.netty.handler.codec.http.DefaultHttpHeadersFactory.headersFactory()
-          .withValidation(false)
-          .newHeaders();
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false).newHeaders();
   private final Connection connection;
   private final Shared shared;
   private final long startNanos = System.nanoTime();
@@ -137,17 +141,16 @@ final class Exchange {
     }
     describe(status, type);
     replyHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-    ByteBuf bytes =
-        request.method().equals(HttpMethod.HEAD)
-            ? Unpooled.EMPTY_BUFFER
-            : Unpooled.wrappedBuffer(content);
+    boolean head = request.method().equals(HttpMethod.HEAD);
+    if (!head && content.length > PIECE_BYTES) {
+      channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, replyHeaders));
+      stream(content, this::endStream);
+      return;
+    }
+    ByteBuf bytes = head ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content);
     sendLast(
         new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            status,
-            bytes,
-            replyHeaders,
-            io.netty.handler.codec.http.EmptyHttpHeaders.INSTANCE));
+            HttpVersion.HTTP_1_1, status, bytes, replyHeaders, EmptyHttpHeaders.INSTANCE));
   }
 
   /** Starts a chunked reply. A failure after this breaks the connection. */
@@ -161,7 +164,11 @@ final class Exchange {
 
   /** Sends part of a stream, and goes on when the socket has taken it. */
   void stream(byte[] part, Runnable next) {
-    send(new DefaultHttpContent(Unpooled.wrappedBuffer(part)), next);
+    send(
+        part.length > PIECE_BYTES
+            ? new ChunkedStream(new ByteArrayInputStream(part), PIECE_BYTES)
+            : Unpooled.wrappedBuffer(part),
+        next);
   }
 
   void endStream() {
@@ -193,7 +200,7 @@ final class Exchange {
         });
   }
 
-  private void send(HttpObject message, Runnable next) {
+  private void send(Object message, Runnable next) {
     if (read) {
       connection.allow(shared.limits.replyPatience());
     }

@@ -15,6 +15,9 @@ record HttpLimits(
   static final int HEADER_BYTES = 16_384;
   static final int BODY_BYTES = 32 << 20;
 
+  /** How much may wait behind a full socket before a watch is dropped. */
+  static final int UNSENT_BYTES = 8192;
+
   /** A body must keep up this average once its patience has run out. */
   static final int MIN_BODY_BYTES_PER_SECOND = 4096;
 
