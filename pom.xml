@@ -190,6 +190,12 @@
   </build>
   <profiles>
     <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
+    <profile>
       <id>format</id>
       <activation>
         <jdk>[25,)</jdk>

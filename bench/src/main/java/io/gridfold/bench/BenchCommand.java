@@ -78,6 +78,15 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also write every figure to this file.")
   private @Nullable Path json;
 
+  /** A search on a cluster of its own, for programs that compare Gridfold with other stores. */
+  public static BenchCommand searching(WorkloadOptions workload, ClusterOptions local) {
+    var command = new BenchCommand();
+    command.workload = workload;
+    command.local = local;
+    command.search = true;
+    return command;
+  }
+
   @Override
   public Integer call() throws Exception {
     PrintWriter out = spec.commandLine().getOut();
@@ -141,7 +150,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
     var steps = new ArrayList<StepResult>();
     if (search) {
-      steps.addAll(run.search(rates.getFirst(), Goal.KESTREL));
+      steps.addAll(run.search(rates.getFirst(), Goal.KESTREL, List.of()));
     } else if (workload.duration.isPositive()) {
       for (Step step : rates) {
         steps.add(run.step(step));

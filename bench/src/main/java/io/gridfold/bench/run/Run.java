@@ -148,13 +148,17 @@ public final class Run {
         lead.note());
   }
 
-  /** Runs steps like {@code first} until it knows the highest query rate that meets the goal. */
-  public List<StepResult> search(Step first, Goal goal) throws Exception {
+  /**
+   * Runs steps like {@code first} until they and the {@code known} ones show the highest query rate
+   * that meets the goal.
+   */
+  public List<StepResult> search(Step first, Goal goal, List<StepResult> known) throws Exception {
     var results = new ArrayList<StepResult>();
     var search = new Search(first.queriesPerSecond());
+    known.forEach(result -> search.record(result.queryRate(), result.meets(goal)));
     while (!search.done()) {
       results.add(step(first.at(search.rate())));
-      search.record(results.getLast().meets(goal));
+      search.record(search.rate(), results.getLast().meets(goal));
     }
     return results;
   }

@@ -6,7 +6,7 @@ package io.gridfold.bench.run;
  */
 final class Search {
   private static final double CLOSE_ENOUGH = 1.1;
-  private static final int MOST_HALVINGS = 5;
+  private static final int MOST_HALVINGS = 4;
 
   private final double leastRate;
   private double rate;
@@ -26,11 +26,11 @@ final class Search {
     return rate;
   }
 
-  void record(boolean passes) {
+  void record(double tried, boolean passes) {
     if (passes) {
-      passed = rate;
+      passed = Math.max(passed, tried);
     } else {
-      failed = rate;
+      failed = Math.min(failed, tried);
     }
     rate = Double.isInfinite(failed) ? 2 * passed : (passed + failed) / 2;
   }

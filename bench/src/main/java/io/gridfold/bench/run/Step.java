@@ -22,7 +22,7 @@ public record Step(String name, double queriesPerSecond, double readingsPerSecon
     }
   }
 
-  Step at(double rate) {
+  public Step at(double rate) {
     return new Step(name, rate, readingsPerSecond, event);
   }
 }

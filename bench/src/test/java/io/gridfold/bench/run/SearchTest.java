@@ -1,0 +1,33 @@
+package io.gridfold.bench.run;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SearchTest {
+  private static double highest(double capacity) {
+    var search = new Search(2_000);
+    double best = 0;
+    while (!search.done()) {
+      double rate = search.rate();
+      best = rate <= capacity ? rate : best;
+      search.record(rate, rate <= capacity);
+    }
+    return best;
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {300, 2_000, 13_579, 100_000})
+  void endsWithinATenthOfTheCapacity(double capacity) {
+    double best = highest(capacity);
+    assertTrue(best <= capacity && best * 1.1 >= capacity, "found " + best);
+  }
+
+  @Test
+  void givesUpWhenNothingPasses() {
+    assertEquals(0, highest(0));
+  }
+}

@@ -1,0 +1,114 @@
+package io.gridfold.bench.workload;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.bench.workload.Query.Size;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WorkloadTest {
+  private static final long NOW = 1_800_000_000_000L;
+  private static final World.Settings KESTREL = new World.Settings(7, 40, 0.01, 60_000, 0);
+
+  private static List<Reading> readings(World world, Fleet fleet, long slots) {
+    return LongStream.range(0, slots).mapToObj(slot -> fleet.reading(world, slot)).toList();
+  }
+
+  private static <T> double share(List<T> all, Predicate<T> test) {
+    return (double) all.stream().filter(test).count() / all.size();
+  }
+
+  @Test
+  void readingsFollowFromTheSeedAlone() {
+    var fleet = new Fleet(0, 100, 5_000, NOW);
+    List<Reading> first = readings(new World(KESTREL), fleet, 1_000);
+    assertEquals(first, readings(new World(KESTREL), fleet, 1_000));
+    var other = new World(new World.Settings(8, 40, 0.01, 60_000, 0));
+    assertNotEquals(first, readings(other, fleet, 1_000));
+  }
+
+  @Test
+  void noCarReportsTwiceAtOneInstantEvenWhenMostReadingsAreLate() {
+    var world = new World(new World.Settings(7, 40, 0.9, 600_000, 0));
+    List<Reading> all = readings(world, new Fleet(0, 20, 5_000, NOW), 200_000);
+    var instants = all.stream().map(reading -> List.of(reading.sensor(), reading.timeMillis()));
+    assertEquals(all.size(), instants.distinct().count());
+  }
+
+  @Test
+  void oneReadingInAHundredIsUpToAMinuteLate() {
+    var world = new World(KESTREL);
+    var fleet = new Fleet(0, 10_000, 5_000, NOW);
+    List<Long> delays =
+        LongStream.range(0, 200_000)
+            .mapToObj(slot -> fleet.dueMillis(slot) - fleet.reading(world, slot).timeMillis())
+            .toList();
+    assertEquals(0.01, share(delays, delay -> delay > 0), 0.001);
+    assertEquals(1, share(delays, delay -> delay >= 0 && delay < 60_000));
+  }
+
+  @Test
+  void aTenthAreParkedAndManyShareAPoint() {
+    var world = new World(KESTREL);
+    List<Car> cars = IntStream.range(0, 200_000).mapToObj(car -> new Car(world, car)).toList();
+    Predicate<Car> parked =
+        car -> IntStream.range(0, 5).allMatch(k -> car.at(NOW + k).speedTenths() == 0);
+    assertEquals(0.1, share(cars, parked), 0.005);
+    var carsByPoint =
+        cars.stream()
+            .map(car -> car.at(NOW))
+            .collect(
+                Collectors.groupingBy(r -> List.of(r.latE7(), r.lonE7()), Collectors.counting()));
+    assertTrue(carsByPoint.values().stream().anyMatch(count -> count > 50));
+  }
+
+  @Test
+  void aCarNeverLeavesItsReach() {
+    var world = new World(new World.Settings(7, 400, 0, 0, 0));
+    world.crowdFrom(NOW + 1_500_000);
+    for (int number = 0; number < 5_000; number++) {
+      var car = new Car(world, number);
+      List<Box> reach = car.reach();
+      for (long time = NOW; time < NOW + 3_000_000; time += 29_989) {
+        Reading reading = car.at(time);
+        assertTrue(reach.stream().anyMatch(box -> box.contains(reading.latE7(), reading.lonE7())));
+      }
+    }
+  }
+
+  @Test
+  void aCarRotatesItsIdOnlyIfAsked() {
+    for (long rotateMillis : new long[] {0, 60_000}) {
+      var world = new World(new World.Settings(7, 40, 0, 0, rotateMillis));
+      List<Reading> tenMinutes = readings(world, new Fleet(0, 1, 5_000, NOW), 121);
+      long ids = tenMinutes.stream().map(Reading::sensor).distinct().count();
+      assertEquals(rotateMillis == 0 ? 1 : 11, ids);
+    }
+  }
+
+  @Test
+  void queriesComeInTheStatedMix() {
+    var settings = new QueryMix.Settings(List.of(50.0, 35.0, 14.0, 1.0), 0.7, 0.1, 600_000);
+    var mix = new QueryMix(new World(KESTREL), settings, NOW);
+    var random = new Random(1);
+    List<Query> all = Stream.generate(() -> mix.next(NOW, random)).limit(100_000).toList();
+    assertEquals(3_000, mix.saved().size());
+    assertEquals(0.50, share(all, query -> query.size() == Size.STREET), 0.005);
+    assertEquals(0.35, share(all, query -> query.size() == Size.DISTRICT), 0.005);
+    assertEquals(0.01, share(all, query -> query.size() == Size.REGION), 0.001);
+    assertEquals(0.7, share(all, Query::saved), 0.005);
+    assertEquals(0.1, share(all, Query::series), 0.005);
+    for (Query query : all) {
+      double side = (query.box().northE7() - query.box().southE7()) / Box.LAT_E7_PER_METRE;
+      assertTrue(side > query.size().leastMetres - 1 && side < query.size().mostMetres + 1);
+    }
+  }
+}
