@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -35,8 +36,10 @@ final class Loader {
   /** QuestDB has no cuts, so everything is said to be at this one. */
   static final long CUT = 1;
 
+  static final Duration GATHERING = Duration.ofSeconds(1);
+
   private static final int SENDERS = 8;
-  private static final long GATHER_NANOS = 1_000_000_000;
+
   private static final long ENOUGH_ROWS = 1_000_000;
   private static final int ALL_TABLES = Shards.TABLES + Shards.LATE_TABLES;
   private static final byte[] RAW = "raw".getBytes(US_ASCII);
@@ -74,7 +77,7 @@ final class Loader {
 
   void run() throws InterruptedException {
     for (long lastNanos = Clock.nanos(); ; ) {
-      while (Clock.nanos() - lastNanos < GATHER_NANOS
+      while (Clock.nanos() - lastNanos < GATHERING.toNanos()
           && queue.stream().mapToLong(each -> each.batch().slots()).sum() < ENOUGH_ROWS) {
         Thread.sleep(5);
       }

@@ -55,6 +55,11 @@ final class QuestDbTarget implements Target {
   }
 
   @Override
+  public Duration gathering() {
+    return Loader.GATHERING;
+  }
+
+  @Override
   public int nodes() {
     return 1;
   }

@@ -46,7 +46,10 @@ public final class Tally {
   }
 
   public synchronized Spread spread(String name) {
-    Histogram micros = histogram(name);
+    return spread(histogram(name));
+  }
+
+  private static Spread spread(Histogram micros) {
     return new Spread(
         micros.getTotalCount(),
         micros.getValueAtPercentile(50) / 1e3,
@@ -57,7 +60,7 @@ public final class Tally {
 
   public synchronized Map<String, Spread> spreads() {
     var spreads = new TreeMap<String, Spread>();
-    latenciesMicros.keySet().forEach(name -> spreads.put(name, spread(name)));
+    latenciesMicros.forEach((name, micros) -> spreads.put(name, spread(micros)));
     return spreads;
   }
 

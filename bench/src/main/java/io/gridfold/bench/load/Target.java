@@ -12,6 +12,11 @@ import java.util.concurrent.CompletableFuture;
 public interface Target {
   int nodes();
 
+  /** How long it holds writes back on purpose, to send them together. */
+  default Duration gathering() {
+    return Duration.ZERO;
+  }
+
   CompletableFuture<Reply> write(int node, Batch batch, Duration timeout);
 
   CompletableFuture<Reply> query(int node, Query query, Duration timeout);

@@ -69,7 +69,9 @@ record Faults(LocalCluster cluster, Traffic traffic, Api api, Duration downTime)
       throws IOException, InterruptedException {
     while (!condition.getAsBoolean()) {
       if (!cluster.alive(node) || Clock.secondsSince(startNanos) > RECOVERY_SECONDS) {
-        throw new IOException("node-%d did not come back; see %s".formatted(node, cluster.log()));
+        throw new IOException(
+            "node-%d did not come back; see the logs in %s"
+                .formatted(node, cluster.log().getParent()));
       }
       Thread.sleep(100);
     }

@@ -29,6 +29,9 @@ import java.util.function.Supplier;
  * merged results. One thread owns it.
  */
 public final class Run {
+  /** The share of the feed that must be acknowledged within a step, give or take a request. */
+  private static final double FEED_HELD = 0.97;
+
   /** History that was loaded as fast as it was taken. */
   public record Preload(long readings, double seconds) {}
 
@@ -132,14 +135,18 @@ public final class Run {
     return result;
   }
 
-  private static StepResult merge(Step step, List<Share> shares) {
+  private StepResult merge(Step step, List<Share> shares) {
     var all = new Tally();
     shares.forEach(share -> all.absorb(share.tally()));
     Share lead = shares.getFirst();
+    double dueSeconds = FEED_HELD * lead.seconds() - traffic.target().gathering().toMillis() / 1e3;
+    double dueRows =
+        dueSeconds * step.readingsPerSecond() - (double) plan.feed().rows() * shares.size();
     return new StepResult(
         step.name(),
         step.queriesPerSecond(),
         step.readingsPerSecond(),
+        all.count(Tally.ROWS) >= dueRows,
         lead.seconds(),
         all.spreads(),
         all.counts(),

@@ -7,6 +7,7 @@ import java.util.Map;
  * What a step measured, on all load machines together.
  *
  * @param queryRate what was offered, as is {@code feedRate}
+ * @param heldFeed whether the store kept up with the feed
  * @param cluster the store's own figures
  * @param loadCores the CPU that the load machines used
  */
@@ -14,14 +15,13 @@ public record StepResult(
     String name,
     double queryRate,
     double feedRate,
+    boolean heldFeed,
     double seconds,
     Map<String, Tally.Spread> latencies,
     Map<String, Long> counts,
     Map<String, Double> cluster,
     double loadCores,
     String note) {
-  /** The share of the feed that must be acknowledged within a step. */
-  private static final double FEED_HELD = 0.97;
 
   public Tally.Spread latency(String key) {
     return latencies.getOrDefault(key, new Tally.Spread(0, 0, 0, 0, 0));
@@ -39,12 +39,11 @@ public record StepResult(
     return count(Tally.ROWS) / seconds;
   }
 
-  boolean heldFeed() {
-    return acknowledgedPerSecond() >= FEED_HELD * feedRate;
-  }
-
   public boolean meets(Goal goal) {
     Tally.Spread queries = latency(Tally.QUERIES);
-    return queries.p99Ms() <= goal.p99Ms() && queries.p999Ms() <= goal.p999Ms() && heldFeed();
+    return (queries.count() > 0 || queryRate == 0)
+        && queries.p99Ms() <= goal.p99Ms()
+        && queries.p999Ms() <= goal.p999Ms()
+        && heldFeed();
   }
 }
