@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -32,6 +33,11 @@ final class JsonInput {
                   .maxTokenCount(-1)
                   .build())
           .build();
+
+  /** The ends of Jackson's messages that speak of its settings, which a sender cannot change. */
+  private static final Pattern LIBRARY_ADVICE =
+      Pattern.compile(
+          "(: enable `|, from `| \\(start marker| \\(not recognized| \\(for ).*", Pattern.DOTALL);
 
   private final InputOptions options;
   private final Batches batches;
@@ -77,6 +83,10 @@ final class JsonInput {
           JSON.createParser(
               ObjectReadContext.empty(), lines.buffer(), lines.start(), lines.length())) {
         if (parser.nextToken() == null) {
+          continue;
+        }
+        if (parser.isExpectedStartArrayToken()) {
+          end(lines.number(), "a reading must be a JSON object; send an array as application/json");
           continue;
         }
         fault = readObject(parser);
@@ -145,10 +155,9 @@ final class JsonInput {
   }
 
   private static String reason(JacksonException e) {
-    String detail = String.valueOf(e.getOriginalMessage());
+    String detail = LIBRARY_ADVICE.matcher(String.valueOf(e.getOriginalMessage())).replaceFirst("");
     return e instanceof StreamConstraintsException
-        ? "the JSON is past a limit: " + detail.replaceFirst(", from `.*`", "")
-        : "not valid JSON: "
-            + BadInputException.printable(detail.split(" \\(start marker", 2)[0], 160);
+        ? "the JSON is past a limit: " + detail.replace(" (", " ").replace(")", "")
+        : "not valid JSON: " + BadInputException.printable(detail, 160);
   }
 }

@@ -19,6 +19,7 @@ public final class Times {
   static final long NO_ZONE = Long.MIN_VALUE + 1;
   static final long DAY_MILLIS = 86_400_000;
 
+  private static final int DAYS_TO_1970 = 865_565;
   private static final int BAD = -1_000_000;
 
   private Times() {}
@@ -77,9 +78,11 @@ public final class Times {
       second = two(text, at + 1);
       at += 3;
       if (at + 1 < until && (text[at] == '.' || text[at] == ',') && isDigit(text[at + 1])) {
-        for (int unit = 100; ++at < until && isDigit(text[at]); unit /= 10) {
-          millis += unit * (text[at] - '0');
+        int first = at + 1;
+        for (at = first; at < until && isDigit(text[at]); at++) {
+          millis = at < first + 3 ? 10 * millis + text[at] - '0' : millis;
         }
+        millis *= at - first == 1 ? 100 : at - first == 2 ? 10 : 1;
       }
     }
     int offsetMinutes = at == until ? 0 : offsetMinutes(text, at, until);
@@ -92,7 +95,7 @@ public final class Times {
         || offsetMinutes == BAD) {
       return NOT_A_TIME;
     }
-    long minutes = LocalDate.of(year, month, day).toEpochDay() * 1440 + hour * 60L + minute;
+    long minutes = epochDay(year, month, day) * 1440L + hour * 60L + minute;
     long seconds = (minutes - offsetMinutes) * 60 + Math.min(second, 59);
     if (at == until) {
       if (zone == null) {
@@ -120,6 +123,13 @@ public final class Times {
     return local.toEpochSecond(offsets.getFirst());
   }
 
+  /** Years start in March here, so that the leap day comes last, and 400 years early. */
+  private static int epochDay(int year, int month, int day) {
+    int years = year + (month > 2 ? 400 : 399);
+    int dayOfYear = (153 * (month > 2 ? month - 3 : month + 9) + 2) / 5 + day - 1;
+    return 365 * years + years / 4 - years / 100 + years / 400 + dayOfYear - DAYS_TO_1970;
+  }
+
   private static int offsetMinutes(char[] text, int from, int until) {
     int at = text[from] == ' ' && from + 1 < until ? from + 1 : from;
     int length = until - at;
@@ -144,9 +154,9 @@ public final class Times {
 
   /** Two digits, or a number so far below zero that the sums above stay negative. */
   private static int two(char[] text, int at) {
-    return isDigit(text[at]) && isDigit(text[at + 1])
-        ? 10 * (text[at] - '0') + text[at + 1] - '0'
-        : BAD;
+    int tens = text[at] - '0';
+    int ones = text[at + 1] - '0';
+    return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? BAD : 10 * tens + ones;
   }
 
   static boolean isDigit(char c) {

@@ -8,14 +8,18 @@ import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** Times reading and writing on one thread. Run its main with the module's test class path. */
 final class InputBenchmark {
   private static final int BODIES = 64;
+
+  private static final long[] TENS = LongStream.iterate(1, ten -> 10 * ten).limit(8).toArray();
 
   private interface Job {
     int run(int body) throws Exception;
@@ -38,6 +42,7 @@ final class InputBenchmark {
       time("csv", size, body -> parse(InputFormat.CSV, csv[body]));
       time("csv, streamed", size, body -> stream(csv[body], size));
       time("csv, JDK parsers", size, body -> plain(csv[body], size));
+      time("csv, own scanner", size, body -> new ByteScanner(csv[body]).read(size));
       time("ndjson", size, body -> parse(InputFormat.NDJSON, lines[body]));
       time("json", size, body -> parse(InputFormat.JSON, arrays[body]));
       time("csv export", size, body -> CsvExport.page(rows[body]).length);
@@ -97,6 +102,59 @@ final class InputBenchmark {
         .movePointRight(scale)
         .setScale(0, RoundingMode.HALF_EVEN)
         .longValue();
+  }
+
+  /**
+   * The other rival: one pass over the bytes, for unquoted rows of one spelling, with no checks.
+   */
+  private static final class ByteScanner {
+    private final byte[] body;
+    private int at = CsvExport.header().length;
+
+    ByteScanner(byte[] body) {
+      this.body = body;
+    }
+
+    int read(int size) {
+      var rows = new RowsBuilder(size);
+      while (at < body.length) {
+        int sensor = at;
+        while (body[at] != ',') {
+          at++;
+        }
+        int length = at++ - sensor;
+        long day = LocalDate.of(digits(4), digits(2), digits(2)).toEpochDay();
+        long time = (((day * 24 + digits(2)) * 60 + digits(2)) * 60 + digits(2)) * 1000 + digits(3);
+        at++;
+        rows.add(body, sensor, length, time, (int) decimal(7), (int) decimal(7), decimal(6));
+      }
+      return rows.size();
+    }
+
+    private int digits(int count) {
+      int number = 0;
+      for (int i = 0; i < count; i++) {
+        number = 10 * number + body[at + i] - '0';
+      }
+      at += count + 1;
+      return number;
+    }
+
+    private long decimal(int scale) {
+      int sign = body[at] == '-' ? 1 : 0;
+      long number = 0;
+      int left = scale;
+      for (at += sign; body[at] >= '0'; at++) {
+        number = 10 * number + body[at] - '0';
+      }
+      if (body[at] == '.') {
+        for (at++; body[at] >= '0'; at++, left--) {
+          number = 10 * number + body[at] - '0';
+        }
+      }
+      at++;
+      return (1 - 2 * sign) * number * TENS[left];
+    }
   }
 
   private static Rows cars(Random random, int size) {

@@ -52,6 +52,7 @@ class JsonInputTest {
           {"two keys", ROW.replace("}", ",\"lat\":1}")},
           {"not valid text", ROW.replace(":7", ":\"\\ud800\"")},
           {"JSON object", "[1]"},
+          {"Non-standard token 'NaN'", ROW.replace("47.5", "NaN")},
           {"not valid JSON", "{\"sensor\":}"},
           {"limit", "{\"x\":" + "[".repeat(100_000)},
         }) {
