@@ -20,15 +20,23 @@ import org.slf4j.LoggerFactory;
 final class Membership implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
+  /**
+   * A silent node stays in the map for this many times the give-up time. Once forgotten it starts
+   * as a new node: nobody calls it, and it is no longer drained.
+   */
+  private static final int FORGET_GIVE_UPS = 10;
+
   private final Context context;
   private final Reports reports;
   private final Supplier<List<NodeId>> voters;
   private final Map<NodeId, Join> joins = new LinkedHashMap<>();
+  private long invitedAtNanos;
 
   Membership(Context context, Reports reports, Supplier<List<NodeId>> voters) {
     this.context = context;
     this.reports = reports;
     this.voters = voters;
+    invitedAtNanos = context.nowNanos();
   }
 
   /** The nodes that the map or the Raft group still counts on. */
@@ -65,7 +73,8 @@ final class Membership implements Policy {
                 ? "given up; its data will be copied to other nodes, if there are any"
                 : health.name().toLowerCase(java.util.Locale.ROOT));
         draft.nodes.add(node.with(node.incarnation(), health, node.draining()));
-      } else if (!node.isUp() && node.isLeaving()) {
+      } else if (reports.silentNanos(node.id())
+          > FORGET_GIVE_UPS * context.tuning().giveUpNanos()) {
         onDuty = onDuty != null ? onDuty : onDuty(draft.map, voters.get());
         if (!onDuty.contains(node.id())) {
           LOG.info("node {} holds nothing, and has left the cluster", node.id());
@@ -74,6 +83,17 @@ final class Membership implements Policy {
       }
     }
     joins.clear();
+    inviteTheSilent(draft.map);
+  }
+
+  /** A node that starts knows only its founders or seeds, and those may all have left since. */
+  private void inviteTheSilent(ClusterMap map) {
+    if (context.nowNanos() - invitedAtNanos > context.tuning().downNanos()) {
+      invitedAtNanos = context.nowNanos();
+      map.nodes().stream()
+          .filter(node -> !node.isUp())
+          .forEach(node -> context.ledger().feed().invite(node.id()));
+    }
   }
 
   /**

@@ -81,6 +81,11 @@ public final class Feed {
     fetcher.later();
   }
 
+  /** Tells a node how far this view has come, so that it asks here for what it lacks. */
+  public void invite(NodeId node) {
+    peers.send(node, new Entries(clusterId(), view.cut() + 1, List.of()));
+  }
+
   public void onFollow(NodeId from, Follow follow) {
     sendAfter(from, follow.afterCut());
     if (follow.subscribe()) {
