@@ -16,6 +16,7 @@ import io.gridfold.cli.data.RestoreCommand;
 import io.gridfold.cli.local.DemoCommand;
 import io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.node.NodeCommand;
+import io.gridfold.cli.recover.RecoverCommand;
 import io.gridfold.cli.security.InitCommand;
 import io.gridfold.sim.SimCommand;
 import java.io.UncheckedIOException;
@@ -57,6 +58,7 @@ public final class Main {
     commands.put("ingest", () -> new IngestCommand());
     commands.put("backup", () -> new BackupCommand());
     commands.put("restore", () -> new RestoreCommand());
+    commands.put("recover", () -> new RecoverCommand());
     return commands;
   }
 

@@ -1,7 +1,6 @@
 package io.gridfold.cli.admin;
 
 import io.gridfold.api.ClusterStatus;
-import io.gridfold.api.ClusterStatus.NodeStatus;
 import io.gridfold.cli.data.ClusterOptions;
 import io.gridfold.cli.node.Names;
 import io.gridfold.client.Gridfold;
@@ -43,15 +42,18 @@ public final class DrainCommand implements Callable<Integer> {
       String progress;
       try {
         ClusterStatus status = StatusText.read(client.status());
-        NodeStatus node =
+        // A node that is empty and has stopped is no longer listed.
+        var left =
             status.nodes().stream()
-                .filter(listed -> listed.name().equals(name))
-                .findAny()
-                .orElseThrow(() -> new IllegalStateException(name + " is not in the cluster"));
-        if (status.fresh() && node.health().equals("drained")) {
+                .filter(node -> node.name().equals(name) && !node.health().equals("drained"))
+                .findAny();
+        if (status.fresh() && left.isEmpty()) {
           return;
         }
-        progress = "%s is %s, with %d tiles left.".formatted(name, node.health(), node.tiles());
+        progress =
+            left.map(node ->
+                    "%s is %s, with %d tiles left.".formatted(name, node.health(), node.tiles()))
+                .orElse(shown);
       } catch (GridfoldException e) {
         if (!e.isTransient()) {
           throw e;

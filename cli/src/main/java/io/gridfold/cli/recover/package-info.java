@@ -1,0 +1,2 @@
+/** {@code gridfold recover}: turns the folders of a cluster that cannot run again into a backup. */
+package io.gridfold.cli.recover;

@@ -1,0 +1,133 @@
+package io.gridfold;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static java.util.Map.entry;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.Timer;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The packages depend one way, and the protocols reach the world only through their Env. */
+class LayoutTest {
+  private static final JavaClasses SERVER =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.gridfold");
+
+  /** Each package may use these, and whatever they may use. */
+  private static final Map<String, List<String>> BELOW =
+      Map.ofEntries(
+          entry("reading", List.of()),
+          entry("env", List.of("reading")),
+          entry("api", List.of("reading")),
+          entry("input", List.of("reading")),
+          entry("http", List.of("api", "input", "env")),
+          entry("runtime", List.of("env")),
+          entry("cell", List.of("env")),
+          entry("store", List.of("cell")),
+          entry("consensus", List.of("env")),
+          entry("peer", List.of("env")),
+          entry("ledger", List.of("api", "consensus", "peer")),
+          entry("intake", List.of("ledger")),
+          entry("merge", List.of("intake")),
+          entry("tile", List.of("merge", "store")),
+          entry("query", List.of("tile")),
+          entry("control", List.of("tile")),
+          entry("node", List.of("query", "control")));
+
+  private static final String[] OUTSIDE = {"io.gridfold.runtime..", "io.gridfold.http.."};
+
+  private static Set<String> reach(String name) {
+    var reach = new HashSet<>(Set.of("io.gridfold." + name + ".."));
+    BELOW.get(name).forEach(lower -> reach.addAll(reach(lower)));
+    return reach;
+  }
+
+  @Test
+  void everyPackageHasItsPlace() {
+    Set<String> found =
+        SERVER.stream().map(type -> type.getName().split("\\.", -1)[2]).collect(Collectors.toSet());
+    assertEquals(BELOW.keySet(), found);
+  }
+
+  @Test
+  void aPackageUsesOnlyThoseBelowIt() {
+    for (String name : BELOW.keySet()) {
+      var allowed = resideInAnyPackage(reach(name).toArray(String[]::new));
+      classes()
+          .that()
+          .resideInAPackage("io.gridfold." + name + "..")
+          .should()
+          .onlyDependOnClassesThat(
+              allowed.or(DescribedPredicate.not(resideInAnyPackage("io.gridfold.."))))
+          .check(SERVER);
+    }
+    SlicesRuleDefinition.slices()
+        .matching("io.gridfold.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(SERVER);
+  }
+
+  @Test
+  void protocolsUseNoRealThreadsFilesOrSockets() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(OUTSIDE)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
+                .or(
+                    belongToAnyOf(
+                        Thread.class,
+                        Timer.class,
+                        Executors.class,
+                        ForkJoinPool.class,
+                        ThreadPoolExecutor.class,
+                        ThreadLocalRandom.class,
+                        java.io.File.class,
+                        java.io.RandomAccessFile.class,
+                        java.security.SecureRandom.class)))
+        .check(SERVER);
+  }
+
+  @Test
+  void protocolsUseNoRealClockOrChance() {
+    String real =
+        String.join(
+            "|",
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(\\)",
+            "java\\.time\\.\\w+\\.(now|system\\w*)\\(\\)",
+            "java\\.lang\\.Math\\.random\\(\\)",
+            "java\\.util\\.UUID\\.randomUUID\\(\\)",
+            "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+            "java\\.util\\..*\\.parallel(Stream|Sort)?\\(.*");
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(OUTSIDE)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "is a real clock, an unseeded generator or the common pool",
+                (JavaAccess<?> access) -> access.getTarget().getFullName().matches(real)))
+        .check(SERVER);
+  }
+}
