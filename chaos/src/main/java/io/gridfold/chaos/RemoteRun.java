@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A run against nodes that somebody else starts and breaks, and its options. */
-final class RemoteRun {
+final class RemoteRun implements Run {
   private static final Duration HEAL_LIMIT = Duration.ofMinutes(3);
 
   @Option(
@@ -47,28 +47,38 @@ final class RemoteRun {
       description = "Drain this node so far into the run.")
   Map<Integer, String> drains = Map.of();
 
-  void run(History history, Workload.Rates rates, Duration duration)
+  @Override
+  public long skewMs() {
+    return skewSeconds * 1_000L;
+  }
+
+  @Override
+  public Api connect(Setting setting, History history)
       throws IOException, GeneralSecurityException {
     String token =
         tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : Files.readString(tokenFile).strip();
-    var api = new Api(history, token, caFile);
-    var operator = new Operator(api, history);
-    var targets = new Targets();
+    return new Api(history, token, caFile);
+  }
+
+  @Override
+  public void play(Setting setting, Operator operator, Targets targets, Workload workload)
+      throws IOException {
+    Api api = operator.api();
+    History history = operator.history();
     urls.forEach(url -> targets.add(new Target(url.replaceFirst(".*//", ""), url)));
-    var workload = new Workload(api, targets, history);
     if (!Pause.until(HEAL_LIMIT, () -> operator.status(targets.any()).isFresh())) {
       throw new IOException("no status from the cluster: " + api.status(targets.any()).call());
     }
     workload.requireUnusedCluster();
     long startMs = history.nowMs();
-    workload.start(rates);
+    workload.start(setting.rates());
     for (var drain : new TreeMap<>(drains).entrySet()) {
       Pause.millis(Math.max(0, startMs + drain.getKey() * 1_000L - history.nowMs()));
       if (!Pause.until(HEAL_LIMIT, () -> operator.drain(targets.any(), drain.getValue()))) {
         history.incident(Promise.THE_CLUSTER_HEALS, "could not drain " + drain.getValue());
       }
     }
-    Pause.millis(Math.max(0, startMs + duration.toMillis() - history.nowMs()));
+    Pause.millis(Math.max(0, startMs + setting.duration().toMillis() - history.nowMs()));
     var end = new Event.End(history.nowMicros());
     workload.stop();
     if (Pause.until(HEAL_LIMIT, () -> isWhole(operator.status(targets.any())))) {

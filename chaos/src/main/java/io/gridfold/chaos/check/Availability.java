@@ -55,6 +55,7 @@ public final class Availability {
       case Read read ->
           switch (read.query().kind()) {
             case AGGREGATE, SERIES, GRID -> "queries " + node;
+            case BACKUP -> "restored";
             default -> read.query().kind().name().toLowerCase(Locale.ROOT);
           };
       default -> request.getClass().getSimpleName().toLowerCase(Locale.ROOT);

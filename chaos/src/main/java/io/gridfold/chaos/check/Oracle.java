@@ -65,16 +65,15 @@ final class Oracle {
 
   /** Late and back-dated rows would stretch every node's span of time, so they are kept apart. */
   private static List<RowTree> trees(Fleet fleet, List<Arrival> group) {
-    List<List<RowTree.Entry>> byAge =
-        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    var byAge = List.of(new RowTree.Builder(), new RowTree.Builder(), new RowTree.Builder());
     for (Arrival arrival : group) {
       for (Row row : fleet.rows(arrival.batch)) {
         long ageMs = arrival.batch.timeMs() - row.timeMs();
         byAge
             .get(ageMs <= Fleet.ON_TIME_MS ? 0 : ageMs <= Fleet.LATE_MS ? 1 : 2)
-            .add(new RowTree.Entry(row, arrival.presentFrom));
+            .add(row, arrival.presentFrom);
       }
     }
-    return byAge.stream().map(RowTree::new).toList();
+    return byAge.stream().map(RowTree.Builder::build).toList();
   }
 }

@@ -3,19 +3,46 @@ package io.gridfold.chaos.check;
 import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.fleet.Row;
 import io.gridfold.chaos.history.Tally;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * Rows in nested halves of the map, so that a scan can pass over what lies wholly outside or inside
  * a probe. It only saves time: a test holds it to the plain scan. Owned by one thread.
  */
 final class RowTree {
-  private static final int LEAF_ROWS = 96;
-  private static final int FIELDS = 5;
+  private static final int LEAF_ROWS = 64;
 
-  /** A row, and the cut from which it counts. */
-  record Entry(Row row, long cut) {}
+  // A row is a run of longs at these offsets.
+  private static final int LON = 0;
+  private static final int LAT = 1;
+  private static final int TIME = 2;
+  private static final int CUT = 3;
+  private static final int VALUE = 4;
+  private static final int FINGERPRINT = 5;
+  private static final int WIDTH = 6;
+
+  /** Collects rows, each with the cut from which it counts. */
+  static final class Builder {
+    private long[] rows = new long[WIDTH];
+    private int end;
+
+    void add(Row row, long cut) {
+      if (end == rows.length) {
+        rows = Arrays.copyOf(rows, 2 * end);
+      }
+      rows[end + LON] = row.lonE7();
+      rows[end + LAT] = row.latE7();
+      rows[end + TIME] = row.timeMs();
+      rows[end + CUT] = cut;
+      rows[end + VALUE] = row.valueE6();
+      rows[end + FINGERPRINT] = row.fingerprint();
+      end += WIDTH;
+    }
+
+    RowTree build() {
+      return new RowTree(rows, end);
+    }
+  }
 
   private record Node(
       Box box,
@@ -25,14 +52,17 @@ final class RowTree {
       long lastCut,
       Tally all,
       Node[] halves,
-      long[] leaf) {}
+      int from,
+      int to) {}
 
+  private final long[] rows;
   private final Node root;
   private Box lastBox = Box.WORLD;
   private Tally inLastBox;
 
-  RowTree(List<Entry> entries) {
-    root = build(entries);
+  private RowTree(long[] rows, int end) {
+    this.rows = rows;
+    root = build(rows, 0, end);
     inLastBox = root.all;
   }
 
@@ -55,7 +85,7 @@ final class RowTree {
     return node.lastCut <= cut && node.firstMs >= probe.fromMs() && node.lastMs < probe.toMs();
   }
 
-  private static void tally(Node node, Probe probe, long cut, Tally sum) {
+  private void tally(Node node, Probe probe, long cut, Tally sum) {
     if (node.firstCut > cut
         || node.lastMs < probe.fromMs()
         || node.firstMs >= probe.toMs()
@@ -64,74 +94,57 @@ final class RowTree {
     }
     if (isWithinSpan(node, probe, cut) && probe.box().covers(node.box)) {
       sum.add(node.all);
-      return;
-    }
-    for (Node half : node.halves) {
-      tally(half, probe, cut, sum);
-    }
-    long[] leaf = node.leaf;
-    for (int i = 0; i < leaf.length; i += FIELDS) {
-      if (probe.contains((int) (leaf[i] >> 32), (int) leaf[i], leaf[i + 1]) && leaf[i + 2] <= cut) {
-        sum.add(leaf[i + 3], leaf[i + 4]);
+    } else if (node.halves.length > 0) {
+      tally(node.halves[0], probe, cut, sum);
+      tally(node.halves[1], probe, cut, sum);
+    } else {
+      for (int at = node.from; at < node.to; at += WIDTH) {
+        if (rows[at + CUT] <= cut
+            && probe.contains((int) rows[at + LON], (int) rows[at + LAT], rows[at + TIME])) {
+          sum.add(rows[at + VALUE], rows[at + FINGERPRINT]);
+        }
       }
     }
   }
 
-  private static Node build(List<Entry> entries) {
-    int west = Integer.MAX_VALUE;
-    int south = Integer.MAX_VALUE;
-    int east = Integer.MIN_VALUE;
-    int north = Integer.MIN_VALUE;
-    long firstMs = Long.MAX_VALUE;
-    long lastMs = Long.MIN_VALUE;
-    long firstCut = Long.MAX_VALUE;
-    long lastCut = Long.MIN_VALUE;
-    for (Entry entry : entries) {
-      Row row = entry.row;
-      west = Math.min(west, row.lonE7());
-      east = Math.max(east, row.lonE7());
-      south = Math.min(south, row.latE7());
-      north = Math.max(north, row.latE7());
-      firstMs = Math.min(firstMs, row.timeMs());
-      lastMs = Math.max(lastMs, row.timeMs());
-      firstCut = Math.min(firstCut, entry.cut);
-      lastCut = Math.max(lastCut, entry.cut);
-    }
-    Box box = new Box(west, south, east, north);
-    boolean onePoint = west == east && south == north;
+  private static Node build(long[] rows, int from, int to) {
+    long[] low = new long[CUT + 1];
+    long[] high = new long[CUT + 1];
+    Arrays.fill(low, Long.MAX_VALUE);
+    Arrays.fill(high, Long.MIN_VALUE);
     Tally all = new Tally();
-    if (entries.size() <= LEAF_ROWS) {
-      entries.forEach(entry -> all.add(entry.row));
-      return new Node(box, firstMs, lastMs, firstCut, lastCut, all, new Node[0], pack(entries));
+    for (int at = from; at < to; at += WIDTH) {
+      for (int field = 0; field <= CUT; field++) {
+        low[field] = Math.min(low[field], rows[at + field]);
+        high[field] = Math.max(high[field], rows[at + field]);
+      }
+      all.add(rows[at + VALUE], rows[at + FINGERPRINT]);
     }
-    boolean wide = (long) east - west > (long) north - south;
-    long middle = wide ? ((long) west + east) >> 1 : ((long) south + north) >> 1;
-    List<Entry> low = new ArrayList<>();
-    List<Entry> high = new ArrayList<>();
-    for (Entry entry : entries) {
-      boolean isLow =
-          onePoint
-              ? low.size() < entries.size() / 2
-              : (wide ? entry.row.lonE7() : entry.row.latE7()) <= middle;
-      (isLow ? low : high).add(entry);
+    int widest = high[LON] - low[LON] > high[LAT] - low[LAT] ? LON : LAT;
+    // A heap of rows on one point is halved by time.
+    int field = low[widest] == high[widest] ? TIME : widest;
+    Node[] halves = {};
+    if (all.count() > LEAF_ROWS && low[field] < high[field]) {
+      int middle = partition(rows, from, to, field, (low[field] + high[field]) >> 1);
+      halves = new Node[] {build(rows, from, middle), build(rows, middle, to)};
     }
-    Node[] halves = {build(low), build(high)};
-    all.add(halves[0].all);
-    all.add(halves[1].all);
-    return new Node(box, firstMs, lastMs, firstCut, lastCut, all, halves, new long[0]);
+    var box = new Box((int) low[LON], (int) low[LAT], (int) high[LON], (int) high[LAT]);
+    return new Node(box, low[TIME], high[TIME], low[CUT], high[CUT], all, halves, from, to);
   }
 
-  private static long[] pack(List<Entry> entries) {
-    long[] leaf = new long[entries.size() * FIELDS];
-    int at = 0;
-    for (Entry entry : entries) {
-      Row row = entry.row;
-      leaf[at++] = (long) row.lonE7() << 32 | Integer.toUnsignedLong(row.latE7());
-      leaf[at++] = row.timeMs();
-      leaf[at++] = entry.cut;
-      leaf[at++] = row.valueE6();
-      leaf[at++] = row.fingerprint();
+  /** Moves the rows up to {@code pivot} to the front, and says where they end. */
+  private static int partition(long[] rows, int from, int to, int field, long pivot) {
+    int front = from;
+    for (int at = from; at < to; at += WIDTH) {
+      if (rows[at + field] <= pivot) {
+        for (int i = 0; i < WIDTH; i++) {
+          long moved = rows[front + i];
+          rows[front + i] = rows[at + i];
+          rows[at + i] = moved;
+        }
+        front += WIDTH;
+      }
     }
-    return leaf;
+    return front;
   }
 }

@@ -48,6 +48,9 @@ public sealed interface Event {
   /** One attempt to delete a dataset. */
   record Delete(Call call, String dataset) implements Request {}
 
+  /** One attempt to take a backup. What it holds is recorded as reads, if it is restored. */
+  record Backup(Call call) implements Request {}
+
   /** One attempt to drain a node. */
   record Drain(Call call, String node) implements Request {}
 

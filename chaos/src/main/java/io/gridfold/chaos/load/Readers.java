@@ -38,6 +38,13 @@ record Readers(Api api, History history) {
   }
 
   Call export(Target node, Query query) {
+    Event.Read read = digest(node, query);
+    history.add(read);
+    return read.call();
+  }
+
+  /** Exports, and leaves the recording to the caller. */
+  Event.Read digest(Target node, Query query) {
     var digest = new Digest();
     Call call =
         api.send(
@@ -54,8 +61,7 @@ record Readers(Api api, History history) {
               }
               return cutOf(response);
             });
-    history.add(digest.toEvent(call, query));
-    return call;
+    return digest.toEvent(call, query);
   }
 
   /** Lists the datasets, and says whether that worked. */

@@ -44,7 +44,7 @@ public final class Workload {
   private final AtomicInteger doomed = new AtomicInteger();
   private volatile boolean stopped;
 
-  public Workload(Api api, Targets targets, History history) {
+  public Workload(Api api, Targets targets, History history, Backups backups) {
     long seed = history.start().seed();
     var fleet = new Fleet(seed);
     this.history = history;
@@ -52,7 +52,7 @@ public final class Workload {
     writers = new Writers(api, targets, history, fleet, this::spawn);
     readers = new Readers(api, history);
     operator = new Operator(api, history);
-    backups = new Backups(api, history);
+    this.backups = backups;
     questions = new Questions(fleet, seed);
     seeds = new SplittableRandom(~seed);
   }
@@ -110,7 +110,14 @@ public final class Workload {
 
   /** Reads every dataset back in full. Call it after {@link #stop}, once the faults are over. */
   public void readBack() {
-    new ReadBack(readers, targets, history).run(writers.datasets());
+    new ReadBack(readers, history).fromCluster(targets, writers.datasets());
+  }
+
+  /** Reads a restored backup in full, but for the dataset whose retention goes on dropping rows. */
+  public void readRestored(Target restored, Call backup) {
+    List<String> datasets =
+        writers.datasets().stream().filter(name -> !name.equals(RETAINED)).toList();
+    new ReadBack(readers, history).fromBackup(restored, backup, datasets);
   }
 
   private String doomed() {

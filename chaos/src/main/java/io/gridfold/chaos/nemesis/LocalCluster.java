@@ -51,7 +51,8 @@ public final class LocalCluster implements Closeable {
           Map.entry("page-bytes", Integer.toString(64 << 10)),
           Map.entry("leaf-rows", "64"),
           Map.entry("tail-rows", "256"),
-          Map.entry("slab", "5s"));
+          Map.entry("slab-rows", "4096"),
+          Map.entry("segment-rows", "32768"));
 
   /**
    * How to start the nodes.
