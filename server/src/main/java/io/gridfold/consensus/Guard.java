@@ -86,12 +86,14 @@ final class Guard {
    *
    * @param last the end of this member's log
    * @param latest the members at that end
+   * @param waited any newer members have had time to speak up
    */
-  void review(Position last, Group latest) {
+  void review(Position last, Group latest, boolean waited) {
     if (!settled
         && known.has(options.self())
         && awaited(latest).isEmpty()
-        && blankMajority(last).isEmpty()) {
+        && blankMajority(last).isEmpty()
+        && (waited || !lacksWitness())) {
       settled = true;
       for (NodeId elector : electors(latest)) {
         BootAnswer answer = answers.get(elector);
@@ -149,6 +151,14 @@ final class Guard {
         last.index() > 0 || answers.values().stream().anyMatch(a -> a.last().index() > 0);
     List<NodeId> lost = known.voters().stream().filter(this::isBlank).toList();
     return history && blank && lost.size() >= known.majority() ? lost : List.of();
+  }
+
+  /**
+   * Whether a voter that would have to tell of newer members has lost its log. It may have left the
+   * group long ago, and this disk be as old; then only the newer members themselves can say so.
+   */
+  private boolean lacksWitness() {
+    return !blank && known.voters().stream().anyMatch(this::isBlank);
   }
 
   private boolean isBlank(NodeId node) {

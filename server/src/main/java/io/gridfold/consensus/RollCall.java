@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RollCall {
   private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
+  private static final int WITNESS_TICKS = 8 * RaftLoop.HEARTBEATS_PER_TIMEOUT;
   private static final int EAGER_TICKS = 10 * RaftLoop.HEARTBEATS_PER_TIMEOUT;
   private static final int TICKS_PER_WARNING = 200;
 
@@ -102,7 +103,7 @@ final class RollCall {
       guard.learn(RaftModels.group(state.committedGroupMembers()));
     }
     if (!guard.settled() || guard.blank()) {
-      guard.review(last(), latest());
+      guard.review(last(), latest(), waitedTicks >= WITNESS_TICKS);
       if (guard.settled() && guard.floorTerm() > state.term()) {
         raft.toFollower(guard.floorTerm());
       }

@@ -216,6 +216,8 @@ final class ComingBackTest {
     pair.snapshotEvery = 5_000;
     pair.startAll().commit(600);
     pair.hosts.forEach(Host::losePower);
+    // A heartbeat that is still on its way would tell of the commit.
+    pair.world.runFor(10 * MILLIS);
     pair.hosts.getFirst().disk().wipe();
     pair.startAll().commit(1);
     assertEquals(601, pair.history.size());

@@ -127,6 +127,33 @@ final class SeatingTest {
     assertEquals(5, cluster.history.size());
   }
 
+  @Test
+  void aDiskFromBeforeAReplacementFormsNoRivalWithAnEmptiedFormerMember() {
+    Host kept = founders.getFirst();
+    Host former = spares.getFirst();
+    cluster.commit(1);
+    cluster.seat(List.of(kept, former));
+    SimDisk.Image old = kept.disk().snapshot();
+    founders.subList(1, 3).forEach(Host::crash);
+    List<Host> voters = List.of(kept, spares.getLast());
+    cluster.seat(voters);
+    cluster.commit(5);
+    world.runFor(5 * SECONDS);
+    former.crash();
+    former.disk().wipe();
+    cluster.start(former);
+    kept.crash();
+    kept.disk().rollBack(old);
+    spares.getLast().pause();
+    cluster.start(kept);
+    assertFalse(world.runUntil(() -> cluster.tape(kept).leads(), SECONDS));
+    spares.getLast().resume();
+    world.runFor(5 * SECONDS);
+    cluster.commit(1);
+    cluster.awaitCaughtUp(voters);
+    assertEquals(7, cluster.history.size());
+  }
+
   private void assertQuiet(List<Host> hosts) {
     world.runFor(5 * SECONDS);
     var talkers = new HashSet<NodeId>();
