@@ -124,7 +124,10 @@ public final class RestoreCommand implements Callable<Integer> {
         return;
       } catch (GridfoldException e) {
         if (e.status() == 404) {
-          Progress.say(dataset.name() + " holds no readings, so it was not created");
+          Progress.say(
+              dataset.name()
+                  + " holds no readings, so it was not created; its retention was "
+                  + span);
           return;
         }
         if (!e.isTransient() || attempt == RETENTION_ATTEMPTS) {

@@ -1,0 +1,134 @@
+package io.gridfold.cli.data;
+
+import static io.gridfold.cli.data.Samples.assertHolds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataCommandsIT {
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.start(dir.resolve("three"), 3);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void importingTwiceCountsEachReadingOnce() throws Exception {
+    Path csv = dir.resolve("a.csv.gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(csv))) {
+      out.write(Samples.csv(0, 25_000).getBytes(UTF_8));
+    }
+    Path array = Files.writeString(dir.resolve("b.json"), "[" + Samples.json(25_000) + "]");
+    Path lines = Files.writeString(dir.resolve("c.json"), Samples.json(25_001) + "\n{}\n");
+    String urls = "http://127.0.0.1:" + Gridfold.freePorts(1) + "," + cluster.urls();
+
+    var failed = Gridfold.run("import", "--url", urls, "--dataset", "twice", csv, array, lines);
+    assertEquals(1, failed.status());
+    assertTrue(failed.err().contains("c.json: line 2: no key"), failed.err());
+    assertTrue(failed.err().contains("--sensor=NAME"), failed.err());
+    for (int run = 0; run < 2; run++) {
+      String out =
+          Gridfold.run(
+                  "import", "--url", urls, "--dataset=twice", "--on-error=skip", csv, array, lines)
+              .succeeded();
+      assertTrue(out.contains("25,002 readings") && out.contains("skipped 1 bad row"), out);
+      assertHolds(25_002, cluster, run, "twice");
+    }
+  }
+
+  @Test
+  void whatIsImportedFromAPipeComesOutOfQueryAndExport() throws Exception {
+    String url = "--url=" + cluster.urls();
+    var load =
+        Gridfold.command(
+            "import",
+            url,
+            "--dataset=out",
+            "--sensor=id",
+            "--tz=Europe/Berlin",
+            "--time-format=dd.MM.yyyy HH:mm",
+            "-");
+    Gridfold.run(load, "Title\nID;Time;Lat;Lon;Value\n=Müller;05.01.2020 09:00;52,5;-13,4;47,5")
+        .succeeded();
+
+    assertEquals(
+        "from,to,count,sum,avg,min,max\n1970-01-01T00:00:00.000Z,,1,47.5,47.5,47.5,47.5\n",
+        Gridfold.run("query", url, "--dataset=out", "--bbox", "-14,52,-13,53", "--format=csv")
+            .succeeded());
+    assertEquals(
+        Samples.HEADER + "'=Müller,2020-01-05T08:00:00.000Z,52.5,-13.4,47.5\n",
+        Gridfold.run("export", url, "--dataset=out").succeeded());
+    assertEquals(
+        "[{\"sensor\":\"=Müller\",\"time\":\"2020-01-05T08:00:00.000Z\",\"lat\":52.5,\"lon\":-13.4,"
+            + "\"value\":47.5}]\n",
+        Gridfold.run("export", url, "--dataset=out", "--format=json").succeeded());
+  }
+
+  @Test
+  void aBackupUnderWritesRestoresOneCutIntoAnotherSize() throws Exception {
+    cluster.write(0, "kept", Samples.csv(0, 30_000));
+    var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
+    client.request("PUT", "/v1/datasets/kept/retention", "{\"retention\": \"36500d\"}");
+    var written = new AtomicInteger();
+    var stop = new AtomicBoolean();
+    var writer =
+        new FutureTask<>(() -> {
+          while (!stop.get()) {
+            cluster.write(1, "live", Samples.csv(written.get(), written.get() + 100));
+            written.addAndGet(100);
+            Thread.sleep(5);
+          }
+          return true;
+        });
+    new Thread(writer).start();
+    Gridfold.await("the first writes", () -> written.get() > 0);
+    int before = written.get();
+    Path file = dir.resolve("all.backup");
+    Gridfold.run("backup", "--url", cluster.urls(), file).succeeded();
+    stop.set(true);
+    writer.get();
+
+    try (var single = TestCluster.start(dir.resolve("one"), 1)) {
+      byte[] whole = Files.readAllBytes(file);
+      Path part = Files.write(dir.resolve("part.backup"), Arrays.copyOf(whole, whole.length - 9));
+      var refused = Gridfold.run("restore", "--url", single.urls(), part);
+      assertTrue(refused.status() == 1 && refused.err().contains("incomplete"), refused.err());
+      assertEquals(0, single.json(0, "/v1/datasets").get("datasets").size());
+
+      Gridfold.run("restore", "--url", single.urls(), file).succeeded();
+      String grid = "/v1/datasets/kept/grid?bbox=13,52,14,53&cols=9&rows=9";
+      assertEquals(cluster.json(0, grid).get("cells"), single.json(0, grid).get("cells"));
+      assertHolds(30_000, single, 0, "kept");
+      assertTrue(
+          single.json(0, "/v1/datasets").toString().contains("\"retention_ms\":3153600000000"));
+      long live = single.totals(0, "live").get("count").asLong();
+      assertTrue(live >= before && live <= written.get() && live % 100 == 0, "count " + live);
+      assertHolds(live, single, 0, "live");
+
+      var again = Gridfold.run("restore", "--url", single.urls(), file);
+      assertTrue(again.status() == 1 && again.err().contains("--merge"), again.err());
+    }
+  }
+}

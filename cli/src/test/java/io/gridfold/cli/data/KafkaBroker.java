@@ -1,0 +1,72 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.cli.fixture.Gridfold;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+
+/** A real Kafka broker on loopback, in a process of its own so that a test can kill it. */
+final class KafkaBroker implements AutoCloseable {
+  private final int port = Gridfold.freePorts(2);
+  private final Path dir;
+  private final Path config;
+  private Process process;
+
+  KafkaBroker(Path dir) throws Exception {
+    this.dir = Files.createDirectories(dir);
+    config =
+        Files.writeString(
+            dir.resolve("server.properties"),
+            """
+            node.id=1
+            process.roles=broker,controller
+            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+            controller.listener.names=CONTROLLER
+            controller.quorum.voters=1@127.0.0.1:%2$d
+            log.dirs=%3$s/data
+            offsets.topic.replication.factor=1
+            offsets.topic.num.partitions=1
+            group.initial.rebalance.delay.ms=0
+            group.min.session.timeout.ms=1000
+            broker.heartbeat.interval.ms=500
+            broker.session.timeout.ms=3000
+            log.cleaner.dedupe.buffer.size=2097152
+            """
+                .formatted(port, port + 1, dir));
+    String id = "--cluster-id=" + Uuid.randomUuid();
+    Gridfold.run(java("kafka.tools.StorageTool", "format", id, "-c", config.toString()), "")
+        .succeeded();
+    start();
+  }
+
+  String address() {
+    return "127.0.0.1:" + port;
+  }
+
+  /** Does not wait, since Kafka's clients do. */
+  void start() throws IOException {
+    process = Gridfold.start(java("kafka.Kafka", config.toString()), dir.resolve("broker.log"));
+  }
+
+  /** As kill -9. */
+  void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+
+  private static ProcessBuilder java(String... arguments) {
+    String java = System.getProperty("java.home") + "/bin/java";
+    String classPath = System.getProperty("java.class.path");
+    var line =
+        new ArrayList<>(List.of(java, "-Xmx400m", "-XX:TieredStopAtLevel=1", "-cp", classPath));
+    line.addAll(List.of(arguments));
+    return new ProcessBuilder(line);
+  }
+}
