@@ -77,7 +77,7 @@ function drawGraticule(map, layer) {
       iconAnchor: [0, up],
     });
     L.polyline(ends, { ...options, color: "#222c3b", weight: 1 }).addTo(layer);
-    L.marker(at, { ...options, icon, keyboard: false }).addTo(layer);
+    L.marker(at, { interactive: false, icon, keyboard: false }).addTo(layer);
   };
   for (const lon of multiples(spacing, wide.getWest(), wide.getEast())) {
     const text = label(L.Util.wrapNum(lon, [-180, 180], true), "E", "W");

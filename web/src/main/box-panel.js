@@ -16,7 +16,7 @@ const CHART_WINDOWS = 120;
 const FIXED_PERIOD_MILLIS = 10_000;
 const DAY_MILLIS = 86_400_000;
 
-const plot = chart(element("box-chart"), { average: "#45c8d8", maximum: "#ffc857" });
+const plot = chart(element("box-chart"), { avg: "#45c8d8", max: "#ffc857" });
 
 export function showBoxPanel() {
   follow(["view", "dataset", "range", "from", "to", "box"], (signal) => {

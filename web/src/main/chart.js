@@ -18,6 +18,15 @@ function timeLabel(seconds, spacingSeconds) {
 }
 
 /**
+ * Leaves a margin, so that a change in the last digit does not look like a leap.
+ * @type {uPlot.Range.Function}
+ */
+function range(_, low, high) {
+  const margin = Math.max((high - low) / 10, Math.abs(high) / 50) || 1;
+  return [low < 0 ? low - margin : Math.max(0, low - margin), high + margin];
+}
+
+/**
  * Each line has its own scale, the first on the left and the second on the right, since a maximum
  * would otherwise flatten the average.
  * @param {HTMLElement} parent
@@ -37,6 +46,7 @@ export function chart(parent, lines) {
       width: 300,
       height: height(),
       cursor: { drag: { x: false }, y: false },
+      scales: Object.fromEntries(entries.map(([label]) => [label, { range }])),
       series: [
         { label: "at", value: pointedOrLast((seconds) => timeLabel(seconds, 1)) },
         ...entries.map(([label, stroke]) => ({
@@ -52,13 +62,14 @@ export function chart(parent, lines) {
           ...AXIS,
           size: 28,
           space: 70,
-          values: (_, splits, _axis, _space, spacing) => splits.map((at) => timeLabel(at, spacing)),
+          values: (_, splits, _axis, _space, spacing) =>
+            splits.map((at) => (Number.isInteger(at) ? timeLabel(at, spacing) : null)),
         },
         ...entries.map(([scale, stroke], i) => ({
           ...AXIS,
           scale,
           stroke,
-          size: 48,
+          size: 56,
           space: 24,
           side: i === 0 ? 3 : 1,
           grid: { ...RULE, show: i === 0 },

@@ -9,7 +9,7 @@ const SMALLEST_DEGREES = 0.004;
 const THIN = 0.002;
 
 /** The share of the readings that the view may leave out on each side. */
-const OUTSKIRTS = 0.08;
+const OUTSKIRTS = 0.03;
 
 /**
  * @param {string} dataset

@@ -183,7 +183,12 @@ test("it asks for a token where one is needed, and loads the base map", async ()
       "--founders",
       `solo=127.0.0.1:${port + 1}`,
     ],
-    ...["--security", join(security, "nodes", "solo"), "--base-map", `${elsewhereUrl}/{z}/{x}/{y}.png`],
+    ...[
+      "--security",
+      join(security, "nodes", "solo"),
+      "--base-map",
+      `${elsewhereUrl}/{z}/{x}/{y}.png`,
+    ],
   );
   const page = await visit("about:blank", { ignoreHTTPSErrors: true });
   const address = `https://127.0.0.1:${port}`;
