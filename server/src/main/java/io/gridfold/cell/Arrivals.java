@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import java.util.Arrays;
 
 /** Rows that are being added, and which of them are held already. The tile's writer owns it. */
 public final class Arrivals {
@@ -11,11 +12,18 @@ public final class Arrivals {
   private final int[] chosen;
   private final Box bounds;
 
+  /** The rows before a time. Parts are asked newest first, so soon only the late rows are left. */
+  private final int[] early;
+
+  private int earlyCount;
+  private long earlyUntilMillis = Long.MIN_VALUE;
+
   public Arrivals(Rows rows) {
     this.rows = rows;
     hashes = new int[rows.size()];
     held = new boolean[rows.size()];
     chosen = new int[rows.size()];
+    early = new int[rows.size()];
     var extent = new Summary();
     for (int row = 0; row < rows.size(); row++) {
       hashes[row] = Hashes.reading(Hashes.sensor(rows, row), rows, row);
@@ -49,13 +57,24 @@ public final class Arrivals {
     if (!bounds.overlaps(box)) {
       return 0;
     }
+    if (box.untilMillis() > earlyUntilMillis) {
+      Arrays.setAll(early, row -> row);
+      earlyCount = early.length;
+    }
+    earlyUntilMillis = box.untilMillis();
     long[] times = rows.timeMillis();
+    int kept = 0;
     int count = 0;
-    for (int row = 0; row < chosen.length; row++) {
-      if (times[row] < box.untilMillis() && times[row] >= box.fromMillis() && !held[row]) {
-        chosen[count++] = row;
+    for (int i = 0; i < earlyCount; i++) {
+      int row = early[i];
+      if (times[row] < earlyUntilMillis && !held[row]) {
+        early[kept++] = row;
+        if (times[row] >= box.fromMillis()) {
+          chosen[count++] = row;
+        }
       }
     }
+    earlyCount = kept;
     return count;
   }
 

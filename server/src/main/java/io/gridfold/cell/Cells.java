@@ -45,6 +45,11 @@ final class Cells {
     return read(image, parents.offset(parent), parents.children(parent));
   }
 
+  /** Starts fetching the children of a cell. */
+  long touchChildren(Image image, int cell) {
+    return image.touch(offset(cell), offset(cell) + children(cell) * WORDS + 1);
+  }
+
   void write(Image.Writer out) {
     out.block(words, size * WORDS);
   }

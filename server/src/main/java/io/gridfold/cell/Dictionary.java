@@ -2,7 +2,6 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /**
  * A run's sensors by their codes. A page is a block with the lengths of 32 sensors, then their
@@ -46,11 +45,22 @@ record Dictionary(Image image, int size, int directoryOffset) {
     return offset;
   }
 
+  /** Gives each sensor its pair of a hash and a code among others. */
+  long[] addTo(Sensors others) {
+    long[] renamed = new long[size];
+    var reader = new Reader();
+    for (int code = 0; code < size; code += PAGE_SENSORS) {
+      reader.seek(this, code);
+      others.add(reader.page, reader.starts, Math.min(PAGE_SENSORS, size - code), renamed, code);
+    }
+    return renamed;
+  }
+
   /** Holds one sensor's text at a time. One thread uses it at a time. */
   static final class Reader {
     private final long[] block = Image.buffer(MAX_PAGE_WORDS);
     private final byte[] page = new byte[MAX_PAGE_WORDS * Long.BYTES];
-    private int from;
+    private final int[] starts = new int[PAGE_SENSORS + 1];
     private int index;
 
     void seek(Dictionary dictionary, int code) {
@@ -61,21 +71,12 @@ record Dictionary(Image image, int size, int directoryOffset) {
         throw image.damaged("a page of sensors claims " + words + " words");
       }
       image.read(Pairs.high(entry), words, block);
-      MemorySegment.copy(
-          MemorySegment.ofArray(block), ValueLayout.JAVA_BYTE, 0, page, 0, words * Long.BYTES);
-      from = PAGE_SENSORS;
-      for (index = 0; index < code % PAGE_SENSORS; index++) {
-        from += page[index];
+      MemorySegment.copy(block, 0, MemorySegment.ofArray(page), Image.WORD, 0, words);
+      starts[0] = PAGE_SENSORS;
+      for (int i = 0; i < PAGE_SENSORS; i++) {
+        starts[i + 1] = starts[i] + page[i];
       }
-    }
-
-    /** Seeks a code, when it is 0 or follows the last one sought. */
-    void advance(Dictionary dictionary, int code) {
-      if (code % PAGE_SENSORS == 0) {
-        seek(dictionary, code);
-      } else {
-        from += page[index++];
-      }
+      index = code % PAGE_SENSORS;
     }
 
     byte[] bytes() {
@@ -83,7 +84,7 @@ record Dictionary(Image image, int size, int directoryOffset) {
     }
 
     int from() {
-      return from;
+      return starts[index];
     }
 
     int length() {
@@ -91,7 +92,7 @@ record Dictionary(Image image, int size, int directoryOffset) {
     }
 
     int hash() {
-      return Hashes.sensor(page, from, length());
+      return Hashes.sensor(page, from(), length());
     }
   }
 }

@@ -15,12 +15,14 @@ public final class Draft {
   private static final int HASH_AND_SENSOR = 3;
   private static final int WORDS = 4;
 
-  private final Sensors sensors = new Sensors();
+  private final Sensors sensors;
   private final long[] words;
   private int size;
 
   /** The rows of some parts that lie in a box. */
-  Draft(List<? extends Part> parts, Box kept) {
+  Draft(List<? extends Part> parts, Box kept, Sensors sensors) {
+    this.sensors = sensors;
+    sensors.expect(parts);
     words = new long[WORDS * parts.stream().mapToInt(Part::rows).sum()];
     for (Part part : parts) {
       if (kept.contains(part.bounds())) {
@@ -32,27 +34,16 @@ public final class Draft {
   }
 
   void add(Rows rows) {
-    sensors.expect(sensors.size() + rows.size());
+    long[] named = new long[rows.size()];
+    sensors.add(rows.sensorBytes(), rows.sensorOffsets(), rows.size(), named, 0);
     for (int row = 0; row < rows.size(); row++) {
-      int hash = Hashes.sensor(rows, row);
-      int code =
-          sensors.code(rows.sensorBytes(), rows.sensorOffsets()[row], rows.sensorLength(row), hash);
       long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
-      add(Pairs.of(hash, code), rows.timeMillis()[row], place, rows.valueE6()[row]);
+      add(named[row], rows.timeMillis()[row], place, rows.valueE6()[row]);
     }
   }
 
   void add(Run run) {
-    Dictionary dictionary = run.sensors();
-    long[] renamed = new long[dictionary.size()];
-    sensors.expect(dictionary.size());
-    var sensor = new Dictionary.Reader();
-    for (int code = 0; code < renamed.length; code++) {
-      sensor.advance(dictionary, code);
-      int hash = sensor.hash();
-      renamed[code] =
-          Pairs.of(hash, sensors.code(sensor.bytes(), sensor.from(), sensor.length(), hash));
-    }
+    long[] renamed = run.sensors().addTo(sensors);
     var leaves = new Leaves(run, run.bounds());
     for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
       add(leaf, renamed);
@@ -66,8 +57,11 @@ public final class Draft {
     long[] times = leaf.decode(Leaf.TIME);
     long[] codes = leaf.decode(Leaf.SENSOR);
     for (int row = 0; row < leaf.rows(); row++) {
+      codes[row] = renamed[(int) codes[row]];
+    }
+    for (int row = 0; row < leaf.rows(); row++) {
       long place = Pairs.of((int) lons[row], (int) lats[row]);
-      add(renamed[(int) codes[row]], times[row], place, values[row]);
+      add(codes[row], times[row], place, values[row]);
     }
   }
 

@@ -18,7 +18,7 @@ public final class Filter {
 
   /** Reads the whole run. */
   public static Filter of(Run run) {
-    return of(new Draft(List.of(run), Box.ALL));
+    return of(new Draft(List.of(run), Box.ALL, new Sensors(false)));
   }
 
   static Filter of(Draft draft) {

@@ -27,7 +27,16 @@ final class HashIndex {
 
   /** The first slot that has this hash or is free. */
   int first(int hash) {
-    return next(hash, (hash >>> Integer.numberOfLeadingZeros(slots.length - 1)) - 1);
+    return next(hash, home(hash) - 1);
+  }
+
+  /** The number most likely to have this hash, or 0. Reading it brings its slot into the cache. */
+  int guess(int hash) {
+    return Math.max(0, number(home(hash)));
+  }
+
+  private int home(int hash) {
+    return hash >>> Integer.numberOfLeadingZeros(slots.length - 1);
   }
 
   /** The next slot that has this hash or is free. */

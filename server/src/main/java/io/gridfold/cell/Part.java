@@ -8,6 +8,9 @@ import java.util.Iterator;
 public sealed interface Part permits Run, Tail {
   int rows();
 
+  /** No fewer than the distinct sensors. */
+  int sensorCount();
+
   /** The smallest box that holds the rows. */
   Box bounds();
 

@@ -23,6 +23,11 @@ public final class RowSet {
   public void addNew(Arrivals arrivals) {
     Rows offered = arrivals.rows();
     index.expect(size() + offered.size());
+    int seen = 0;
+    for (int hash : arrivals.hashes()) {
+      seen += index.guess(hash);
+    }
+    Scratch.get().touched += seen;
     for (int row = 0; row < offered.size(); row++) {
       if (!arrivals.isHeld(row)) {
         int hash = arrivals.hashes()[row];

@@ -30,6 +30,9 @@ public final class Run implements Part {
   private final Box bounds;
   private volatile @Nullable Filter filter;
 
+  /** Set once, before the run is shared. With none, 0, the run's totals are not remembered. */
+  private long firstSlabNumber;
+
   /** Written by the tile's writer only. */
   private volatile int unfilteredProbes;
 
@@ -71,6 +74,11 @@ public final class Run implements Part {
   @Override
   public int rows() {
     return rows;
+  }
+
+  @Override
+  public int sensorCount() {
+    return sensors.size();
   }
 
   @Override
@@ -153,6 +161,14 @@ public final class Run implements Part {
       }
     }
     return found.build();
+  }
+
+  long firstSlabNumber() {
+    return firstSlabNumber;
+  }
+
+  void setFirstSlabNumber(long number) {
+    firstSlabNumber = number;
   }
 
   Image image() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunBuilder {
   private static final int TIME_SAMPLE = 256;
+  static final int MAX_SLABS = 32;
 
   private final Draft draft;
   private final Shape shape;
@@ -29,14 +30,19 @@ public final class RunBuilder {
     leaves = new LeafWriter(draft, out, Math.min(shape.leafRows(), draft.size()));
   }
 
-  /** The parts' rows that lie in a box, or null if there are none. */
-  public static @Nullable Run merge(List<? extends Part> parts, Box kept, Shape shape) {
-    var draft = new Draft(parts, kept);
+  /**
+   * The parts' rows that lie in a box, or null if there are none.
+   *
+   * @param lasting whether the run is for a file, and so worth listing each sensor only once
+   */
+  public static @Nullable Run merge(
+      List<? extends Part> parts, Box kept, Shape shape, boolean lasting) {
+    var draft = new Draft(parts, kept, new Sensors(lasting));
     return draft.size() == 0 ? null : new RunBuilder(draft, shape).build();
   }
 
   private Run build() {
-    var slabs = new Cells(Cells.MAX);
+    var slabs = new Cells(MAX_SLABS);
     int from = 0;
     int until = draft.size();
     if (until > shape.fanOut() * shape.leafRows()) {
@@ -50,18 +56,23 @@ public final class RunBuilder {
       until = splitter.splitAtTime(from, until, late + margin + 1);
     }
     addSlab(0, from, slabs);
-    int count =
-        Math.clamp(Math.round((double) (until - from) / shape.slabRows()), 1, Cells.MAX - 2);
-    for (; count > 0; count--) {
-      int end = from + (until - from) / count;
-      splitter.splitInTime(from, end, until);
-      addSlab(from, end, slabs);
-      from = end;
-    }
+    long count = Math.round((double) (until - from) / shape.slabRows());
+    addSlabs(from, until, Math.clamp(count, 1, MAX_SLABS - 2), slabs);
     addSlab(until, draft.size(), slabs);
     Run run = Run.finish(out, slabs, draft.sensors());
     run.setFilter(Filter.of(draft));
     return run;
+  }
+
+  private void addSlabs(int from, int until, int count, Cells slabs) {
+    if (count == 1) {
+      addSlab(from, until, slabs);
+    } else {
+      int middle = from + (until - from) / count * (count / 2);
+      splitter.splitInTime(from, middle, until);
+      addSlabs(from, middle, count / 2, slabs);
+      addSlabs(middle, until, count - count / 2, slabs);
+    }
   }
 
   private void addSlab(int from, int until, Cells slabs) {

@@ -7,6 +7,7 @@ import io.gridfold.reading.Totals;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up parts for one question, in one descent for all its buckets. A cell that lies within one
@@ -35,7 +36,12 @@ public final class Search {
 
   private final int[] lasts = new int[3];
 
-  public Search(Box clip, Buckets buckets, Totals totals) {
+  /**
+   * Where totals are remembered, if this search is for one place that has been asked for lately.
+   */
+  private final @Nullable Partials partials;
+
+  public Search(Box clip, Buckets buckets, Totals totals, @Nullable Partials known) {
     box = clip.intersect(buckets.bounds());
     this.buckets = buckets;
     this.totals = totals;
@@ -43,6 +49,8 @@ public final class Search {
     lats = Axis.of(buckets.latEdgesE7(), box.latFromE7(), box.latUntilE7());
     times = new Axis(buckets.timeEdgesMillis(), box.fromMillis(), box.untilMillis());
     axes = new Axis[] {lons, lats, times};
+    boolean onePlace = buckets.columns() == 1 && buckets.rows() == 1;
+    partials = known != null && onePlace && known.isRepeated(box) ? known : null;
   }
 
   void add(Rows rows, Box bounds) {
@@ -81,40 +89,99 @@ public final class Search {
   }
 
   void add(Run run) {
-    if (box.overlaps(run.bounds())) {
-      visit(run, run.slabs(), 0);
+    if (!box.overlaps(run.bounds())) {
+      return;
+    }
+    Cells slabs = run.slabs();
+    for (int slab = 0; slab < slabs.size(); slab++) {
+      if (slabs.overlaps(slab, box) && !summarize(slabs, slab) && !recall(run, slab)) {
+        enter(run, slabs, slab, 0);
+      }
     }
   }
 
+  /** Adds a slab that lies within one span through the remembered totals, if it can. */
+  private boolean recall(Run run, int slab) {
+    if (partials == null || run.firstSlabNumber() == 0 || firsts[2] != lasts[2]) {
+      return false;
+    }
+    long number = run.firstSlabNumber() + slab;
+    if (partials.addKnown(number, box, totals, firsts[2])) {
+      totals.addWork(1, 0, 0);
+    } else {
+      var own = new Totals(1);
+      var search = new Search(box, Buckets.of(box), own, null);
+      search.enter(run, run.slabs(), slab, 0);
+      partials.remember(number, box, own);
+      totals.add(firsts[2], own, 0);
+      totals.addWork(own.cellsSummarized(), own.rowsScanned(), 0);
+    }
+    return true;
+  }
+
+  /** Takes the summary of a cell that overlaps the search, if it lies within one bucket. */
+  private boolean summarize(Cells cells, int cell) {
+    if (locate(cells, cell) > 1) {
+      return false;
+    }
+    cells.addTo(cell, totals, buckets.index(firsts[0], firsts[1], firsts[2]));
+    totals.addWork(1, 0, 0);
+    return true;
+  }
+
+  /** Adds a cell that an edge crosses. */
+  private void enter(Run run, Cells cells, int cell, int depth) {
+    if (cells.children(cell) > 0) {
+      visit(run, scratch.level(depth).readChildren(run.image(), cells, cell), depth + 1);
+      return;
+    }
+    Leaf leaf = scratch.leaf;
+    leaf.open(run, cells, cell);
+    totals.addWork(0, leaf.rows(), 0);
+    if (locate(cells, cell) > MAX_MASKED_BUCKETS) {
+      addEachRow(leaf);
+    } else {
+      Planes.first(leaf.rows(), leaf.strips(), scratch.masks[3]);
+      divide(2, scratch.masks[3], 0, cells.max(cell));
+    }
+  }
+
+  /** Starts fetching all the crossed cells before it enters any: waiting for memory is the cost. */
   private void visit(Run run, Cells cells, int depth) {
+    int crossed = 0;
+    long seen = 0;
     for (int cell = 0; cell < cells.size(); cell++) {
-      if (!cells.overlaps(cell, box)) {
-        continue;
+      if (cells.overlaps(cell, box) && !summarize(cells, cell)) {
+        crossed |= 1 << cell;
+        seen += touch(run, cells, cell);
       }
-      long spread =
-          locate(0, cells.lonMin(cell), cells.lonMax(cell))
-              * locate(1, cells.latMin(cell), cells.latMax(cell))
-              * locate(2, cells.timeMin(cell), cells.timeMax(cell));
-      if (spread == 1) {
-        cells.addTo(cell, totals, buckets.index(firsts[0], firsts[1], firsts[2]));
-        totals.addWork(1, 0, 0);
-      } else if (cells.children(cell) > 0) {
-        visit(run, scratch.level(depth).readChildren(run.image(), cells, cell), depth + 1);
-      } else {
-        Leaf leaf = scratch.leaf;
-        leaf.open(run, cells, cell);
-        totals.addWork(0, leaf.rows(), 0);
-        if (spread > MAX_MASKED_BUCKETS) {
-          addEachRow(leaf);
-        } else {
-          Planes.first(leaf.rows(), leaf.strips(), scratch.masks[3]);
-          divide(2, scratch.masks[3], 0, cells.max(cell));
-        }
-      }
+    }
+    scratch.touched += seen;
+    for (; crossed != 0; crossed &= crossed - 1) {
+      enter(run, cells, Integer.numberOfTrailingZeros(crossed), depth);
     }
   }
 
-  /** Returns how many intervals the bounds touch, those outside the axis included. */
+  private long touch(Run run, Cells cells, int cell) {
+    if (cells.children(cell) > 0) {
+      return cells.touchChildren(run.image(), cell);
+    }
+    Leaf leaf = scratch.leaf;
+    leaf.open(run, cells, cell);
+    long seen = leaf.touch(Leaf.VALUE);
+    for (int axis = 0; axis < COLUMNS.length; axis++) {
+      seen += firsts[axis] == lasts[axis] ? 0 : leaf.touch(COLUMNS[axis]);
+    }
+    return seen;
+  }
+
+  /** Returns how many buckets a cell touches, those outside the search included. */
+  private long locate(Cells cells, int cell) {
+    return locate(0, cells.lonMin(cell), cells.lonMax(cell))
+        * locate(1, cells.latMin(cell), cells.latMax(cell))
+        * locate(2, cells.timeMin(cell), cells.timeMax(cell));
+  }
+
   private long locate(int axis, long min, long max) {
     firsts[axis] = axes[axis].interval(min);
     lasts[axis] = axes[axis].interval(max);

@@ -1,13 +1,25 @@
 package io.gridfold.cell;
 
 import java.util.Arrays;
+import java.util.List;
 
-/** Numbers the distinct sensors of a draft from 0. One thread uses it. */
+/**
+ * Numbers the sensors of a draft from 0. In a short run few sensors come twice, so it may skip
+ * looking for them. One thread uses it.
+ */
 final class Sensors {
+  private static final int BATCH = 64;
+  private static final int USUAL_BYTES = 18;
+
+  private final boolean distinct;
   private final HashIndex index = new HashIndex();
   private int[] offsets = new int[16];
   private byte[] bytes = new byte[128];
   private int size;
+
+  Sensors(boolean distinct) {
+    this.distinct = distinct;
+  }
 
   int size() {
     return size;
@@ -22,30 +34,74 @@ final class Sensors {
     return offsets[code];
   }
 
-  /** Makes room for this many sensors in all. */
-  void expect(int sensors) {
-    if (sensors >= offsets.length) {
-      offsets = Arrays.copyOf(offsets, Math.max(sensors + 1, 2 * offsets.length));
+  /** Gives each of so many texts its pair of a hash and a code, from a position in {@code out}. */
+  void add(byte[] text, int[] starts, int count, long[] out, int outFrom) {
+    for (int from = 0; from < count; from += BATCH) {
+      int until = Math.min(count, from + BATCH);
+      makeRoom(until - from, starts[until] - starts[from]);
+      for (int i = from; i < until; i++) {
+        out[outFrom + i] = Pairs.of(Hashes.sensor(text, starts[i], starts[i + 1] - starts[i]), 0);
+      }
+      if (distinct) {
+        warm(out, outFrom + from, outFrom + until);
+        for (int i = from; i < until; i++) {
+          out[outFrom + i] |= code(text, starts, i, Pairs.high(out[outFrom + i]));
+        }
+      } else {
+        for (int i = from; i < until; i++) {
+          out[outFrom + i] |= size + i - from;
+        }
+        append(text, starts, from, until);
+      }
     }
-    index.expect(sensors);
   }
 
-  int code(byte[] text, int from, int length, int hash) {
-    expect(size + 1);
+  /** Reads what the look-ups will read, with no branches, so that the cache misses overlap. */
+  private void warm(long[] hashes, int from, int until) {
+    int seen = 0;
+    for (int i = from; i < until; i++) {
+      seen += bytes[offsets[index.guess(Pairs.high(hashes[i]))]];
+    }
+    Scratch.get().touched += seen;
+  }
+
+  private int code(byte[] text, int[] starts, int i, int hash) {
     int slot = index.first(hash);
     for (; index.number(slot) >= 0; slot = index.next(hash, slot)) {
       int code = index.number(slot);
-      if (Arrays.equals(bytes, offsets[code], offsets[code + 1], text, from, from + length)) {
+      if (Arrays.equals(bytes, offsets[code], offsets[code + 1], text, starts[i], starts[i + 1])) {
         return code;
       }
     }
-    int at = offsets[size];
-    if (at + length > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * (at + length));
-    }
-    System.arraycopy(text, from, bytes, at, length);
     index.put(slot, hash, size);
-    offsets[++size] = at + length;
+    append(text, starts, i, i + 1);
     return size - 1;
+  }
+
+  private void append(byte[] text, int[] starts, int from, int until) {
+    int shift = offsets[size] - starts[from];
+    System.arraycopy(text, starts[from], bytes, offsets[size], starts[until] - starts[from]);
+    for (int i = from; i < until; i++) {
+      offsets[++size] = starts[i + 1] + shift;
+    }
+  }
+
+  private void makeRoom(int moreSensors, int moreBytes) {
+    if (size + moreSensors >= offsets.length) {
+      offsets = Arrays.copyOf(offsets, Math.max(size + moreSensors + 1, 2 * offsets.length));
+    }
+    if (offsets[size] + moreBytes >= bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(offsets[size] + moreBytes + 1, 2 * bytes.length));
+    }
+    if (distinct) {
+      index.expect(size + moreSensors);
+    }
+  }
+
+  /** Makes room for what some parts will probably add. */
+  void expect(List<? extends Part> parts) {
+    var counts = parts.stream().mapToInt(Part::sensorCount);
+    int count = distinct ? counts.max().orElse(0) : counts.sum();
+    makeRoom(count, count * USUAL_BYTES);
   }
 }

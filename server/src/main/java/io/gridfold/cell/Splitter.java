@@ -10,16 +10,23 @@ import java.util.function.IntToLongFunction;
  */
 final class Splitter {
   private static final int SAMPLE = 63;
+  private static final int LON = 0;
+  private static final int LAT = 32;
+  private static final int WHOLE = 64;
 
   private final Draft draft;
   private final int[] rows;
   private final long[] keys;
+  private final int[] laterRows;
+  private final long[] laterKeys;
   private final long[] sample = new long[SAMPLE];
 
   Splitter(Draft draft) {
     this.draft = draft;
     rows = new int[draft.size()];
     keys = new long[draft.size()];
+    laterRows = new int[draft.size()];
+    laterKeys = new long[draft.size()];
     for (int row = 0; row < rows.length; row++) {
       rows[row] = row;
       keys[row] = draft.time(row);
@@ -33,12 +40,12 @@ final class Splitter {
 
   /** Moves rows before a time to the front, and returns where the rest start. */
   int splitAtTime(int from, int until, long timeMillis) {
-    return partition(from, until, 0, timeMillis);
+    return partition(from, until, WHOLE, timeMillis);
   }
 
   /** Puts the earliest rows before {@code at}. */
   void splitInTime(int from, int at, int until) {
-    select(from, at, until, 0);
+    select(from, at, until, WHOLE);
   }
 
   /** Ends the splitting of a range in time, and begins that in place. */
@@ -47,13 +54,13 @@ final class Splitter {
   }
 
   void splitInPlace(int from, int at, int until) {
-    if (!splitLongerSide(from, at, until, Math.max(1, (until - from) / SAMPLE))
+    if (!splitLongerSide(from, at, until, Math.max(1, (until - from) / 32))
         && !splitLongerSide(from, at, until, 1)) {
       long place = keys[from];
       if (!load(from, until, draft::time)) {
         load(from, until, draft::hash);
       }
-      select(from, at, until, 0);
+      select(from, at, until, WHOLE);
       Arrays.fill(keys, from, until, place);
     }
   }
@@ -70,7 +77,7 @@ final class Splitter {
       return false;
     }
     double narrowing = Math.max(0.01, StrictMath.cos(Math.toRadians(extent.latMin / 1e7)));
-    select(from, at, until, width * narrowing > height ? 0 : 32);
+    select(from, at, until, width * narrowing > height ? LON : LAT);
     return true;
   }
 
@@ -84,14 +91,14 @@ final class Splitter {
     return differences != 0;
   }
 
-  /** Quickselect on the keys, rotated left by so many bits. */
-  private void select(int from, int at, int until, int rotation) {
+  /** Quickselect on the whole keys, or on one half of each. */
+  private void select(int from, int at, int until, int half) {
     while (from < at && at < until) {
-      long pivot = pivot(from, at, until, rotation);
-      int middle = partition(from, until, rotation, pivot);
+      long pivot = pivot(from, at, until, half);
+      int middle = partition(from, until, half, pivot);
       if (middle == from) {
         // The pivot is the least key: set its equals aside.
-        from = partition(from, until, rotation, pivot + 1);
+        from = partition(from, until, half, pivot + 1);
       } else if (middle <= at) {
         from = middle;
       } else {
@@ -101,32 +108,39 @@ final class Splitter {
   }
 
   /** A key just past the wanted rank, toward the middle, so that the larger part drops out. */
-  private long pivot(int from, int at, int until, int rotation) {
+  private long pivot(int from, int at, int until, int half) {
     int size = until - from;
     int taken = size > 8192 ? SAMPLE : size > 256 ? 15 : 3;
     for (int i = 0; i < taken; i++) {
       int position = from + (int) ((2L * i + 1) * size / (2L * taken));
-      sample[i] = Long.rotateLeft(keys[position], rotation);
+      sample[i] = coordinate(keys[position], half);
     }
     Arrays.sort(sample, 0, taken);
     int rank = (int) ((long) (at - from) * taken / size);
     return sample[rank + Integer.signum(taken / 2 - rank)];
   }
 
-  /** Has no branch on the keys, which would be mispredicted half of the time. */
-  private int partition(int from, int until, int rotation, long pivot) {
-    int middle = from;
+  /**
+   * Writes each row to both sides and keeps one. A branch would be mispredicted half of the time,
+   * and swapping in place would make each load wait for the last store.
+   */
+  private int partition(int from, int until, int half, long pivot) {
+    int later = 0;
     for (int i = from; i < until; i++) {
       long key = keys[i];
       int row = rows[i];
-      keys[i] = keys[middle];
-      rows[i] = rows[middle];
-      keys[middle] = key;
-      rows[middle] = row;
-      long rotated = Long.rotateLeft(key, rotation);
-      long difference = rotated - pivot;
-      middle += (int) ((difference ^ ((rotated ^ pivot) & (difference ^ rotated))) >>> 63);
+      keys[i - later] = key;
+      rows[i - later] = row;
+      laterKeys[later] = key;
+      laterRows[later] = row;
+      later += (int) ((pivot - 1 - coordinate(key, half)) >>> 63);
     }
-    return middle;
+    System.arraycopy(laterKeys, 0, keys, until - later, later);
+    System.arraycopy(laterRows, 0, rows, until - later, later);
+    return until - later;
+  }
+
+  private static long coordinate(long key, int half) {
+    return half == WHOLE ? key : key << half >> 32;
   }
 }

@@ -28,6 +28,11 @@ public final class Tail implements Part {
   }
 
   @Override
+  public int sensorCount() {
+    return rows.size();
+  }
+
+  @Override
   public Box bounds() {
     return bounds;
   }

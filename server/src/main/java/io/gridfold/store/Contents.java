@@ -40,7 +40,8 @@ final class Contents {
     this.cut = cut;
     StoreSettings settings = node.settings;
     batchRows = Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 4);
-    version = new Version(segments, List.of(), List.of(), null);
+    segments.forEach(segment -> node.partials.enroll(segment.run()));
+    version = new Version(node.partials, segments, List.of(), List.of(), null);
   }
 
   Version version() {

@@ -36,7 +36,7 @@ record MergePolicy(StoreSettings settings) {
       for (int until = from + 2; until <= runs.size(); until++) {
         rows += runs.get(until - 1).rows();
         largest = Math.max(largest, runs.get(until - 1).rows());
-        if (rows > settings.segmentRows()) {
+        if (rows > settings.segmentRows() / (sealed ? 1 : 3)) {
           break;
         }
         boolean full =
@@ -54,18 +54,17 @@ record MergePolicy(StoreSettings settings) {
     return List.of();
   }
 
-  /** Divides parts, in order, into groups that each make one run. A big part stays alone. */
+  /** Divides parts, in order, into groups that each make one run. */
   List<List<Part>> groups(List<? extends Part> parts) {
     var groups = new ArrayList<List<Part>>();
     long rows = settings.segmentRows();
     for (Part part : parts) {
-      int weight = part.rows() > settings.segmentRows() / 2 ? settings.segmentRows() : part.rows();
-      if (rows + weight > settings.segmentRows()) {
+      if (rows + part.rows() > settings.segmentRows()) {
         groups.add(new ArrayList<>());
         rows = 0;
       }
       groups.getLast().add(part);
-      rows += weight;
+      rows += part.rows();
     }
     return groups;
   }

@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Partials;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Meters;
@@ -15,6 +16,7 @@ final class NodeStores implements Stores {
   final Executor background;
   final MergePolicy policy;
   final Filters filters;
+  final Partials partials;
 
   /** Shut while folding is paused. */
   final Gate folding = new Gate();
@@ -35,7 +37,8 @@ final class NodeStores implements Stores {
     this.background = background;
     this.settings = settings;
     policy = new MergePolicy(settings);
-    filters = new Filters(settings.cacheBytes() / 2);
+    filters = new Filters(settings.cacheBytes() / 4);
+    partials = new Partials(settings.cacheBytes() / 4);
     repeatedRows =
         meters.counter("gridfold_store_repeated_rows_total", "Rows dropped as already held");
     builtRows =

@@ -27,7 +27,7 @@ public record StoreSettings(
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes) {
     int segmentRows = Math.clamp(cacheBytes / 48, 1 << 18, 1 << 22);
-    return new StoreSettings(512, 8192, 8, 1 << 21, segmentRows, cacheBytes);
+    return new StoreSettings(512, 8192, 16, 1 << 19, segmentRows, cacheBytes);
   }
 
   /** So small that a few dozen rows make cells split, seal and compact. */

@@ -37,7 +37,7 @@ final class Upkeep {
 
   /** Merges parts in memory into one run. */
   void fold(List<? extends Part> parts, Box kept) {
-    Run run = merge(parts, kept);
+    Run run = merge(parts, kept, false);
     contents.rearrange(
         contents.version().segments(), parts, run == null ? List.of() : List.of(run));
   }
@@ -64,7 +64,7 @@ final class Upkeep {
   /** Whether enough of a segment lies outside a box to pay for rewriting it. */
   static boolean worthTrimming(Run run, Box kept) {
     var inside = new Totals(1);
-    run.aggregate(new Search(kept, Buckets.of(kept), inside));
+    run.aggregate(new Search(kept, Buckets.of(kept), inside, null));
     return 4 * inside.count(0) <= 3L * run.rows();
   }
 
@@ -76,11 +76,11 @@ final class Upkeep {
     Manifest manifest;
     try {
       List<? extends Part> wanted = parts.stream().filter(p -> p.bounds().overlaps(kept)).toList();
-      boolean compacting = unchanged < before.size();
-      for (var group : compacting ? List.of(wanted) : node.policy.groups(wanted)) {
-        Run run = asRun(group, kept);
+      for (var group : node.policy.groups(wanted)) {
+        Run run = merge(group, kept, true);
         if (run != null) {
           segments.add(folder.write(run));
+          node.partials.enroll(segments.getLast().run());
         }
       }
       manifest = new Manifest(cut, segments.stream().map(Segment::file).toList());
@@ -97,12 +97,6 @@ final class Upkeep {
     return checkpoint;
   }
 
-  private @Nullable Run asRun(List<? extends Part> parts, Box kept) {
-    return parts.size() == 1 && parts.getFirst() instanceof Run run && kept.contains(run.bounds())
-        ? run
-        : merge(parts, kept);
-  }
-
   private static Checkpoint describe(Manifest manifest, List<Segment> segments) {
     List<Checkpoint.File> files =
         segments.stream()
@@ -111,8 +105,8 @@ final class Upkeep {
     return new Checkpoint(manifest.cut(), manifest.encode(), files);
   }
 
-  private @Nullable Run merge(List<? extends Part> parts, Box kept) {
-    Run run = RunBuilder.merge(parts, kept, node.settings.shape());
+  private @Nullable Run merge(List<? extends Part> parts, Box kept, boolean lasting) {
+    Run run = RunBuilder.merge(parts, kept, node.settings.shape(), lasting);
     if (run != null) {
       node.builtRows.accept(run.rows());
       node.cellSplits.accept((run.rows() - 1) / node.settings.leafRows());

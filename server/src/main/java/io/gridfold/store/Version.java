@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Part;
+import io.gridfold.cell.Partials;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * A tile's readings, as parts that share none. Rows move from the open tail to the closed ones, to
  * runs in memory, to segments.
  */
-record Version(List<Segment> segments, List<Run> runs, List<Tail> closed, @Nullable Tail open)
+record Version(
+    Partials partials,
+    List<Segment> segments,
+    List<Run> runs,
+    List<Tail> closed,
+    @Nullable Tail open)
     implements TileVersion {
 
   /** The parts, oldest first, without the open tail. */
@@ -37,7 +43,7 @@ record Version(List<Segment> segments, List<Run> runs, List<Tail> closed, @Nulla
 
   @Override
   public void aggregate(Box clip, Buckets buckets, Totals totals) {
-    var search = new Search(clip, buckets, totals);
+    var search = new Search(clip, buckets, totals, partials);
     for (Part part : parts()) {
       part.aggregate(search);
     }
@@ -71,13 +77,17 @@ record Version(List<Segment> segments, List<Run> runs, List<Tail> closed, @Nulla
   }
 
   Version withTails(List<Tail> newlyClosed, @Nullable Tail newOpen) {
-    return new Version(segments, runs, replaced(closed, List.of(), newlyClosed), newOpen);
+    return new Version(partials, segments, runs, replaced(closed, List.of(), newlyClosed), newOpen);
   }
 
   /** The same readings, with these segments, and with some runs in place of parts in memory. */
   Version rearranged(List<Segment> newSegments, List<? extends Part> gone, List<Run> added) {
     return new Version(
-        newSegments, replaced(runs, gone, added), replaced(closed, gone, List.of()), open);
+        partials,
+        newSegments,
+        replaced(runs, gone, added),
+        replaced(closed, gone, List.of()),
+        open);
   }
 
   /** Puts the added items where the first of those that go was, or else last. */

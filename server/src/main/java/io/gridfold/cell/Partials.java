@@ -1,0 +1,131 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Totals;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Remembers the totals of whole slabs for the places that are asked for again and again. A slab
+ * never changes, since late rows go to other slabs, so an entry is never stale. It is a
+ * set-associative table in one array, made on first use. Any thread may call it.
+ */
+public final class Partials {
+  private static final int SLAB = 0;
+  private static final int LONS = 1;
+  private static final int LATS = 2;
+  private static final int USED = 3;
+  private static final int TOTALS = 4;
+  private static final int WORDS = 8;
+  private static final int WAYS = 4;
+  private static final int MAX_SETS = 1 << 19;
+  private static final int STRIPES = 64;
+
+  private final int sets;
+  private final Object[] locks;
+  private final AtomicLong nextSlab = new AtomicLong(1);
+
+  /** Hashes of places asked for lately. Races lose a hint and nothing else. */
+  private final int[] asked;
+
+  private volatile long[] entries = new long[0];
+
+  /** Counts new entries, roughly: the clock by which the least used one is found. */
+  private long age;
+
+  public Partials(long budgetBytes) {
+    sets = Math.clamp(budgetBytes / (Long.BYTES * WORDS * WAYS), 1, MAX_SETS);
+    locks = new Object[Math.min(sets, STRIPES)];
+    Arrays.setAll(locks, _ -> new Object());
+    asked = new int[Math.max(16, sets / 2)];
+  }
+
+  /** Numbers a run's slabs, so that their totals may be remembered. */
+  public void enroll(Run run) {
+    run.setFirstSlabNumber(nextSlab.getAndAdd(run.slabs().size()));
+  }
+
+  /** Notes a place, and returns whether it has been asked for lately. Only such are remembered. */
+  boolean isRepeated(Box place) {
+    int hash = hash(place);
+    int slot = Math.floorMod(hash, asked.length);
+    if (asked[slot] != hash) {
+      asked[slot] = hash;
+      return false;
+    }
+    if (entries.length == 0) {
+      allocate();
+    }
+    return true;
+  }
+
+  private synchronized void allocate() {
+    if (entries.length == 0) {
+      entries = new long[sets * WAYS * WORDS];
+    }
+  }
+
+  /** Adds a slab's totals for a repeated place to a bucket, if they are known. */
+  boolean addKnown(long slab, Box place, Totals totals, int bucket) {
+    int set = set(slab, place);
+    long[] all = entries;
+    synchronized (locks[set % locks.length]) {
+      for (int at = set * WAYS * WORDS; at < (set + 1) * WAYS * WORDS; at += WORDS) {
+        if (all[at + SLAB] == slab
+            && all[at + LONS] == lons(place)
+            && all[at + LATS] == lats(place)) {
+          all[at + USED] = age;
+          long head = all[at + TOTALS];
+          totals.add(
+              bucket,
+              Pairs.high(head),
+              Pairs.low(head),
+              all[at + TOTALS + 1],
+              all[at + TOTALS + 2],
+              all[at + TOTALS + 3]);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Remembers the one bucket of these totals. */
+  void remember(long slab, Box place, Totals totals) {
+    int set = set(slab, place);
+    long[] all = entries;
+    BigInteger sum = totals.sumE6(0);
+    synchronized (locks[set % locks.length]) {
+      int oldest = set * WAYS * WORDS;
+      for (int at = oldest; at < (set + 1) * WAYS * WORDS; at += WORDS) {
+        oldest = all[at + USED] < all[oldest + USED] ? at : oldest;
+      }
+      all[oldest + SLAB] = slab;
+      all[oldest + LONS] = lons(place);
+      all[oldest + LATS] = lats(place);
+      all[oldest + USED] = ++age;
+      all[oldest + TOTALS] = Pairs.of((int) totals.count(0), sum.shiftRight(Long.SIZE).intValue());
+      all[oldest + TOTALS + 1] = sum.longValue();
+      all[oldest + TOTALS + 2] = totals.minE6(0);
+      all[oldest + TOTALS + 3] = totals.maxE6(0);
+    }
+  }
+
+  /** A run's slabs are neighbours in the table, so that memory streams. */
+  private int set(long slab, Box place) {
+    return (int) ((Integer.toUnsignedLong(hash(place)) + slab) % sets);
+  }
+
+  private static int hash(Box place) {
+    return Hashes.reading(0, lons(place), lats(place), 0);
+  }
+
+  private static long lons(Box place) {
+    return Pairs.of(place.lonFromE7(), place.lonUntilE7());
+  }
+
+  private static long lats(Box place) {
+    return Pairs.of(place.latFromE7(), place.latUntilE7());
+  }
+}
