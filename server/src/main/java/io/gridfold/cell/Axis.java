@@ -1,8 +1,11 @@
 package io.gridfold.cell;
 
-/** The intervals along one axis of a search, cut down to its clip. It never changes. */
+/** The intervals along one axis of a search, cut down to its clip. One thread uses it. */
 final class Axis {
   private final long[] edges;
+
+  /** The interval last found, which is usually the next one too. */
+  private int last;
 
   Axis(long[] unclipped, long from, long until) {
     edges = new long[unclipped.length];
@@ -30,9 +33,16 @@ final class Axis {
 
   /** The interval that holds a number: -1 before the first, {@link #intervals} after the last. */
   int interval(long number) {
-    if (edges.length == 2) {
-      return number < edges[0] ? -1 : number < edges[1] ? 0 : 1;
+    if (number < edges[last]) {
+      return last == 0 ? -1 : search(number);
     }
+    if (number < edges[last + 1]) {
+      return last;
+    }
+    return last + 2 == edges.length ? last + 1 : search(number);
+  }
+
+  private int search(long number) {
     int low = 0;
     int high = edges.length;
     while (low < high) {
@@ -43,6 +53,7 @@ final class Axis {
         high = middle;
       }
     }
+    last = Math.clamp(low - 1, 0, edges.length - 2);
     return low - 1;
   }
 }

@@ -45,9 +45,18 @@ final class Cells {
     return read(image, parents.offset(parent), parents.children(parent));
   }
 
-  /** Starts fetching the children of a cell. */
-  long touchChildren(Image image, int cell) {
-    return image.touch(offset(cell), offset(cell) + children(cell) * WORDS + 1);
+  void wantChildren(int cell, Prefetch blocks) {
+    blocks.add(offset(cell), offset(cell) + children(cell) * WORDS + 1);
+  }
+
+  Cells clear() {
+    size = 0;
+    return this;
+  }
+
+  /** Appends a copy of a cell. */
+  void add(Cells others, int cell) {
+    System.arraycopy(others.words, cell * WORDS, words, size++ * WORDS, WORDS);
   }
 
   void write(Image.Writer out) {

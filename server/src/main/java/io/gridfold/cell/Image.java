@@ -43,15 +43,6 @@ record Image(String name, MemorySegment bytes) {
     }
   }
 
-  /** Reads a word of each cache line in a range, so that many lines are fetched at once. */
-  long touch(int from, int until) {
-    long seen = unchecked(until - 1);
-    for (int at = from; at < until; at += 8) {
-      seen += unchecked(at);
-    }
-    return seen;
-  }
-
   /** One word, which the caller must not trust. */
   long unchecked(int offset) {
     return bytes.get(WORD, (long) offset * Long.BYTES);

@@ -45,9 +45,8 @@ final class Leaf {
     offsets[column + 1] = offsets[column] + width * strips + (column == VALUE ? 2 : 1);
   }
 
-  /** Starts fetching a column. */
-  long touch(int column) {
-    return image.touch(offsets[column], offsets[column + 1]);
+  void want(int column, Prefetch blocks) {
+    blocks.add(offsets[column], offsets[column + 1]);
   }
 
   int rows() {

@@ -5,17 +5,22 @@ import java.util.List;
 
 /** The buffers that one thread reuses from search to search. */
 final class Scratch {
+  static final int BATCH_CELLS = 40;
+
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
 
+  final Prefetch prefetch = new Prefetch();
   final Leaf leaf = new Leaf();
   final Dictionary.Reader sensor = new Dictionary.Reader();
   final long[][] masks = new long[4][Planes.strips(Shape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
+  final int[] laneMasks = new int[Shape.MAX_LEAF_ROWS / 2];
   final int[] leafRows = new int[Shape.MAX_LEAF_ROWS];
 
   /** Takes what was read only to warm the cache, so that the compiler keeps the reads. */
   long touched;
 
   private final List<Cells> levels = new ArrayList<>();
+  private final List<Cells> batches = new ArrayList<>();
 
   private Scratch() {}
 
@@ -23,11 +28,20 @@ final class Scratch {
     return OF_THREAD.get();
   }
 
-  /** The block for one depth of a descent. */
+  /** The siblings at one depth of a descent. */
   Cells level(int depth) {
-    if (depth == levels.size()) {
-      levels.add(new Cells(Cells.MAX));
+    return at(levels, depth, Cells.MAX);
+  }
+
+  /** The cells that wait at one depth of a descent. */
+  Cells batch(int depth) {
+    return at(batches, depth, BATCH_CELLS);
+  }
+
+  private static Cells at(List<Cells> list, int depth, int capacity) {
+    if (depth == list.size()) {
+      list.add(new Cells(capacity));
     }
-    return levels.get(depth);
+    return list.get(depth);
   }
 }

@@ -57,28 +57,47 @@ public final class Search {
     if (!box.overlaps(bounds)) {
       return;
     }
-    int row = 0;
-    for (; row < INTS.loopBound(rows.size()); row += INTS.length()) {
-      IntVector lon = IntVector.fromArray(INTS, rows.lonE7(), row);
-      IntVector lat = IntVector.fromArray(INTS, rows.latE7(), row);
-      long inside =
-          lon.compare(VectorOperators.GE, box.lonFromE7())
-              .and(lon.lt(box.lonUntilE7()))
-              .and(lat.compare(VectorOperators.GE, box.latFromE7()))
-              .and(lat.lt(box.latUntilE7()))
-              .toLong();
-      for (; inside != 0; inside &= inside - 1) {
-        add(rows, row + Long.numberOfTrailingZeros(inside));
+    int[] found = scratch.leafRows;
+    for (int from = 0; from < rows.size(); from += found.length) {
+      int count = findInPlace(rows, from, Math.min(rows.size(), from + found.length), found);
+      long seen = 0;
+      for (int i = 0; i < count; i++) {
+        seen += rows.timeMillis()[found[i]] + rows.valueE6()[found[i]];
       }
-    }
-    for (; row < rows.size(); row++) {
-      add(rows, row);
+      scratch.touched += seen;
+      for (int i = 0; i < count; i++) {
+        int row = found[i];
+        add(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
+      }
     }
     totals.addWork(0, rows.size(), rows.size());
   }
 
-  private void add(Rows rows, int row) {
-    add(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
+  /** Lists the rows that may be in the box's place. The comparing has no branch to mispredict. */
+  private int findInPlace(Rows rows, int from, int until, int[] found) {
+    int[] masks = scratch.laneMasks;
+    int vectors = (until - from) / INTS.length();
+    for (int vector = 0; vector < vectors; vector++) {
+      IntVector lon = IntVector.fromArray(INTS, rows.lonE7(), from + vector * INTS.length());
+      IntVector lat = IntVector.fromArray(INTS, rows.latE7(), from + vector * INTS.length());
+      masks[vector] =
+          (int)
+              lon.compare(VectorOperators.GE, box.lonFromE7())
+                  .and(lon.lt(box.lonUntilE7()))
+                  .and(lat.compare(VectorOperators.GE, box.latFromE7()))
+                  .and(lat.lt(box.latUntilE7()))
+                  .toLong();
+    }
+    int count = 0;
+    for (int vector = 0; vector < vectors; vector++) {
+      for (int lanes = masks[vector]; lanes != 0; lanes &= lanes - 1) {
+        found[count++] = from + vector * INTS.length() + Integer.numberOfTrailingZeros(lanes);
+      }
+    }
+    for (int row = from + vectors * INTS.length(); row < until; row++) {
+      found[count++] = row;
+    }
+    return count;
   }
 
   private void add(int lon, int lat, long time, long value) {
@@ -93,11 +112,13 @@ public final class Search {
       return;
     }
     Cells slabs = run.slabs();
+    int crossed = 0;
     for (int slab = 0; slab < slabs.size(); slab++) {
       if (slabs.overlaps(slab, box) && !summarize(slabs, slab) && !recall(run, slab)) {
-        enter(run, slabs, slab, 0);
+        crossed |= 1 << slab;
       }
     }
+    descend(run, crossed);
   }
 
   /** Adds a slab that lies within one span through the remembered totals, if it can. */
@@ -110,8 +131,7 @@ public final class Search {
       totals.addWork(1, 0, 0);
     } else {
       var own = new Totals(1);
-      var search = new Search(box, Buckets.of(box), own, null);
-      search.enter(run, run.slabs(), slab, 0);
+      new Search(box, Buckets.of(box), own, null).descend(run, 1 << slab);
       partials.remember(number, box, own);
       totals.add(firsts[2], own, 0);
       totals.addWork(own.cellsSummarized(), own.rowsScanned(), 0);
@@ -129,12 +149,66 @@ public final class Search {
     return true;
   }
 
-  /** Adds a cell that an edge crosses. */
-  private void enter(Run run, Cells cells, int cell, int depth) {
-    if (cells.children(cell) > 0) {
-      visit(run, scratch.level(depth).readChildren(run.image(), cells, cell), depth + 1);
+  /**
+   * Goes down some slabs level by level, in batches. Waiting for memory is the main cost, and a
+   * batch's blocks are all fetched at once.
+   */
+  private void descend(Run run, int slabs) {
+    Cells first = scratch.batch(0).clear();
+    for (int rest = slabs; rest != 0; rest &= rest - 1) {
+      first.add(run.slabs(), Integer.numberOfTrailingZeros(rest));
+    }
+    enter(run, 0);
+  }
+
+  /** Adds a batch of cells that edges cross. */
+  private void enter(Run run, int depth) {
+    Cells batch = scratch.batch(depth);
+    if (batch.size() == 0) {
       return;
     }
+    prefetch(run, batch);
+    Cells next = scratch.batch(depth + 1).clear();
+    for (int cell = 0; cell < batch.size(); cell++) {
+      if (batch.children(cell) == 0) {
+        addLeaf(run, batch, cell);
+        continue;
+      }
+      Cells children = scratch.level(0).readChildren(run.image(), batch, cell);
+      for (int child = 0; child < children.size(); child++) {
+        if (children.overlaps(child, box) && !summarize(children, child)) {
+          next.add(children, child);
+        }
+      }
+      if (next.size() > Scratch.BATCH_CELLS - Cells.MAX) {
+        enter(run, depth + 1);
+        next.clear();
+      }
+    }
+    enter(run, depth + 1);
+  }
+
+  private void prefetch(Run run, Cells batch) {
+    Prefetch blocks = scratch.prefetch;
+    Leaf leaf = scratch.leaf;
+    for (int cell = 0; cell < batch.size(); cell++) {
+      if (batch.children(cell) > 0) {
+        batch.wantChildren(cell, blocks);
+        continue;
+      }
+      locate(batch, cell);
+      leaf.open(run, batch, cell);
+      leaf.want(Leaf.VALUE, blocks);
+      for (int axis = 0; axis < COLUMNS.length; axis++) {
+        if (firsts[axis] < lasts[axis]) {
+          leaf.want(COLUMNS[axis], blocks);
+        }
+      }
+    }
+    scratch.touched += blocks.fetch(run.image());
+  }
+
+  private void addLeaf(Run run, Cells cells, int cell) {
     Leaf leaf = scratch.leaf;
     leaf.open(run, cells, cell);
     totals.addWork(0, leaf.rows(), 0);
@@ -144,35 +218,6 @@ public final class Search {
       Planes.first(leaf.rows(), leaf.strips(), scratch.masks[3]);
       divide(2, scratch.masks[3], 0, cells.max(cell));
     }
-  }
-
-  /** Starts fetching all the crossed cells before it enters any: waiting for memory is the cost. */
-  private void visit(Run run, Cells cells, int depth) {
-    int crossed = 0;
-    long seen = 0;
-    for (int cell = 0; cell < cells.size(); cell++) {
-      if (cells.overlaps(cell, box) && !summarize(cells, cell)) {
-        crossed |= 1 << cell;
-        seen += touch(run, cells, cell);
-      }
-    }
-    scratch.touched += seen;
-    for (; crossed != 0; crossed &= crossed - 1) {
-      enter(run, cells, Integer.numberOfTrailingZeros(crossed), depth);
-    }
-  }
-
-  private long touch(Run run, Cells cells, int cell) {
-    if (cells.children(cell) > 0) {
-      return cells.touchChildren(run.image(), cell);
-    }
-    Leaf leaf = scratch.leaf;
-    leaf.open(run, cells, cell);
-    long seen = leaf.touch(Leaf.VALUE);
-    for (int axis = 0; axis < COLUMNS.length; axis++) {
-      seen += firsts[axis] == lasts[axis] ? 0 : leaf.touch(COLUMNS[axis]);
-    }
-    return seen;
   }
 
   /** Returns how many buckets a cell touches, those outside the search included. */
