@@ -53,17 +53,16 @@ public final class Simulation {
     var faults = new Faults(cluster, rig.health(), rig.client());
     var counts = new TreeMap<String, Long>();
     try {
-      world.runFor(world.random().nextLong(5 * SECONDS, 14 * SECONDS));
+      world.runFor(world.random().nextLong(3 * SECONDS, (world.chance(0.1) ? 14 : 7) * SECONDS));
       counts.putAll(world.meters().counts());
       faults.stop();
       world.runFor(SECONDS);
       workload.stop();
       rig.health().await(faults::isDoneDraining, "a drain goes on");
       checkHealed(workload);
-      if (cluster.machines().size() > cluster.replicas() && world.chance(0.3)) {
-        cluster.on(world.pick(cluster.machines())).forEach(cluster::remove);
-        counts.put("fault machine lost for good", 1L);
-        checkHealed(workload);
+      if (cluster.replicas() > 1 && world.chance(0.15)) {
+        loseAMachine(workload);
+        counts.put("fault machine lost for good, after healing", 1L);
       }
     } catch (AssertionError failure) {
       // A wrong answer is often the cause of what failed later, so it is reported first.
@@ -77,13 +76,27 @@ public final class Simulation {
     return new Result(world.fingerprint(), counts);
   }
 
-  private void checkHealed(Workload workload) {
-    rig.health().await();
+  /** The rest must go on, and where machines are left for it, make three copies again. */
+  private void loseAMachine(Workload workload) {
+    cluster.on(world.pick(cluster.machines())).forEach(cluster::remove);
+    if (cluster.machines().size() >= cluster.replicas()) {
+      checkHealed(workload);
+    } else {
+      checkServes(workload);
+    }
+  }
+
+  private void checkServes(Workload workload) {
     for (Member node : List.copyOf(cluster.members())) {
       Batch batch = workload.newBatch();
       rig.insist("a write via " + node, outcome -> rig.client().write(node, batch, outcome));
     }
     rig.insist("an export", outcome -> rig.client().exportAll(rig.anyNode(), outcome));
+  }
+
+  private void checkHealed(Workload workload) {
+    rig.health().await();
+    checkServes(workload);
     long writtenCut = rig.history().highestCut();
     rig.health().await(() -> isTrimmed(writtenCut), "the buffer is not trimmed");
     if (world.chance(0.3)) {

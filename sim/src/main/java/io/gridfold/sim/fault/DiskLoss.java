@@ -51,8 +51,8 @@ final class DiskLoss {
     return stricken == null || caughtUp ? wanted : stricken;
   }
 
-  void strike() {
-    List<Member> there = cluster.on(machine(world.pick(cluster.machines())));
+  void strike(Member wanted) {
+    List<Member> there = cluster.on(machine(wanted.machine()));
     for (Member member : there) {
       if (there.size() == 1 || world.chance(0.7)) {
         harm(member, world.random().nextInt(5));

@@ -30,8 +30,10 @@ public final class Faults {
   private final Health health;
   private final DiskLoss diskLoss;
   private final Resizing resizing;
+  private final Ambush ambush;
   private final List<Kind> kinds = new ArrayList<>();
   private final long gapNanos;
+  private List<Member> ambushed = List.of();
   private boolean stopped;
 
   public Faults(Cluster cluster, Health health, Client client) {
@@ -41,10 +43,13 @@ public final class Faults {
     network = world.network();
     diskLoss = new DiskLoss(cluster, health);
     resizing = new Resizing(cluster, health, client);
+    ambush = new Ambush(world);
     offer("crash", () -> victims().forEach(member -> member.host().crash()));
     offer("power loss", () -> victims().forEach(member -> member.host().losePower()));
     offer("crash at a step", () -> onHosts(host -> host.crashAtStep(steps(), world.chance(0.5))));
     offer("crash on disk", () -> onHosts(host -> host.crashAtDiskCall(steps(), world.chance(0.7))));
+    offer("crash before a sync, then power loss", this::crashThenLosePower);
+    offer("one kind of message lost", () -> ambush.lose(awhile()));
     offer("absence", this::keepAway);
     offer("pause", () -> forAWhile(Host::pause, Host::resume));
     offer("partition", this::partition);
@@ -55,11 +60,11 @@ public final class Faults {
     offer("failed sync", () -> onHosts(host -> host.disk().setFailNextSync(true)));
     offer("merging paused", this::pauseMerging);
     if (cluster.replicas() > 1) {
-      offer("disk loss", diskLoss::strike);
+      offer("disk loss", () -> victims().stream().limit(1).forEach(diskLoss::strike));
       offer("disk loss behind a laggard", diskLoss::strikeBehindLaggard);
       offer("resizing", resizing::step);
     }
-    gapNanos = world.pick(List.of(700L, 1_500L, 3_000L)) * MILLIS;
+    gapNanos = world.pick(List.of(400L, 1_000L, 2_000L)) * MILLIS;
     world.after(world.random().nextLong(2 * SECONDS), this::tick);
   }
 
@@ -71,11 +76,29 @@ public final class Faults {
 
   private void tick() {
     if (!stopped && !kinds.isEmpty()) {
-      Kind kind = world.pick(kinds);
-      world.trace(() -> "FAULT " + kind.name);
-      world.meters().counter("fault " + kind.name, "").accept(1);
-      kind.inject.run();
+      if (world.chance(0.25)) {
+        ambush.await(this::spring);
+      } else {
+        inject();
+      }
       world.after(world.random().nextLong(world.chance(0.3) ? 60 * MILLIS : gapNanos), this::tick);
+    }
+  }
+
+  private void inject() {
+    Kind kind = world.pick(kinds);
+    world.trace(() -> "FAULT " + kind.name);
+    world.meters().counter("fault " + kind.name, "").accept(1);
+    kind.inject.run();
+  }
+
+  private void spring(Host sender, Host receiver) {
+    if (!stopped) {
+      Host host = world.chance(0.5) ? sender : receiver;
+      ambushed = cluster.members().stream().filter(node -> node.host().equals(host)).toList();
+      world.meters().counter("fault of any kind at a chosen message", "").accept(1);
+      inject();
+      ambushed = List.of();
     }
   }
 
@@ -84,6 +107,7 @@ public final class Faults {
     stopped = true;
     world.trace(() -> "FAULTS END");
     diskLoss.stop();
+    ambush.stop();
     network.heal();
     network.setWeather(Weather.CALM);
     for (Member member : cluster.members()) {
@@ -103,6 +127,9 @@ public final class Faults {
   }
 
   private List<Member> victims() {
+    if (!ambushed.isEmpty()) {
+      return ambushed;
+    }
     List<Member> all = List.copyOf(cluster.members());
     return switch (world.random().nextInt(10)) {
       case 0 -> all;
@@ -134,6 +161,15 @@ public final class Faults {
 
   private int steps() {
     return world.random().nextInt(1, world.chance(0.5) ? 8 : 60);
+  }
+
+  /** The restarted process finds bytes and names that are only in the page cache. */
+  private void crashThenLosePower() {
+    List<Host> hosts = victimHosts();
+    hosts.forEach(host -> host.crashBeforeSync(world.random().nextInt(1, 8)));
+    world.after(
+        world.random().nextLong(2 * SECONDS),
+        () -> hosts.stream().filter(_ -> !stopped).forEach(Host::losePower));
   }
 
   private void keepAway() {

@@ -118,14 +118,21 @@ public final class Host {
    */
   public void crashAtStep(int steps, boolean losePower) {
     if (process != null) {
-      process.arm(steps, false, losePower ? this::losePower : this::crash);
+      process.arm(steps, SimProcess.Step.ANY, losePower ? this::losePower : this::crash);
     }
   }
 
   /** Like {@link #crashAtStep}, counting only disk calls. */
   public void crashAtDiskCall(int calls, boolean losePower) {
     if (process != null) {
-      process.arm(calls, true, losePower ? this::losePower : this::crash);
+      process.arm(calls, SimProcess.Step.DISK, losePower ? this::losePower : this::crash);
+    }
+  }
+
+  /** Like {@link #crashAtStep}, counting only syncs of files and folders, with no power loss. */
+  public void crashBeforeSync(int syncs) {
+    if (process != null) {
+      process.arm(syncs, SimProcess.Step.SYNC, this::crash);
     }
   }
 

@@ -3,6 +3,7 @@ package io.gridfold.sim.world;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.sim.world.SimProcess.Step;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -21,10 +22,14 @@ final class ProcessDisk implements Disk {
   }
 
   private Names step() {
+    return step(Step.DISK);
+  }
+
+  private Names step(Step kind) {
     if (process.loop.isInTask()) {
       process.world.fail(new AssertionError("the main loop of " + process.host + " used the disk"));
     }
-    process.step(true);
+    process.step(kind);
     return disk.names;
   }
 
@@ -49,7 +54,7 @@ final class ProcessDisk implements Disk {
 
       @Override
       public void append(ByteBuffer bytes) {
-        stepWhileOpen();
+        stepWhileOpen(Step.DISK);
         file.append(bytes, (int) Math.min(bytes.remaining(), disk.freeBytes()));
         if (bytes.hasRemaining()) {
           throw new DiskFullException(path);
@@ -58,7 +63,7 @@ final class ProcessDisk implements Disk {
 
       @Override
       public void sync() {
-        stepWhileOpen();
+        stepWhileOpen(Step.SYNC);
         try {
           disk.sync(file);
         } catch (UncheckedIOException failed) {
@@ -76,8 +81,8 @@ final class ProcessDisk implements Disk {
         closed = true;
       }
 
-      private void stepWhileOpen() {
-        step();
+      private void stepWhileOpen(Step kind) {
+        step(kind);
         if (closed) {
           throw new IllegalStateException(path + " is closed");
         }
@@ -121,7 +126,7 @@ final class ProcessDisk implements Disk {
 
   @Override
   public void syncFolder(String folder) {
-    step().sync(folder);
+    step(Step.SYNC).sync(folder);
   }
 
   @Override

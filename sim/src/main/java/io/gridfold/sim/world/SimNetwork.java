@@ -147,7 +147,7 @@ public final class SimNetwork {
 
     @Override
     public void send(NodeId to, Message message) {
-      process.step(false);
+      process.step(SimProcess.Step.ANY);
       Host self = process.host;
       Host named = byName.get(to.name());
       Host target = named == null ? byAddress.get(to.name()) : named;

@@ -11,6 +11,13 @@ import java.util.concurrent.Executor;
 final class SimProcess {
   private static final long MICROS = 1_000;
 
+  /** A kind of effect on the outside. Each counts as one of the kinds before it too. */
+  enum Step {
+    ANY,
+    DISK,
+    SYNC
+  }
+
   /** Unwinds a task whose process has ended. */
   private static final class Killed extends Error {
     Killed() {
@@ -27,7 +34,7 @@ final class SimProcess {
   private final double clockRate;
   private boolean paused;
   private int stepsToCrash;
-  private boolean countsDiskOnly;
+  private Step counted = Step.ANY;
   private Runnable crash = () -> {};
 
   SimProcess(Host host) {
@@ -100,15 +107,15 @@ final class SimProcess {
     return host.process == this;
   }
 
-  void arm(int steps, boolean diskOnly, Runnable how) {
+  void arm(int steps, Step kind, Runnable how) {
     stepsToCrash = steps;
-    countsDiskOnly = diskOnly;
+    counted = kind;
     crash = how;
   }
 
   /** Comes before each effect on the outside, and lets none through once the process has ended. */
-  void step(boolean onDisk) {
-    if (isAlive() && stepsToCrash > 0 && (onDisk || !countsDiskOnly) && --stepsToCrash == 0) {
+  void step(Step kind) {
+    if (isAlive() && stepsToCrash > 0 && kind.compareTo(counted) >= 0 && --stepsToCrash == 0) {
       crash.run();
     }
     if (!isAlive()) {
