@@ -66,8 +66,10 @@ final class LayerSwitch implements Policy {
                 .allMatch(node -> !context.map().isUp(node) || reports.serves(node, tile)));
   }
 
-  private static boolean hasMajority(Tile tile, Predicate<NodeId> test) {
-    return tile.replicas().stream().filter(test).count() >= Seats.majority(tile.replicas().size());
+  private boolean hasMajority(Tile tile, Predicate<NodeId> test) {
+    List<NodeId> passing = tile.replicas().stream().filter(test).toList();
+    return passing.size() >= Seats.majority(tile.replicas().size())
+        && context.map().isSpread(passing);
   }
 
   private void takeOver(Draft draft, List<Tile> planned) {

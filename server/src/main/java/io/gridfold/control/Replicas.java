@@ -152,7 +152,8 @@ final class Replicas implements Policy {
                   .thenComparing(node -> !placement.isFit(placement.info(node)))
                   .thenComparingDouble(node -> placement.load(node, measure)));
       List<NodeId> rest = without(tile.replicas(), worst);
-      if (rest.stream().filter(node -> reports.serves(node, tile)).count() >= copies) {
+      List<NodeId> serving = rest.stream().filter(node -> reports.serves(node, tile)).toList();
+      if (serving.size() >= copies && draft.map.isSpread(serving)) {
         Reports.Activity activity = reports.activity(tile);
         draft.place(tile, rest, List.of());
         placement.addTile(worst, -placement.heat(tile, activity), -activity.load().rows());

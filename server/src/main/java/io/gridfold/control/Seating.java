@@ -96,7 +96,10 @@ final class Seating implements Policy {
       chosen.add(next);
       staying.remove(next);
     }
-    target = List.copyOf(chosen);
+    // Two seats on one machine are a majority, so a vacant seat is safer than a doubled one.
+    boolean doubles =
+        context.map().isOnThreeMachines() && placement.machines(chosen) < Placement.COPIES;
+    target = doubles ? List.of() : List.copyOf(chosen);
   }
 
   private static boolean same(List<NodeId> some, List<NodeId> others) {

@@ -7,6 +7,7 @@ import io.gridfold.ledger.CutLog;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
@@ -72,14 +73,17 @@ final class Trimmer implements Policy {
       // The tiles that it will replace hold the same rows.
       return through;
     }
-    long[] held =
+    List<NodeId> held =
         tile.replicas().stream()
             .filter(node -> reports.holds(node, tile))
-            .mapToLong(node -> durableThrough(node, tile))
-            .sorted()
-            .toArray();
-    int needed = Math.min(2, tile.replicas().size());
-    return held.length < needed ? 0 : Math.min(through, held[held.length - needed]);
+            .sorted(Comparator.comparingLong(node -> -durableThrough(node, tile)))
+            .toList();
+    for (int best = Math.min(2, tile.replicas().size()); best <= held.size(); best++) {
+      if (context.map().isSpread(held.subList(0, best))) {
+        return Math.min(through, durableThrough(held.get(best - 1), tile));
+      }
+    }
+    return 0;
   }
 
   private long durableThrough(NodeId node, Tile tile) {

@@ -152,7 +152,8 @@ final class StreamWriter {
   }
 
   private boolean isDurable(Unconfirmed chunk) {
-    return chunk.synced.size() >= Seats.majority(stream.replicas().size());
+    return chunk.synced.size() >= Seats.majority(stream.replicas().size())
+        && context.map().isSpread(chunk.synced);
   }
 
   /** Tells the leader of the durable chunks that it has not been told of, or of all of them. */

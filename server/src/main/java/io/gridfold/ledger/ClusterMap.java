@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class ClusterMap {
   private Change.Header header = Change.Header.NONE;
   private long changedAt;
   private long nodesChangedAt;
+  private boolean onThreeMachines;
 
   ClusterMap() {}
 
@@ -53,6 +55,24 @@ public final class ClusterMap {
   public boolean isUp(NodeId id) {
     NodeInfo node = nodes.get(id);
     return node != null && node.isUp();
+  }
+
+  /**
+   * Whether copies on these nodes outlive the loss of any one machine. A cluster of fewer than
+   * three machines cannot promise that, so there any copies will do.
+   */
+  public boolean isSpread(Collection<NodeId> holders) {
+    return !onThreeMachines
+        || machines(holders.stream().map(nodes::get).filter(Objects::nonNull)) > 1;
+  }
+
+  /** Whether the nodes that have joined and are not being drained span three machines. */
+  public boolean isOnThreeMachines() {
+    return onThreeMachines;
+  }
+
+  private static long machines(Stream<NodeInfo> nodes) {
+    return nodes.map(NodeInfo::machine).distinct().limit(3).count();
   }
 
   public Collection<StreamInfo> streams() {
@@ -101,9 +121,12 @@ public final class ClusterMap {
     changedAt = change.cut();
     if (!change.nodes().isEmpty() || !change.removedNodes().isEmpty()) {
       nodesChangedAt = changedAt;
+      change.nodes().forEach(node -> nodes.put(node.id(), node));
+      change.removedNodes().forEach(nodes::remove);
+      onThreeMachines =
+          machines(nodes().stream().filter(node -> node.incarnation() > 0 && !node.draining()))
+              == 3;
     }
-    change.nodes().forEach(node -> nodes.put(node.id(), node));
-    change.removedNodes().forEach(nodes::remove);
     change.streams().forEach(stream -> streams.put(stream.id(), stream));
     for (int id : change.removedDatasets()) {
       datasetsByName.remove(Objects.requireNonNull(datasets.remove(id)).name());
