@@ -24,6 +24,7 @@ public final class Health {
   private final World world;
   private @Nullable ClusterStatus latest;
   private long askedNanos = -1;
+  private Runnable onStatus = () -> {};
 
   public Health(Cluster cluster, long periodNanos) {
     this.cluster = cluster;
@@ -49,6 +50,7 @@ public final class Health {
     if (status.fresh() && atNanos > askedNanos) {
       latest = status;
       askedNanos = atNanos;
+      onStatus.run();
     }
   }
 
@@ -62,6 +64,16 @@ public final class Health {
         .flatMap(status -> status.nodes().stream())
         .filter(node -> node.name().equals(member.name()))
         .findAny();
+  }
+
+  /** Whether the newest status gives the node this health. */
+  public boolean shows(Member member, String health) {
+    return of(member).filter(node -> node.health().equals(health)).isPresent();
+  }
+
+  /** Is told of each newer status. */
+  public void onStatus(Runnable listener) {
+    onStatus = listener;
   }
 
   /** The nodes that were last seen in the ledger with one of these roles. */

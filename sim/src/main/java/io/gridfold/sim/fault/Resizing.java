@@ -62,7 +62,7 @@ final class Resizing {
   }
 
   private void removeOnceDrained(Member target) {
-    if (health.of(target).filter(node -> node.health().equals("drained")).isPresent()) {
+    if (health.shows(target, "drained")) {
       cluster.remove(target);
       leaving.remove(target);
     } else {
