@@ -46,8 +46,9 @@ final class Body {
       throw tooLarge(limitBytes);
     }
     if (length + more > bytes.length) {
-      int capacity =
-          (int) Math.min(4L * (length + more), declaredBytes < 0 ? limitBytes : declaredBytes);
+      long most = declaredBytes < 0 ? limitBytes : declaredBytes;
+      // The last step is never a short one, which would hold two large arrays for little gain.
+      int capacity = (int) (8L * (length + more) > most ? most : 4L * (length + more));
       lease.resize(capacity);
       bytes = Arrays.copyOf(bytes, capacity);
     }

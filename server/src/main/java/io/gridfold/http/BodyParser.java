@@ -5,18 +5,20 @@ import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
+import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Turns one write's body into rows, within the memory that it can lease. One thread uses it at a
- * time.
+ * Turns one write's body into rows, within the memory that it can lease. It works in two steps so
+ * that the body can be let go between them. One thread uses it at a time.
  */
 record BodyParser(
     InputFormat format,
@@ -39,59 +41,68 @@ record BodyParser(
     return gzip ? Math.max(Shared.INLINE_BYTES + 1, GzipBody.declaredBytes(bytes, length)) : length;
   }
 
-  Parsed parse(byte[] bytes, int length) {
-    Parsed parsed;
-    if (!gzip && length <= SMALL_BYTES) {
+  /** Gives one batch or more. */
+  List<Parsed> parse(byte[] bytes, int length) {
+    if (length == 0 || (!gzip && length <= SMALL_BYTES)) {
       lease.resize((long) length * WORST_HEAP_BYTES_A_BYTE);
-      byte[] exact = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
-      parsed = Input.parse(format, options, exact, nowMillis);
-    } else {
-      lease.grow(PARSER_BYTES);
-      parsed = parseInBatches(bytes, length);
+      return List.of(parseWhole(length == bytes.length ? bytes : Arrays.copyOf(bytes, length)));
     }
-    // The service keeps the rows, and an encoded copy, until they are stored.
-    lease.shrinkTo(2L * parsed.rows().heapBytes());
-    return parsed;
-  }
-
-  private Parsed parseInBatches(byte[] bytes, int length) {
-    var batches = new ArrayList<Parsed>();
     try (InputStream in =
-        gzip && length > 0
-            ? new GzipBody(bytes, length)
-            : new ByteArrayInputStream(bytes, 0, length)) {
-      try {
-        Input.stream(
-            format,
-            options,
-            in,
-            () -> nowMillis,
-            BATCH_ROWS,
-            batch -> {
-              lease.grow(2L * batch.rows().heapBytes());
-              batches.add(batch);
-            });
-      } catch (BadInputException e) {
-        // Damage or excess in the rest is the truer cause.
-        in.transferTo(OutputStream.nullOutputStream());
-        throw e;
+        gzip ? new GzipBody(bytes, length) : new ByteArrayInputStream(bytes, 0, length)) {
+      long textBytes = expectedTextBytes(bytes, length);
+      if (textBytes > SMALL_BYTES) {
+        return parseInBatches(in);
       }
-      in.transferTo(OutputStream.nullOutputStream());
+      lease.grow(textBytes * WORST_HEAP_BYTES_A_BYTE);
+      byte[] start = in.readNBytes((int) textBytes + 1);
+      return start.length <= textBytes
+          ? List.of(parseWhole(start))
+          : parseInBatches(new SequenceInputStream(new ByteArrayInputStream(start), in));
     } catch (GzipBody.TooLong e) {
       throw Body.tooLarge(HttpLimits.BODY_BYTES);
     } catch (IOException e) {
       throw HttpError.badRequest("the body is not whole gzip data: " + e.getMessage());
     }
-    return batches.size() == 1 ? batches.getFirst() : join(batches);
   }
 
-  private static Parsed join(List<Parsed> batches) {
+  private Parsed parseWhole(byte[] text) {
+    return Input.parse(format, options, text, nowMillis);
+  }
+
+  private List<Parsed> parseInBatches(InputStream in) throws IOException {
+    lease.grow(PARSER_BYTES);
+    var batches = new ArrayList<Parsed>();
+    try {
+      Input.stream(
+          format,
+          options,
+          in,
+          () -> nowMillis,
+          BATCH_ROWS,
+          batch -> {
+            Rows rows = batch.rows();
+            lease.grow((long) rows.heapBytes() - sensorBytes(batch) + rows.sensorBytes().length);
+            batches.add(batch);
+          });
+    } catch (BadInputException e) {
+      // Damage or excess in the rest is the truer cause.
+      in.transferTo(OutputStream.nullOutputStream());
+      throw e;
+    }
+    in.transferTo(OutputStream.nullOutputStream());
+    return batches;
+  }
+
+  /** Makes one of the batches, and leases for it and for the copy that the service will encode. */
+  Parsed join(List<Parsed> batches) {
+    lease.resize(2 * heapBytes(batches));
+    if (batches.size() == 1) {
+      return batches.getFirst();
+    }
     var all =
         new RowsBuilder(
             batches.stream().mapToInt(batch -> batch.rows().size()).sum(),
-            batches.stream()
-                .mapToInt(batch -> batch.rows().sensorOffsets()[batch.rows().size()])
-                .sum());
+            batches.stream().mapToInt(BodyParser::sensorBytes).sum());
     for (Parsed batch : batches) {
       for (int row = 0; row < batch.rows().size(); row++) {
         all.add(batch.rows(), row);
@@ -101,5 +112,17 @@ record BodyParser(
         all.build(),
         batches.stream().mapToLong(Parsed::rejected).sum(),
         batches.stream().flatMap(batch -> batch.errors().stream()).toList());
+  }
+
+  static long heapBytes(List<Parsed> batches) {
+    long bytes = 0;
+    for (Parsed batch : batches) {
+      bytes += batch.rows().heapBytes();
+    }
+    return bytes;
+  }
+
+  private static int sensorBytes(Parsed batch) {
+    return batch.rows().sensorOffsets()[batch.rows().size()];
   }
 }

@@ -23,19 +23,12 @@ final class CellOutline {
   }
 
   private static void polygon(JsonGenerator out, Area cell, long westE7, long eastE7) {
-    out.writeStartArray().writeStartArray();
-    position(out, westE7, cell.southE7());
-    position(out, eastE7, cell.southE7());
-    position(out, eastE7, cell.northE7());
-    position(out, westE7, cell.northE7());
-    position(out, westE7, cell.southE7());
-    out.writeEndArray().writeEndArray();
-  }
-
-  private static void position(JsonGenerator out, long lonE7, long latE7) {
-    out.writeStartArray();
-    out.writeNumber(Decimals.format(lonE7, Decimals.DEGREE_SCALE));
-    out.writeNumber(Decimals.format(latE7, Decimals.DEGREE_SCALE));
-    out.writeEndArray();
+    String west = "[" + Decimals.format(westE7, Decimals.DEGREE_SCALE) + ",";
+    String east = "[" + Decimals.format(eastE7, Decimals.DEGREE_SCALE) + ",";
+    String south = Decimals.format(cell.southE7(), Decimals.DEGREE_SCALE) + "]";
+    String north = Decimals.format(cell.northE7(), Decimals.DEGREE_SCALE) + "]";
+    out.writeRawValue(
+        "[[" + west + south + "," + east + south + "," + east + north + "," + west + north + ","
+            + west + south + "]]");
   }
 }

@@ -15,8 +15,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Serves {@code readings} and {@code backup}. The next page is fetched only when the socket has
- * taken the last, so a stream holds one page however slowly it is read.
+ * Serves {@code readings} and {@code backup}. One page is fetched while the one before is printed
+ * and sent, so a stream holds two however slowly it is read.
  */
 record ExportEndpoints(Service service, InstantSource clock) {
   static final List<String> PARAMETERS = List.of("bbox", "from", "to");
@@ -93,12 +93,13 @@ record ExportEndpoints(Service service, InstantSource clock) {
       exchange.stream(form.end().get(), exchange::endStream);
       return;
     }
+    CompletableFuture<Optional<Export.Page>> following = export.next();
     exchange.compute(
         2L * page.get().rows().heapBytes(),
         () -> form.page().apply(page.get()),
         bytes ->
             exchange.stream(
                 bytes,
-                () -> exchange.await(export.next(), next -> send(exchange, export, form, next))));
+                () -> exchange.await(following, next -> send(exchange, export, form, next))));
   }
 }

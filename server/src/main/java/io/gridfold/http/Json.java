@@ -2,9 +2,9 @@ package io.gridfold.http;
 
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
-import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -18,7 +18,7 @@ final class Json {
 
   /** An object on one line, whose properties the caller writes. */
   static byte[] object(Consumer<JsonGenerator> properties) {
-    var bytes = new ByteArrayOutputStream(0);
+    var bytes = new ByteArrayBuilder();
     try (JsonGenerator out = MAPPER.createGenerator(bytes)) {
       out.writeStartObject();
       properties.accept(out);

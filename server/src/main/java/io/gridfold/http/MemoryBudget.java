@@ -40,10 +40,6 @@ final class MemoryBudget {
       bytes = newBytes;
     }
 
-    void shrinkTo(long mostBytes) {
-      resize(Math.min(bytes, mostBytes));
-    }
-
     void grow(long moreBytes) {
       resize(bytes + moreBytes);
     }

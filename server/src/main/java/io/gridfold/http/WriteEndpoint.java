@@ -10,6 +10,7 @@ import io.gridfold.reading.Rows;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Locale;
 
 /** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
@@ -38,7 +39,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
                 exchange.compute(
                     parser.expectedTextBytes(bytes, length),
                     () -> parser.parse(bytes, length),
-                    parsed -> store(exchange, dataset, parsed, options.skipsBadRows()))));
+                    batches -> join(exchange, dataset, parser, batches))));
   }
 
   private static InputFormat format(String contentType) {
@@ -59,6 +60,13 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
               HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
               "Content-Encoding may only be gzip, but is " + quote(encoding));
     };
+  }
+
+  private void join(Exchange exchange, String dataset, BodyParser parser, List<Parsed> batches) {
+    exchange.compute(
+        batches.size() == 1 ? 0 : BodyParser.heapBytes(batches),
+        () -> parser.join(batches),
+        parsed -> store(exchange, dataset, parsed, parser.options().skipsBadRows()));
   }
 
   private void store(Exchange exchange, String dataset, Parsed parsed, boolean skipping) {
