@@ -8,6 +8,8 @@ import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
 import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,13 +79,13 @@ public final class DemoCommand implements Callable<Integer> {
 
   private void feed(List<String> urls) {
     new CommandLine(new FeedCommand())
+        .setOut(new PrintWriter(Writer.nullWriter()))
         .execute(
             "--url=" + String.join(",", urls),
             "--dataset=" + DATASET,
             "--scale=" + (double) cars / CARS_AT_FULL_SCALE,
             "--seed=1",
-            "--preload=1m",
-            "--quiet");
+            "--preload=1m");
   }
 
   /** Asks about the whole world, and about the busiest square of two degrees. */
