@@ -3,13 +3,14 @@ package io.gridfold.input;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.gridfold.reading.Rows;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 
 /** Readings as UTF-8 CSV that {@link Input} reads back unchanged: the header, then any pages. */
 public final class CsvExport {
+  private static final int MAX_ROW_BYTES =
+      2 * Rows.MAX_SENSOR_BYTES + Times.MAX_CHARS + 3 * Decimals.MAX_CHARS + 8;
+
   private CsvExport() {}
 
   public static byte[] header() {
@@ -17,20 +18,43 @@ public final class CsvExport {
   }
 
   public static byte[] page(Rows rows) {
-    var out = new ByteArrayOutputStream(2 * rows.heapBytes());
-    try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out)) {
-      for (int row = 0; row < rows.size(); row++) {
-        String sensor = rows.sensor(row);
-        csv.writeRecord(
-            SensorText.needsGuard(sensor) ? "'" + sensor : sensor,
-            Times.format(rows.timeMillis()[row]),
-            Decimals.format(rows.latE7()[row], Decimals.DEGREE_SCALE),
-            Decimals.format(rows.lonE7()[row], Decimals.DEGREE_SCALE),
-            Decimals.format(rows.valueE6()[row], Decimals.VALUE_SCALE));
+    var out = new AsciiBuffer(2 * rows.heapBytes() + MAX_ROW_BYTES);
+    for (int row = 0; row < rows.size(); row++) {
+      out.reserve(MAX_ROW_BYTES);
+      int offset = rows.sensorOffsets()[row];
+      if (isPlain(rows.sensorBytes(), offset, rows.sensorLength(row))) {
+        out.put(rows.sensorBytes(), offset, rows.sensorLength(row));
+      } else {
+        byte[] cell = cell(rows.sensor(row));
+        out.put(cell, 0, cell.length);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      Times.write(out.put(','), rows.timeMillis()[row]);
+      Decimals.write(out.put(','), rows.latE7()[row], Decimals.DEGREE_SCALE);
+      Decimals.write(out.put(','), rows.lonE7()[row], Decimals.DEGREE_SCALE);
+      Decimals.write(out.put(','), rows.valueE6()[row], Decimals.VALUE_SCALE);
+      out.put('\n');
     }
-    return out.toByteArray();
+    return out.toBytes();
+  }
+
+  /** Whether a name starts with a letter or a digit and holds nothing that could need quotes. */
+  private static boolean isPlain(byte[] name, int offset, int length) {
+    boolean plain = length > 0 && (name[offset] < 0 || Character.isLetterOrDigit(name[offset]));
+    for (int at = offset; at < offset + length; at++) {
+      plain &= name[at] != ',' && name[at] != '"' && name[at] != '\r' && name[at] != '\n';
+    }
+    return plain;
+  }
+
+  private static byte[] cell(String sensor) {
+    var line = new StringWriter();
+    CsvWriter.builder()
+        .lineDelimiter(LineDelimiter.LF)
+        .bufferSize(0)
+        .build(line)
+        .writeRecord(SensorText.needsGuard(sensor) ? "'" + sensor : sensor);
+    return line.getBuffer()
+        .substring(0, line.getBuffer().length() - 1)
+        .getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -16,6 +16,8 @@ public final class Decimals {
   /** Larger magnitudes come out as this one. */
   static final long LIMIT = 1_000_000_000_000_000_000L;
 
+  static final int MAX_CHARS = 21;
+
   private static final int DIGITS = 18;
   private static final long[] TENS = new long[DIGITS + 1];
 
@@ -42,27 +44,33 @@ public final class Decimals {
     return scaled;
   }
 
-  /** A plain decimal with no exponent and no trailing zeros. */
+  /** A plain decimal with no exponent and no trailing zeros. The scale is 1 to 18. */
   public static String format(long scaled, int scale) {
-    long whole = scaled / TENS[scale];
-    long fraction = Math.abs(scaled % TENS[scale]);
-    if (fraction == 0) {
-      return Long.toString(whole);
-    }
-    var text = new StringBuilder(24).append(scaled < 0 && whole == 0 ? "-" : "").append(whole);
-    int point = text.length();
-    text.append(TENS[scale] + fraction).setCharAt(point, '.');
-    int end = text.length();
-    while (text.charAt(end - 1) == '0') {
-      end--;
-    }
-    return text.substring(0, end);
+    var text = new AsciiBuffer(MAX_CHARS);
+    write(text, scaled, scale);
+    return text.toString();
   }
 
   public static String format(BigInteger scaled, int scale) {
     return scaled.bitLength() < Long.SIZE
         ? format(scaled.longValue(), scale)
         : new BigDecimal(scaled, scale).stripTrailingZeros().toPlainString();
+  }
+
+  static void write(AsciiBuffer out, long scaled, int scale) {
+    if (scaled < 0) {
+      out.put('-');
+    }
+    long whole = Math.abs(scaled / TENS[scale]);
+    long fraction = Math.abs(scaled % TENS[scale]);
+    int width = 1;
+    while (width <= DIGITS && whole >= TENS[width]) {
+      width++;
+    }
+    out.digits(whole, width);
+    if (fraction != 0) {
+      out.put('.').digits(fraction, scale).dropTrailing('0');
+    }
   }
 
   /**

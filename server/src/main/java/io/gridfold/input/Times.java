@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Times {
   static final long NOT_A_TIME = Long.MIN_VALUE;
   static final long NO_ZONE = Long.MIN_VALUE + 1;
+  static final int MAX_CHARS = 30;
   static final long DAY_MILLIS = 86_400_000;
 
   private static final int DAYS_TO_1970 = 865_565;
@@ -39,20 +40,22 @@ public final class Times {
 
   /** In UTC with three decimals, as in {@code 2027-01-05T08:00:00.250Z}. */
   public static String format(long millis) {
-    int ofDay = (int) Math.floorMod(millis, DAY_MILLIS);
-    var text =
-        new StringBuilder(24).append(LocalDate.ofEpochDay(Math.floorDiv(millis, DAY_MILLIS)));
-    append(text, 'T', 100 + ofDay / 3_600_000);
-    append(text, ':', 100 + ofDay / 60_000 % 60);
-    append(text, ':', 100 + ofDay / 1000 % 60);
-    append(text, '.', 1000 + ofDay % 1000);
-    return text.append('Z').toString();
+    var text = new AsciiBuffer(MAX_CHARS);
+    write(text, millis);
+    return text.toString();
   }
 
-  /** The number's leading 1 holds its zeros in place, and gives way to the separator. */
-  private static void append(StringBuilder text, char separator, int padded) {
-    int at = text.length();
-    text.append(padded).setCharAt(at, separator);
+  static void write(AsciiBuffer out, long millis) {
+    LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(millis, DAY_MILLIS));
+    if (date.getYear() >= 0 && date.getYear() <= 9999) {
+      out.digits(date.getYear(), 4).put('-').digits(date.getMonthValue(), 2);
+      out.put('-').digits(date.getDayOfMonth(), 2);
+    } else {
+      date.toString().chars().forEach(c -> out.put((char) c));
+    }
+    long ofDay = Math.floorMod(millis, DAY_MILLIS);
+    out.put('T').digits(ofDay / 3_600_000, 2).put(':').digits(ofDay / 60_000 % 60, 2);
+    out.put(':').digits(ofDay / 1000 % 60, 2).put('.').digits(ofDay % 1000, 3).put('Z');
   }
 
   /**

@@ -131,7 +131,7 @@ class RoundTripTest {
     Arbitrary<String> sensors =
         Arbitraries.oneOf(
             Arbitraries.strings()
-                .withChars("'=+-@\t\r\n \",;#\\\0é\ufeff")
+                .withChars("a'=+-@\t\r\n \",;#\\\0é\ufeff")
                 .ofMinLength(1)
                 .ofMaxLength(5),
             Arbitraries.strings().withChars("'=").ofLength(64),
