@@ -82,7 +82,7 @@ public final class Heart {
 
   private void beat() {
     Holdings holdings = Holdings.of(context, tiles);
-    behind = !holdings.behind().isEmpty();
+    behind = !holdings.behind().isEmpty() || holdings.strained();
     caughtUp = caughtUp || (holdings.caughtUp() && othersCaughtUp.getAsBoolean());
     List<Holdings.Load> loads = null;
     if (context.nowNanos() - loadsSentAtNanos

@@ -63,7 +63,9 @@ final class Reports {
     known.heardAtNanos = watchedNanos;
     known.lacking = new HashSet<>(beat.holdings().lacking());
     known.behind = new LinkedHashSet<>(beat.holdings().behind());
-    withBehind.compute(beat.node(), (_, _) -> known.behind.isEmpty() ? null : known);
+    withBehind.compute(
+        beat.node(),
+        (_, _) -> known.behind.isEmpty() && !beat.holdings().strained() ? null : known);
     if (beat.loads() != null) {
       known.activity = activity(known, beat.loads());
       known.loadsAtNanos = context.nowNanos();
@@ -107,12 +109,22 @@ final class Reports {
     return holds(node, tile) && !known(node).behind.contains(tile.id());
   }
 
-  /** Whether most replicas of some serving tile have just said that they cannot keep up. */
+  /**
+   * Whether chunks should wait: most replicas of some serving tile have just said that they cannot
+   * keep up. A single strained node gets three ticks in four, so that it can slow writes but never
+   * stop them.
+   */
   boolean isOverrun() {
     var behind = new HashMap<Integer, Integer>();
     for (var entry : withBehind.entrySet()) {
       if (watchedNanos - entry.getValue().heardAtNanos > 3 * Controller.TICK_NANOS) {
         continue;
+      }
+      if (entry.getValue().beat instanceof Heartbeat beat
+          && beat.ready()
+          && beat.holdings().strained()
+          && watchedNanos / Controller.TICK_NANOS % 4 != 0) {
+        return true;
       }
       for (int id : entry.getValue().behind) {
         if (context.map().tile(id) instanceof Tile tile

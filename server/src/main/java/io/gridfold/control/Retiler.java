@@ -30,11 +30,13 @@ final class Retiler implements Policy {
   private static final double UNEVEN = 1.9;
   private static final double WORTHWHILE = 1.4;
   private static final int TOO_FINE = 4;
+  private static final int PATIENT_LOOKS = 60;
 
   private final Context context;
   private final Reports reports;
   private final Traffic traffic;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
+  private final Map<Integer, Integer> looksTooFine = new HashMap<>();
 
   Retiler(Context context, Reports reports, Traffic traffic) {
     this.context = context;
@@ -45,6 +47,7 @@ final class Retiler implements Policy {
   @Override
   public void plan(Draft draft) {
     nextLookNanos.values().removeIf(at -> context.nowNanos() - at >= 0);
+    looksTooFine.keySet().retainAll(traffic.datasets());
     for (int dataset : traffic.datasets()) {
       if (draft.map.dataset(dataset) != null && !nextLookNanos.containsKey(dataset)) {
         boolean busy = look(draft, dataset);
@@ -91,7 +94,13 @@ final class Retiler implements Policy {
     boolean uneven =
         points.size() >= 8 * count && heaviest > UNEVEN * LayerDrawing.weight(points) / count;
     boolean large = rows.getMax() > context.tuning().tileMaxRows();
-    boolean fine = traffic.isSettled() && layer.size() > TOO_FINE * count;
+    // A lull is no reason to coarsen a layer, so it must have been too fine for a while.
+    int fineLooks =
+        layer.size() > TOO_FINE * count ? looksTooFine.merge(dataset, 1, Integer::sum) : 0;
+    if (fineLooks == 0) {
+      looksTooFine.remove(dataset);
+    }
+    boolean fine = fineLooks > PATIENT_LOOKS;
     if (!uneven && !large && !fine) {
       return false;
     }
@@ -168,14 +177,14 @@ final class Retiler implements Policy {
     return byTile;
   }
 
-  /** Makes a tile's points heavier by the time that its queries take, up to double. */
+  /** Makes a tile's points heavier by the time that its queries take, by up to half. */
   private List<Point> weighQueries(Shape shape, List<Point> points) {
     double writeCores =
         LayerDrawing.weight(points)
             / context.tuning().tileRowsPerSecond()
             * Placement.CORES_PER_TILE
             * Placement.COPIES;
-    double factor = 1 + Math.min(1, reports.activity(tile(shape)).queryCores() / writeCores / 4);
+    double factor = 1 + Math.min(0.5, reports.activity(tile(shape)).queryCores() / writeCores / 8);
     return points.stream()
         .map(point ->
             new Point(point.lonE7(), point.latE7(), point.timeMillis(), point.weight() * factor))

@@ -41,10 +41,14 @@ final class Dispatcher {
 
   private final Pacer sweeper;
 
+  /** When a batch was last committed promptly. */
+  private long committedAtNanos;
+
   /** {@code onCommitted} gets each batch and its cut, once the view has that cut. */
   Dispatcher(Context context, BiConsumer<Batch, Long> onCommitted) {
     this.context = context;
     this.onCommitted = onCommitted;
+    committedAtNanos = context.nowNanos();
     sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
   }
 
@@ -63,6 +67,9 @@ final class Dispatcher {
     }
     if (appended.cut() > 0) {
       flights.remove(appended.batch());
+      if (context.nowNanos() - flight.sentAtNanos < PATIENCE_NANOS / 2) {
+        committedAtNanos = context.nowNanos();
+      }
       context
           .ledger()
           .feed()
@@ -99,14 +106,14 @@ final class Dispatcher {
         .values()
         .removeIf(flight -> flight.batch.all().allMatch(write -> write.done().isDone()));
     flights.forEach((id, flight) -> {
-      if (isStuck(flight, now)) {
+      if (isStuck(id, flight, now)) {
         send(id, flight);
       }
       sweeper.later();
     });
   }
 
-  private boolean isStuck(Flight flight, long now) {
+  private boolean isStuck(long id, Flight flight, long now) {
     StreamInfo stream = flight.stream;
     if (stream == null) {
       return true;
@@ -116,7 +123,14 @@ final class Dispatcher {
       return false;
     }
     if (waited > flight.patienceNanos) {
+      boolean first = flight.patienceNanos == PATIENCE_NANOS;
       flight.patienceNanos *= 2;
+      if (first && now - committedAtNanos > PROBE_NANOS) {
+        // No prefix is getting through, so another would only add to the load. The batch may have
+        // been lost on its way, and its writer ignores it if not.
+        context.peers().send(stream.writer(), flight.batch.append(id, stream.id()));
+        return false;
+      }
       slowUntilNanos.put(stream.id(), now + PATIENCE_NANOS);
       return true;
     }

@@ -65,6 +65,9 @@ final class StreamWriter {
 
   void append(NodeId gateway, Append append) {
     var sender = new Sender(gateway, append.batch());
+    if (uncommitted.values().stream().anyMatch(chunk -> chunk.senders.contains(sender))) {
+      return;
+    }
     if (heldBytes > context.tuning().memoryBytes() / 16) {
       answer(sender, 0);
     } else if (queued.putIfAbsent(sender, append) == null) {

@@ -2,6 +2,7 @@ package io.gridfold.merge;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.Chunk;
+import io.gridfold.intake.IntakeLog;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
@@ -27,6 +28,7 @@ import java.util.stream.Collectors;
  */
 public final class MergeWorker {
   private final Context context;
+  private final IntakeLog log;
   private final Set<ChunkKey> slicing = new HashSet<>();
   private final LongConsumer chunksCounter;
   private long slicingBytes;
@@ -34,7 +36,8 @@ public final class MergeWorker {
   private Set<Integer> ownTiles = Set.of();
   private long ownTilesAt;
 
-  public MergeWorker(Context context) {
+  public MergeWorker(Context context, IntakeLog log) {
+    this.log = log;
     this.context = context;
     pausedUntilNanos = context.nowNanos();
     chunksCounter =
@@ -52,6 +55,11 @@ public final class MergeWorker {
   /** Whether this node's slices of the chunk are on their way. */
   public boolean isSlicing(ChunkKey key) {
     return slicing.contains(key);
+  }
+
+  /** Whether this node's own share of the buffer has the chunk. */
+  public boolean holds(ChunkKey key) {
+    return log.has(key);
   }
 
   public void onChunk(ChunkKey key, Chunk chunk) {

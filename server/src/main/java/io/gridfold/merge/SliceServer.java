@@ -13,8 +13,11 @@ import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
@@ -23,8 +26,11 @@ import java.util.stream.Collectors;
 public final class SliceServer {
   private static final byte[] NO_ROWS = RowsCodec.encode(Rows.NONE);
 
+  private record Job(NodeId from, ChunkKey first, List<Shape> shapes) {}
+
   private final Context context;
   private final IntakeLog log;
+  private final Set<Job> running = ConcurrentHashMap.newKeySet();
 
   public SliceServer(Context context, IntakeLog log) {
     this.context = context;
@@ -32,6 +38,11 @@ public final class SliceServer {
   }
 
   public void onPull(NodeId from, Pull pull) {
+    // A puller that has lost patience asks again, which must not make a busy node busier.
+    var job = new Job(from, pull.chunks().getFirst(), pull.shapes());
+    if (!running.add(job)) {
+      return;
+    }
     var reader = log.reader(pull.chunks());
     context
         .env()
@@ -55,6 +66,7 @@ public final class SliceServer {
             context.peers().send(from, new Slices(0, slices));
           }
           context.peers().send(from, new Pulled(pull.call(), chunks.size()));
+          running.remove(job);
         });
   }
 }

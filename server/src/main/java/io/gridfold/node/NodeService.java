@@ -99,10 +99,7 @@ final class NodeService implements Service {
         onLoop((node, _) -> {
           switch (stage) {
             case SLICE -> node.roles.worker.pause(duration.toNanos());
-            case FOLD -> {
-              node.roles.stores.pauseFolding(true);
-              env.loop().schedule(duration.toNanos(), () -> node.roles.stores.pauseFolding(false));
-            }
+            case FOLD -> node.roles.tiles.pauseFolding(duration.toNanos());
           }
         });
   }

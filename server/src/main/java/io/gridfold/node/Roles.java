@@ -35,7 +35,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Roles {
   final IntakeLog log;
-  final Stores stores;
+  final Tiles tiles;
   final MergeWorker worker;
   final Wishes wishes;
   final WriteGateway writes;
@@ -45,7 +45,7 @@ final class Roles {
   private final IntakeReplica intake;
   private final StreamWriters writers;
   private final SliceServer slices;
-  private final Tiles tiles;
+
   private final ReadServer reads;
   private final CopyServer copies;
 
@@ -55,14 +55,14 @@ final class Roles {
   Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
     var sampler = new TrafficSampler(context);
     log = new IntakeLog(context);
-    stores = Stores.of(context.env(), settings);
-    worker = new MergeWorker(context);
+
+    worker = new MergeWorker(context, log);
     intake = new IntakeReplica(context, log, worker::onChunk);
     writers = new StreamWriters(context);
     slices = new SliceServer(context, log);
     wishes = new Wishes(context.loop(), context.peers(), context.ledger());
     writes = new WriteGateway(context, wishes, sampler);
-    tiles = new Tiles(context, stores, worker, this::export);
+    tiles = new Tiles(context, Stores.of(context.env(), settings), worker, this::export);
     reads = new ReadServer(context, tiles);
     copies = new CopyServer(context, tiles);
     queries = new QueryGateway(context, tiles);

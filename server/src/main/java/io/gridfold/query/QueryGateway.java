@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * again at a newer cut if it gets stuck, until its time is up. Owned by the main loop.
  */
 public final class QueryGateway {
+  private static final int MAX_READS = 4_096;
   private static final long RESTART_NANOS = 10 * Tuning.MILLIS;
 
   private static final class Reading {
@@ -109,8 +110,11 @@ public final class QueryGateway {
 
   private void admit(Question question) {
     var reading = new Reading(question, context.nowNanos() + Tuning.REQUEST_NANOS);
-    if (!readings.isEmpty()
-        && admittedBytes + reading.bytes > context.tuning().memoryBytes() / 16) {
+    boolean full =
+        readings.size() >= MAX_READS
+            || admittedBytes + reading.bytes > context.tuning().memoryBytes() / 16;
+    // Opening a scan is cheap, and hand-overs must go on under overload.
+    if (full && !readings.isEmpty() && !question.parts().isEmpty()) {
       question
           .future()
           .completeExceptionally(

@@ -1,9 +1,11 @@
 package io.gridfold.query;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
+import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.TileMessage.EndRead;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
@@ -21,7 +23,7 @@ import java.util.Set;
  */
 final class Scatter {
   /** A replica that answers probes but not the read is passed over after this long. */
-  private static final long LOST_NANOS = 400 * Tuning.MILLIS;
+  private static final long LOST_NANOS = 700 * Tuning.MILLIS;
 
   /** Where a read stands. */
   enum State {
@@ -84,9 +86,16 @@ final class Scatter {
           question.onShare(pending.share, from, result.totals());
         }
         case OUTDATED -> stuck = true;
+        case OVERLOADED ->
+            question
+                .future()
+                .completeExceptionally(
+                    new Refusal(
+                        Refusal.Reason.OVERLOADED,
+                        "node " + from + " has more queries than it can answer"));
         case ABSENT, BEHIND -> {
           chooser.avoid(from, pending.share.tile());
-          if (result.outcome() == io.gridfold.tile.TileMessage.Outcome.ABSENT) {
+          if (result.outcome() == TileMessage.Outcome.ABSENT) {
             pending.absent.add(from);
           }
           if (from.equals(pending.asked.getLast()) || pending.absent.containsAll(pending.asked)) {

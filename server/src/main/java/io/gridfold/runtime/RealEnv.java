@@ -23,8 +23,8 @@ import java.util.function.LongConsumer;
 
 /** Builds the outside world of a node process. Its threads run until the process ends. */
 public final class RealEnv {
-  private static final int HEAVY_NICE = 5;
-  private static final int BACKGROUND_NICE = 10;
+  private static final int HEAVY_NICE = 4;
+  private static final int BACKGROUND_NICE = 5;
   private static final long SAMPLE_NANOS = 250 * MILLIS;
 
   /** A file's mapping, and with it a deleted file's room, is freed only by a collection. */

@@ -4,6 +4,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import io.gridfold.tile.TileMessage.Outcome;
@@ -11,11 +12,9 @@ import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 
 /**
@@ -24,81 +23,104 @@ import java.util.function.LongConsumer;
  */
 final class Aggregator {
   private static final int SMALL_BUCKETS = 256;
-  private static final long SMALL_NANOS = 8 * Tuning.MILLIS;
+  private static final long SMALL_NANOS = 10 * Tuning.MILLIS;
 
   private final Context context;
+  private final Tiles tiles;
+  private final QueryQueue queue;
   private final LongConsumer timer;
+  private final LongConsumer turnedAwayCounter;
 
   /**
-   * The large reads that are running, by id. Ids are random enough that nodes do not share them.
+   * The jobs that may be cancelled, by read. Ids are random enough that nodes do not share them.
    */
-  private final Map<Long, AtomicBoolean> cancelled = new ConcurrentHashMap<>();
+  private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
 
-  Aggregator(Context context) {
+  Aggregator(Context context, Tiles tiles) {
     this.context = context;
+    this.tiles = tiles;
+    queue = new QueryQueue(context.env());
     timer =
         context
             .env()
             .meters()
             .timer("gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
+    turnedAwayCounter =
+        context
+            .env()
+            .meters()
+            .counter(
+                "gridfold_queries_turned_away_total", "Queries that waited too long for a core.");
   }
 
+  /** Called on the main loop. */
   void start(NodeId from, Read read, List<Pinned> shares) {
-    var job = new Job(from, read, shares.iterator(), context.nowNanos() + Tuning.REQUEST_NANOS);
+    var job = new Job(from, read, shares, context.nowNanos() + Tuning.REQUEST_NANOS);
+    jobs.put(read.read(), job);
     if (read.parts().getFirst().count() > SMALL_BUCKETS) {
-      job.goOnAsLarge();
+      context.env().heavy().execute(job::runLarge);
     } else {
-      context.env().foreground().execute(job::runSmall);
+      // Queries get slower the longer merging is starved, so a strained node leaves it the cores.
+      int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
+      queue.add(job, tiles.isStrained() ? Math.ceilDiv(cores, 4) : cores);
     }
   }
 
   void cancel(long read) {
-    AtomicBoolean flag = cancelled.get(read);
-    if (flag != null) {
-      flag.set(true);
+    if (jobs.remove(read) instanceof Job job) {
+      job.cancelled = true;
     }
   }
 
-  private final class Job {
+  private final class Job implements QueryQueue.Query {
     private final NodeId from;
     private final Read read;
-    private final Iterator<Pinned> shares;
+    private final List<Pinned> shares;
     private final long deadlineNanos;
+    private int next;
+    private volatile boolean cancelled;
 
-    Job(NodeId from, Read read, Iterator<Pinned> shares, long deadlineNanos) {
+    Job(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
       this.from = from;
       this.read = read;
       this.shares = shares;
       this.deadlineNanos = deadlineNanos;
     }
 
-    void runSmall() {
+    @Override
+    public void run() {
       long startedAtNanos = context.nowNanos();
-      if (startedAtNanos - deadlineNanos > 0) {
-        return;
+      var results = new ArrayList<Result>(shares.size());
+      while (hasMore() && context.nowNanos() - startedAtNanos < SMALL_NANOS) {
+        results.add(compute(shares.get(next++)));
       }
-      var results = new ArrayList<Result>();
-      do {
-        results.add(compute(shares.next()));
-      } while (shares.hasNext() && context.nowNanos() - startedAtNanos < SMALL_NANOS);
-      context.peers().send(from, new Results(read.read(), results));
-      if (shares.hasNext()) {
-        goOnAsLarge();
-      }
+      reply(results);
     }
 
-    void goOnAsLarge() {
-      AtomicBoolean flag = cancelled.computeIfAbsent(read.read(), _ -> new AtomicBoolean());
-      context.env().heavy().execute(() -> runLarge(flag));
+    @Override
+    public void turnAway() {
+      turnedAwayCounter.accept(1);
+      next = shares.size();
+      reply(List.of(Result.of(shares.getFirst().share(), Outcome.OVERLOADED)));
     }
 
-    private void runLarge(AtomicBoolean flag) {
-      if (flag.get() || !shares.hasNext() || context.nowNanos() - deadlineNanos > 0) {
-        cancelled.remove(read.read());
-        return;
+    void runLarge() {
+      reply(hasMore() ? List.of(compute(shares.get(next++))) : List.of());
+    }
+
+    private boolean hasMore() {
+      return next < shares.size() && !cancelled && context.nowNanos() - deadlineNanos < 0;
+    }
+
+    private void reply(List<Result> results) {
+      if (!results.isEmpty()) {
+        context.peers().send(from, new Results(read.read(), results));
       }
-      context.peers().send(from, new Results(read.read(), List.of(compute(shares.next()))));
-      context.env().heavy().execute(() -> runLarge(flag));
+      if (hasMore()) {
+        context.env().heavy().execute(this::runLarge);
+      } else {
+        jobs.remove(read.read(), this);
+      }
     }
 
     private Result compute(Pinned pinned) {

@@ -5,6 +5,7 @@ import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Buffers;
 import io.gridfold.ledger.Context;
+import io.gridfold.store.TileStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ final class Checkpointer {
   private final LongConsumer timer;
   private final LongConsumer memoryGauge;
   private long memoryBytes;
+  private long unfoldedRows;
   private long retryAtNanos;
   private int scrubTurn;
 
@@ -48,7 +50,13 @@ final class Checkpointer {
   }
 
   boolean hasRoom() {
-    return memoryBytes < context.tuning().memoryBytes() * 2 / 5;
+    return memoryBytes < context.tuning().memoryBytes() * 3 / 10;
+  }
+
+  /** Whether folding or sealing has fallen well behind the rows that arrive. */
+  boolean isBehind() {
+    return memoryBytes > context.tuning().memoryBytes() / 4
+        || unfoldedRows > context.tuning().memoryBytes() / 2_048;
   }
 
   void tick() {
@@ -63,9 +71,12 @@ final class Checkpointer {
     record Dirty(Replica replica, long bytes, long nanos) {}
     var dirty = new ArrayList<Dirty>();
     memoryBytes = 0;
+    unfoldedRows = 0;
     for (Replica replica : tiles.all()) {
       if (replica.follower instanceof Follower follower && follower.dirtyNanos() > 0) {
-        long bytes = follower.store.size().memoryBytes();
+        TileStore.Size size = follower.store.size();
+        long bytes = size.memoryBytes();
+        unfoldedRows += size.unfoldedRows();
         memoryBytes += bytes;
         if (!running.contains(replica.id())) {
           dirty.add(new Dirty(replica, bytes, follower.dirtyNanos()));
@@ -84,7 +95,7 @@ final class Checkpointer {
     // Tiles that are born together drift apart, because each falls due at an age of its own.
     long dueNanos =
         tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
-    if (memoryBytes > tuning.memoryBytes() / 4) {
+    if (memoryBytes > tuning.memoryBytes() / 5) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
     } else if (oldest.nanos > dueNanos) {
       start(oldest.replica);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * store.
  */
 final class Follower {
+  /** A tail that fills more slowly than this is folded as it is. */
+  private static final long FOLD_NANOS = 250 * Tuning.MILLIS;
+
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
 
   /** What a follower needs from the node's set of tiles. */
@@ -50,6 +53,7 @@ final class Follower {
   private long durableCut;
   private long cleanThrough;
   private long dirtySinceNanos;
+  private long foldAskedAtNanos;
 
   /** Takes a store that durably holds exactly the tile's rows at {@code baseCut}. */
   Follower(
@@ -64,6 +68,7 @@ final class Follower {
     this.onDamage = onDamage;
     mergeLag = new MergeLag(host.lagTimer());
     joinedAtCut = context.view().cut();
+    foldAskedAtNanos = context.nowNanos();
     lastTouch = baseCut;
     durableCut = baseCut;
     versions.add(baseCut, store.current(), context.nowNanos());
@@ -152,6 +157,10 @@ final class Follower {
     rearrange();
     if (mergeLag.nanos(now) > 0) {
       mergeLag.settle(store.size().unfoldedRows(), now);
+    }
+    if (mergeLag.nanos(now) > FOLD_NANOS && now - foldAskedAtNanos > FOLD_NANOS) {
+      foldAskedAtNanos = now;
+      store.foldTail();
     }
     apply();
   }

@@ -14,12 +14,14 @@ import java.util.List;
  * @param lacking the tiles that it could not rebuild from its files and the buffer
  * @param behind the tiles that it holds, but whose cuts it applies late
  * @param caughtUp whether every tile that queries may ask it for has drawn level with the cuts
+ * @param strained whether merging cannot keep up with the writers
  */
 public record Holdings(
     long durableThrough,
     List<Integer> lacking,
     List<Integer> behind,
     boolean caughtUp,
+    boolean strained,
     long mergeLagNanos) {
   private static final long BEHIND_NANOS = 120 * Tuning.MILLIS;
 
@@ -55,7 +57,7 @@ public record Holdings(
         lagNanos = Math.max(lagNanos, follower == null ? 0 : follower.mergeLagNanos());
       }
     }
-    return new Holdings(durableThrough, lacking, behind, caughtUp, lagNanos);
+    return new Holdings(durableThrough, lacking, behind, caughtUp, tiles.wantsRelief(), lagNanos);
   }
 
   public static List<Load> loads(Tiles tiles) {

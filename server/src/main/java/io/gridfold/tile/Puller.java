@@ -99,7 +99,7 @@ final class Puller {
     var shapes =
         shapesByIndex.values().stream().limit(MAX_CHUNKS).flatMap(List::stream).distinct().toList();
     int own = stream.replicas().indexOf(context.self());
-    int failed = failures.getOrDefault(lane.stream, 0);
+    int failed = worker.holds(chunks.getFirst()) ? 0 : failures.getOrDefault(lane.stream, 0);
     NodeId source =
         context
             .bestFirst(

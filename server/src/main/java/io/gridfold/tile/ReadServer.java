@@ -12,8 +12,11 @@ import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.Share;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Answers reads of this node's replicas. A read waits until its tiles have reached its cut, and
@@ -37,7 +40,8 @@ public final class ReadServer {
   private final Tiles tiles;
   private final Scans scans;
   private final Aggregator aggregator;
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final Set<Waiting> waiting = new LinkedHashSet<>();
+  private final Map<Long, Waiting> waitingByRead = new HashMap<>();
   private final Pacer releaser;
   private final Pacer sweeper;
 
@@ -45,8 +49,8 @@ public final class ReadServer {
     this.context = context;
     this.tiles = tiles;
     scans = new Scans(context);
-    aggregator = new Aggregator(context);
-    releaser = new Pacer(context.loop(), () -> 0, this::release);
+    aggregator = new Aggregator(context, tiles);
+    releaser = new Pacer(context.loop(), () -> waiting.size() * 2_000L, this::release);
     sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 2, this::sweep);
     tiles.onProgress(() -> {
       if (!waiting.isEmpty()) {
@@ -57,14 +61,16 @@ public final class ReadServer {
 
   public void onRead(NodeId from, Read read) {
     if (!serve(from, read)) {
-      waiting.add(new Waiting(from, read, context.nowNanos()));
+      var one = new Waiting(from, read, context.nowNanos());
+      waiting.add(one);
+      waitingByRead.put(read.read(), one);
       context.ledger().feed().await(read.cut(), from, releaser::soon);
       sweeper.later();
     }
   }
 
   public void onEnd(NodeId from, long read) {
-    waiting.removeIf(one -> one.read.read() == read && one.from.equals(from));
+    waiting.remove(waitingByRead.remove(read));
     scans.end(from, read);
     aggregator.cancel(read);
   }
@@ -84,6 +90,7 @@ public final class ReadServer {
   private void sweep() {
     release();
     waiting.removeIf(one -> context.nowNanos() - one.sinceNanos > Tuning.REQUEST_NANOS);
+    waitingByRead.values().retainAll(waiting);
     for (Waiting one : waiting) {
       sweeper.later();
       if (!one.saidBehind && context.nowNanos() - one.sinceNanos > Peers.PATIENCE_NANOS) {

@@ -28,7 +28,9 @@ public sealed interface TileMessage extends Message {
     /** It no longer has that cut or that box. Start again at a newer cut. */
     OUTDATED,
     /** It is still catching up with the cut, and will answer when it has. */
-    BEHIND
+    BEHIND,
+    /** The read waited too long for a core. */
+    OVERLOADED
   }
 
   /** A share's outcome, and when it is done, its packed {@link Totals}. */

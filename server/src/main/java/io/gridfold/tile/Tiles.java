@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Tiles {
   private static final Logger LOG = LoggerFactory.getLogger(Tiles.class);
+  private static final long STRAINED_NANOS = 500 * Tuning.MILLIS;
   private static final long TICK_NANOS = 100 * Tuning.MILLIS;
 
   private final Context context;
@@ -42,12 +43,16 @@ public final class Tiles {
   private final Acquirer acquirer;
   private final Follower.Host host;
   private final LongConsumer damageCounter;
+  private final Stores stores;
+  private boolean strained;
+  private boolean foldingPaused;
   private long seenCut;
   private long seenMapCut;
   private long heldSliceBytes;
 
   public Tiles(Context context, Stores stores, MergeWorker worker, RowSource rowSource) {
     this.context = context;
+    this.stores = stores;
     puller = new Puller(context, this, worker);
     checkpointer = new Checkpointer(context, this);
     acquirer = new Acquirer(context, this, stores, rowSource);
@@ -159,6 +164,27 @@ public final class Tiles {
   /** Whether this node holds the tile and would answer for a fresh cut at once. */
   public boolean isCurrent(int tile) {
     return follower(tile) instanceof Follower follower && follower.isCurrent();
+  }
+
+  /** Whether merging on this node cannot keep up. */
+  boolean isStrained() {
+    return strained;
+  }
+
+  /** Whether it also wants writers slowed down, which a drill's backlog is no reason for. */
+  boolean wantsRelief() {
+    return strained && !foldingPaused;
+  }
+
+  /** For drills: new rows stay in the tails for a while. */
+  public void pauseFolding(long nanos) {
+    setFoldingPaused(true);
+    context.loop().schedule(nanos, () -> setFoldingPaused(false));
+  }
+
+  private void setFoldingPaused(boolean paused) {
+    foldingPaused = paused;
+    stores.pauseFolding(paused);
   }
 
   void onProgress(Runnable listener) {
@@ -291,9 +317,12 @@ public final class Tiles {
   private void tick() {
     heldSliceBytes = 0;
     checkpointer.tick();
+    strained = checkpointer.isBehind();
     for (Replica replica : replicas.values()) {
       if (replica.follower != null) {
         replica.follower.tick();
+        strained |=
+            replica.follower.hasCaughtUp() && replica.follower.behindNanos() > STRAINED_NANOS;
         heldSliceBytes += replica.follower.backlog.heldBytes();
       }
     }
