@@ -46,8 +46,10 @@ record Probe(Box box, long fromMs, long toMs, Summary got, Tally settled) {
                 line(box.southE7(), box.northE7(), row, query.rows()),
                 line(box.westE7(), box.eastE7(), col + 1, query.cols()) - 1,
                 line(box.southE7(), box.northE7(), row + 1, query.rows()) - 1);
-        probes.add(
-            new Probe(inner, Math.max(query.fromMs(), horizonMs), query.toMs(), got, new Tally()));
+        // A cell narrower than one unit holds nothing. Its edges are reversed, but it crosses
+        // nothing.
+        long toMs = inner.crosses() ? 0 : query.toMs();
+        probes.add(new Probe(inner, Math.max(query.fromMs(), horizonMs), toMs, got, new Tally()));
       }
     }
     return probes;

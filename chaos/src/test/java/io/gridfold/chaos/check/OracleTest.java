@@ -99,6 +99,16 @@ class OracleTest {
   }
 
   @Test
+  void aGridCellNarrowerThanOneUnitIsEmpty() {
+    Batch batch = story.write(200, 1);
+    Box sliver = new Box(DEGREE - 1, 0, DEGREE, 80 * DEGREE);
+    Query grid = Query.of(Kind.GRID, DATASET, sliver, 0, Query.OPEN).grid(5, 1);
+    Part beacon = new Part(0, Query.OPEN, 4, Story.summary(story.rows(batch).subList(0, 1), false));
+    story.events.add(new Event.Read(story.call(200, 1), grid, List.of(beacon), List.of()));
+    assertEquals(Set.of(), story.broken());
+  }
+
+  @Test
   void refusesARecordOfAnotherFormat(@TempDir Path dir) throws IOException {
     Path file = dir.resolve("record.jsonl.gz");
     try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
