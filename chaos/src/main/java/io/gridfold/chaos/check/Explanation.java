@@ -20,6 +20,10 @@ final class Explanation {
   private final BitSet chosen = new BitSet();
   private final BitSet inEvery = new BitSet();
   private final BitSet inSome = new BitSet();
+
+  /** What the chosen batches leave of the sums, all added up modulo 2^64: a quick first test. */
+  private long missingSum;
+
   private boolean found;
   private int steps;
 
@@ -33,6 +37,7 @@ final class Explanation {
     available = new long[doubtful.size() + 1][probes.size()];
     for (int p = 0; p < probes.size(); p++) {
       missing[p] = probes.get(p).got().count() - certain[p].count();
+      missingSum += probes.get(p).got().sumE6().longValue() - certain[p].wrappedSum();
       for (int d = doubtful.size() - 1; d >= 0; d--) {
         available[d][p] = available[d + 1][p] + doubtful.get(d)[p].count();
       }
@@ -68,7 +73,7 @@ final class Explanation {
       }
     }
     if (next == doubtful.size()) {
-      if (matches()) {
+      if (missingSum == 0 && matches()) {
         found = true;
         inEvery.and(chosen);
         inSome.or(chosen);
@@ -84,8 +89,9 @@ final class Explanation {
   private void choose(int batch, boolean present) {
     chosen.set(batch, present);
     for (int p = 0; p < missing.length; p++) {
-      long count = doubtful.get(batch)[p].count();
-      missing[p] += present ? -count : count;
+      Tally share = doubtful.get(batch)[p];
+      missing[p] += present ? -share.count() : share.count();
+      missingSum += present ? -share.wrappedSum() : share.wrappedSum();
     }
   }
 

@@ -39,6 +39,11 @@ public final class Tally {
     return count;
   }
 
+  /** The sum's lowest 64 bits. */
+  public long wrappedSum() {
+    return (sumHigh << 32) + sumLow;
+  }
+
   public Summary summary(boolean withFingerprint) {
     if (count == 0) {
       return Summary.EMPTY;

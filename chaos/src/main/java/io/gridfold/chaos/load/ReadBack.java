@@ -14,10 +14,22 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
 /** The end of a run: exports every reading, from the cluster or from a restored backup. */
-record ReadBack(Readers readers, History history) {
+final class ReadBack {
   private static final Duration LIMIT = Duration.ofMinutes(1);
   private static final long PIECE_MS = 10_000;
   private static final int AT_ONCE = 6;
+
+  private final Readers readers;
+  private final History history;
+  private final Promise promise;
+  private volatile boolean failed;
+
+  /** If something cannot be read, {@code promise} is broken and the rest is not tried. */
+  ReadBack(Readers readers, History history, Promise promise) {
+    this.readers = readers;
+    this.history = history;
+    this.promise = promise;
+  }
 
   /** Also has every node add all the readings up. */
   void fromCluster(Targets targets, List<String> datasets) {
@@ -73,8 +85,9 @@ record ReadBack(Readers readers, History history) {
   }
 
   private void insist(String what, BooleanSupplier attempt) {
-    if (!Pause.until(LIMIT, attempt)) {
-      history.incident(Promise.SAVED_DATA_IS_NEVER_LOST, "could not read back " + what);
+    if (!failed && !Pause.until(LIMIT, attempt)) {
+      failed = true;
+      history.incident(promise, "could not read back " + what);
     }
   }
 }

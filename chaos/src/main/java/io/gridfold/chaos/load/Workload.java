@@ -110,14 +110,16 @@ public final class Workload {
 
   /** Reads every dataset back in full. Call it after {@link #stop}, once the faults are over. */
   public void readBack() {
-    new ReadBack(readers, history).fromCluster(targets, writers.datasets());
+    new ReadBack(readers, history, Promise.SAVED_DATA_IS_NEVER_LOST)
+        .fromCluster(targets, writers.datasets());
   }
 
   /** Reads a restored backup in full, but for the dataset whose retention goes on dropping rows. */
   public void readRestored(Target restored, Call backup) {
     List<String> datasets =
         writers.datasets().stream().filter(name -> !name.equals(RETAINED)).toList();
-    new ReadBack(readers, history).fromBackup(restored, backup, datasets);
+    new ReadBack(readers, history, Promise.BACKUPS_HOLD_ONE_CUT)
+        .fromBackup(restored, backup, datasets);
   }
 
   private String doomed() {

@@ -26,11 +26,11 @@ final class Links implements Closeable {
   void add(int from, int to, int port, int targetPort) throws IOException {
     var listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
     open.add(listener);
-    Thread.startVirtualThread(() -> {
+    spawn(() -> {
       try {
         while (true) {
           Socket caller = listener.accept();
-          Thread.startVirtualThread(() -> connect(caller, new Way(from, to), targetPort));
+          spawn(() -> connect(caller, new Way(from, to), targetPort));
         }
       } catch (IOException _) {
         open.remove(listener);
@@ -52,12 +52,17 @@ final class Links implements Closeable {
     blocked.clear();
   }
 
+  /** Virtual threads would queue behind the clients' work, and delay the nodes' messages. */
+  private static void spawn(Runnable task) {
+    Thread.ofPlatform().daemon().start(task);
+  }
+
   private void connect(Socket caller, Way way, int targetPort) {
     open.add(caller);
     try {
       var callee = new Socket(InetAddress.getLoopbackAddress(), targetPort);
       open.add(callee);
-      Thread.startVirtualThread(() -> pump(callee, caller, new Way(way.to, way.from)));
+      spawn(() -> pump(callee, caller, new Way(way.to, way.from)));
       pump(caller, callee, way);
     } catch (IOException _) {
       discard(caller);

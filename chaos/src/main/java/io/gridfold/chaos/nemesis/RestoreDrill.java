@@ -35,6 +35,7 @@ public record RestoreDrill(Path launcher, int port, String memory, Api api, Hist
     var node =
         new NodeProcess(
             0, target, new Folder(dir, dir), command, dir.resolveSibling("spare.log"), history);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::kill));
     try {
       node.start();
       Pause.until(Stage.HEAL_LIMIT, () -> api.isReady(target));
