@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link Gridfold}. One thread uses it. */
@@ -43,7 +44,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** How long a query waits before it asks a second node too. The default is 50 ms. */
+  /**
+   * How long a query waits before it asks a second node too: 50 ms by default, and up to three
+   * times that while queries are slow.
+   */
   public ClientBuilder hedgeAfter(Duration delay) {
     hedgeAfter = delay;
     return this;
@@ -62,6 +66,9 @@ public final class ClientBuilder {
   }
 
   public Gridfold build() {
+    if (urls.stream().allMatch(url -> url.getScheme().equals("http"))) {
+      http.sslContext(Trust.unused()).sslParameters(new SSLParameters());
+    }
     return new Gridfold(
         new Caller(
             new Transport(http.build(), token),

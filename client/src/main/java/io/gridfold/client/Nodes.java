@@ -15,11 +15,10 @@ final class Nodes {
 
   private final List<URI> urls;
   private final Map<URI, Long> avoidedSinceNanos = new ConcurrentHashMap<>();
-  private final AtomicInteger turn;
+  private final AtomicInteger turn = new AtomicInteger();
 
   Nodes(List<URI> urls) {
     this.urls = urls;
-    turn = new AtomicInteger();
   }
 
   /** Every node, in the order to try them. */

@@ -6,7 +6,6 @@ import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -33,7 +32,7 @@ final class Round {
   private final Transport transport;
   private final Nodes nodes;
   private final Transport.Request request;
-  private final @Nullable Duration hedgeAfter;
+  private final @Nullable HedgeDelay hedge;
   private final Deque<URI> untried;
   private final List<Attempt> open = new ArrayList<>();
   private final BlockingQueue<Attempt> ended;
@@ -44,14 +43,13 @@ final class Round {
   /**
    * Prepares a round.
    *
-   * @param hedgeAfter null if the request must not reach two nodes
+   * @param hedge null if the request must not reach two nodes
    */
-  Round(
-      Transport transport, Nodes nodes, Transport.Request request, @Nullable Duration hedgeAfter) {
+  Round(Transport transport, Nodes nodes, Transport.Request request, @Nullable HedgeDelay hedge) {
     this.transport = transport;
     this.nodes = nodes;
     this.request = request;
-    this.hedgeAfter = hedgeAfter;
+    this.hedge = hedge;
     untried = nodes.order();
     ended = new ArrayBlockingQueue<>(untried.size());
   }
@@ -60,7 +58,7 @@ final class Round {
     try {
       while (!untried.isEmpty() || !open.isEmpty()) {
         long now = System.nanoTime();
-        boolean mayStart = !untried.isEmpty() && open.size() < (hedgeAfter == null ? 1 : MAX_OPEN);
+        boolean mayStart = !untried.isEmpty() && open.size() < (hedge == null ? 1 : MAX_OPEN);
         if (mayStart && now - nextStartNanos >= 0) {
           start(untried.remove(), now);
           continue;
@@ -75,9 +73,7 @@ final class Round {
         } else if (attempt != null && open.remove(attempt)) {
           Body body = outcome(attempt);
           if (body != null) {
-            open.stream()
-                .filter(other -> other.startNanos() - attempt.startNanos() < 0)
-                .forEach(overtaken -> nodes.avoid(overtaken.node()));
+            won(attempt);
             return body;
           }
         }
@@ -98,7 +94,7 @@ final class Round {
     var attempt = new Attempt(node, now, transport.send(node, request));
     open.add(attempt);
     attempt.reply().whenComplete((reply, cause) -> ended.add(attempt));
-    nextStartNanos = now + (hedgeAfter == null ? 0 : hedgeAfter.toNanos() * open.size());
+    nextStartNanos = now + (hedge == null ? 0 : hedge.nanos() * open.size());
   }
 
   private @Nullable Body outcome(Attempt attempt) {
@@ -114,7 +110,7 @@ final class Round {
       return reply.body();
     }
     failure = new GridfoldException(status, Json.errorMessage(status, reply.body().bytes()), null);
-    if (!failure.isTransient() || hedgeAfter == null) {
+    if (!failure.isTransient() || hedge == null) {
       throw failure;
     }
     String seconds = reply.headers().firstValue("Retry-After").orElse("");
@@ -123,6 +119,15 @@ final class Round {
     }
     passOver(attempt.node());
     return null;
+  }
+
+  private void won(Attempt winner) {
+    if (hedge != null) {
+      hedge.observe(System.nanoTime() - winner.startNanos());
+    }
+    open.stream()
+        .filter(other -> other.startNanos() - winner.startNanos() < 0)
+        .forEach(overtaken -> nodes.avoid(overtaken.node()));
   }
 
   private void failed(URI node, Throwable cause) {
@@ -136,7 +141,7 @@ final class Round {
                 : cause.getMessage();
     var unreachable = new GridfoldException(0, "cannot reach " + node + ": " + why, cause);
     passOver(node);
-    if (hedgeAfter == null && !unsent) {
+    if (hedge == null && !unsent) {
       throw unreachable;
     }
     // A node's own refusal says more than another's silence.

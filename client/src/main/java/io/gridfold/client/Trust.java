@@ -16,6 +16,11 @@ import javax.net.ssl.TrustManagerFactory;
 final class Trust {
   private Trust() {}
 
+  /** For plain HTTP, in place of the JDK's default context, which is slow to load. */
+  static SSLContext unused() {
+    return new SSLContext(null, null, "none") {};
+  }
+
   static SSLContext of(Path caFile) throws IOException {
     try (InputStream in = Files.newInputStream(caFile)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
