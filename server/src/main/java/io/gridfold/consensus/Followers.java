@@ -5,6 +5,7 @@ import io.gridfold.consensus.ConsensusMessage.RaftReject;
 import io.gridfold.consensus.ConsensusMessage.RaftSnapshotAsk;
 import io.gridfold.consensus.ConsensusMessage.Ticket;
 import io.gridfold.env.NodeId;
+import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -73,12 +74,12 @@ final class Followers {
     if (accept.settled() && !accept.blank()) {
       peer(from).countedMillis = loop.millis();
     }
-    // A promoted learner counts once it holds its promotion, which is how a later start can tell.
-    if (accept.settled()
-        && (accept.index() >= state.effectiveGroupMembers().getLogIndex()
-            || state.committedGroupMembers().isVotingMember(RaftModels.endpoint(from)))) {
+    if (accept.settled() && votes(from, accept.index())) {
       raft.handle(RaftMessages.incoming(from, accept));
       return;
+    }
+    if (accept.settled()) {
+      follower.responseReceived(accept.ticket().flow(), loop.millis());
     }
     // Any other follower is fed, but it matches only what is committed without it.
     long match = Math.min(accept.index(), state.commitIndex());
@@ -88,6 +89,16 @@ final class Followers {
     } else {
       follower.resetRequestBackoff();
     }
+  }
+
+  /**
+   * Whether a follower that holds the log through this index is a voter. A learner becomes one only
+   * once it holds its promotion, which is how a later start can tell that its copy has counted.
+   */
+  private boolean votes(NodeId node, long index) {
+    RaftEndpoint endpoint = RaftModels.endpoint(node);
+    return state.committedGroupMembers().isVotingMember(endpoint)
+        || (state.isVotingMember(endpoint) && index >= state.effectiveGroupMembers().getLogIndex());
   }
 
   /** Steps back to the end of the follower's log at once, not by one entry for each round trip. */
