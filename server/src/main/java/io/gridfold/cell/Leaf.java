@@ -5,13 +5,14 @@ import java.lang.foreign.MemorySegment;
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on
- * first use. Values count in steps of their common divisor, which follows their planes. One thread
- * uses it at a time.
+ * first use. Values count in steps of their common divisor, which follows their planes. The planes
+ * of time hold only its low bits, and its high ones follow as {@link Ascending}. One thread uses it
+ * at a time.
  */
 final class Leaf {
   static final int LON = 0;
-  static final int VALUE = 1;
-  static final int LAT = 2;
+  static final int LAT = 1;
+  static final int VALUE = 2;
   static final int TIME = 3;
   static final int SENSOR = 4;
   static final int COLUMNS = 5;
@@ -24,6 +25,7 @@ final class Leaf {
   private Image image = new Image("nothing", MemorySegment.NULL);
   private int rows;
   private int strips;
+  private long spanMillis;
   private int fetched;
 
   void open(Run run, Cells cells, int cell) {
@@ -32,17 +34,21 @@ final class Leaf {
     strips = Planes.strips(rows);
     fetched = 0;
     offsets[0] = cells.offset(cell);
-    place(LON, cells.lonMin(cell), Planes.bits((long) cells.lonMax(cell) - cells.lonMin(cell)));
-    place(VALUE, cells.min(cell), cells.valueBits(cell));
-    place(LAT, cells.latMin(cell), Planes.bits((long) cells.latMax(cell) - cells.latMin(cell)));
-    place(TIME, cells.timeMin(cell), Planes.bits(cells.timeMax(cell) - cells.timeMin(cell)));
-    place(SENSOR, 0, run.sensors().codeBits());
+    long width = (long) cells.lonMax(cell) - cells.lonMin(cell);
+    long height = (long) cells.latMax(cell) - cells.latMin(cell);
+    spanMillis = cells.timeMax(cell) - cells.timeMin(cell);
+    place(LON, cells.lonMin(cell), Planes.bits(width), 0);
+    place(LAT, cells.latMin(cell), Planes.bits(height), 0);
+    place(VALUE, cells.min(cell), cells.valueBits(cell), 1);
+    int timeWords = Ascending.words(spanMillis, rows);
+    place(TIME, cells.timeMin(cell), Ascending.lowBits(spanMillis, rows), timeWords);
+    place(SENSOR, 0, run.sensors().codeBits(), 0);
   }
 
-  private void place(int column, long base, int width) {
+  private void place(int column, long base, int width, int moreWords) {
     bases[column] = base;
     bits[column] = width;
-    offsets[column + 1] = offsets[column] + width * strips + (column == VALUE ? 2 : 1);
+    offsets[column + 1] = offsets[column] + width * strips + moreWords + 1;
   }
 
   void want(int column, Prefetch blocks) {
@@ -83,10 +89,22 @@ final class Leaf {
 
   /** Moves the rows below an edge, which lies within the cell's bounds, to another mask. */
   void takeBelow(int column, long edge, long[] from, long[] to) {
-    Planes.takeBelow(planes(column), strips, bits[column], edge - bases[column], from, to);
+    if (column == TIME) {
+      Planes.takeFirst(rowsBefore(edge), strips, from, to);
+    } else {
+      Planes.takeBelow(planes(column), strips, bits[column], edge - bases[column], from, to);
+    }
   }
 
-  /** Keeps the rows with this field, which lies within the cell's bounds. */
+  /** How many rows are earlier than a time, which is no earlier than the first. */
+  int rowsBefore(long timeMillis) {
+    long distance = timeMillis - bases[TIME];
+    return distance > spanMillis
+        ? rows
+        : Ascending.rank(planes(TIME), strips, bits[TIME], distance);
+  }
+
+  /** Keeps the rows with this coordinate or value, which lies within the cell's bounds. */
   void keepEqual(int column, long field, long[] mask) {
     long step = column == VALUE ? valueStep() : 1;
     long distance = field - bases[column];
@@ -108,6 +126,9 @@ final class Leaf {
     }
     long[] fields = numbers[column];
     Planes.unpack(planes(column), strips, bits[column], fields);
+    if (column == TIME) {
+      Ascending.unpack(planes(TIME), bits[TIME] * strips, rows, bits[TIME], fields);
+    }
     long step = column == VALUE ? valueStep() : 1;
     long base = bases[column];
     for (int row = 0; row < rows; row++) {

@@ -21,7 +21,7 @@ final class LeafWriter {
     hashes = new int[leafRows];
     sorter = new LeafOrder(leafRows);
     numbers = new long[64 * Planes.strips(leafRows)];
-    planes = Image.buffer(numbers.length + 1);
+    planes = Image.buffer(numbers.length + 4);
   }
 
   /** Writes some of the draft's rows as a leaf, and adds its cell to its siblings. */
@@ -33,8 +33,8 @@ final class LeafWriter {
     int offset = out.offset();
     Step step = Step.common(fields[Leaf.VALUE], rows, summary.min, summary.max);
     column(Leaf.LON, order, rows, summary.lonMin, summary.lonMax, Step.ONE);
-    int valueBits = column(Leaf.VALUE, order, rows, summary.min, summary.max, step);
     column(Leaf.LAT, order, rows, summary.latMin, summary.latMax, Step.ONE);
+    int valueBits = column(Leaf.VALUE, order, rows, summary.min, summary.max, step);
     column(Leaf.TIME, order, rows, summary.timeMin, summary.timeMax, Step.ONE);
     column(Leaf.SENSOR, order, rows, 0, (1L << sensorBits) - 1, Step.ONE);
     siblings.add(summary, offset, 0, valueBits);
@@ -89,10 +89,17 @@ final class LeafWriter {
     }
     int strips = Planes.strips(rows);
     int bits = Planes.bits(step.divide(max - min));
+    int moreWords = 0;
+    if (column == Leaf.VALUE) {
+      planes[bits * strips + moreWords++] = step.size();
+    } else if (column == Leaf.TIME) {
+      bits = Ascending.lowBits(max - min, rows);
+      moreWords = Ascending.words(max - min, rows);
+      Ascending.pack(numbers, rows, bits, planes, bits * strips, moreWords);
+    }
     Arrays.fill(numbers, rows, 64 * strips, 0);
     Planes.pack(numbers, strips, bits, planes);
-    planes[bits * strips] = step.size();
-    out.block(planes, bits * strips + (column == Leaf.VALUE ? 1 : 0));
+    out.block(planes, bits * strips + moreWords);
     return bits;
   }
 }

@@ -92,9 +92,20 @@ final class Planes {
 
   /** Sets a mask to the first so many rows. */
   static void first(int rows, int strips, long[] mask) {
-    Arrays.fill(mask, 0, strips + PADDING, 0);
+    for (int strip = 0; strip < strips; strip += WORDS.length()) {
+      LongVector.zero(WORDS).intoArray(mask, strip);
+    }
     Arrays.fill(mask, 0, rows >>> 6, -1);
     mask[rows >>> 6] = (1L << rows) - 1;
+  }
+
+  /** Moves the first so many rows of a mask to another. */
+  static void takeFirst(int rows, int strips, long[] from, long[] to) {
+    first(rows, strips, to);
+    for (int strip = 0; strip < strips; strip++) {
+      to[strip] &= from[strip];
+      from[strip] ^= to[strip];
+    }
   }
 
   /** Moves the rows whose number is below a limit, which fits the bits, to another mask. */

@@ -63,14 +63,16 @@ final class Probe {
 
   private boolean holds(Leaf leaf, int row) {
     long[] mask = scratch.masks[0];
-    Planes.first(leaf.rows(), leaf.strips(), mask);
-    leaf.keepEqual(Leaf.LON, rows.lonE7()[row], mask);
-    if (Planes.count(mask, leaf.strips()) == 0) {
+    int from = leaf.rowsBefore(rows.timeMillis()[row]);
+    int until = leaf.rowsBefore(rows.timeMillis()[row] + 1);
+    if (from == until) {
       return false;
     }
+    Planes.first(until, leaf.strips(), mask);
+    Planes.takeFirst(from, leaf.strips(), mask, scratch.masks[1]);
     leaf.keepEqual(Leaf.VALUE, rows.valueE6()[row], mask);
     leaf.keepEqual(Leaf.LAT, rows.latE7()[row], mask);
-    leaf.keepEqual(Leaf.TIME, rows.timeMillis()[row], mask);
+    leaf.keepEqual(Leaf.LON, rows.lonE7()[row], mask);
     int count = 0;
     for (int strip = 0; strip < leaf.strips(); strip++) {
       for (long rest = mask[strip]; rest != 0; rest &= rest - 1) {

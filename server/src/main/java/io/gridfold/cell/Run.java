@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Run implements Part {
   /** "GFRUN", then the format version. */
-  private static final long FORMAT = 0x01_00_00_4E_55_52_46_47L;
+  private static final long FORMAT = 0x02_00_00_4E_55_52_46_47L;
 
   private static final int TRAILER_WORDS = 3;
 
@@ -93,6 +93,11 @@ public final class Run implements Part {
       fullest = slabs.count(slab) > slabs.count(fullest) ? slab : fullest;
     }
     return slabs.timeMin(fullest);
+  }
+
+  /** Whether it has several slabs, beyond those of early and late stragglers. */
+  public boolean isSliced() {
+    return slabs.size() > 3;
   }
 
   public @Nullable Filter filter() {

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunBuilder {
   private static final int TIME_SAMPLE = 256;
-  static final int MAX_SLABS = 32;
+
+  /** A search keeps a bit for each in an int. */
+  private static final int MAX_SLABS = 32;
 
   private final Draft draft;
   private final Shape shape;

@@ -5,6 +5,7 @@ import io.gridfold.cell.Part;
 import io.gridfold.cell.RowSet;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.Tail;
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayList;
@@ -13,13 +14,21 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tile's newest version, and the set that grows it. The writer adds rows and the background job
- * rearranges them; the lock is held only to swap versions. The open rows belong to the writer while
+ * A tile's newest version, and the set that grows it. The writer adds rows and the background jobs
+ * rearrange them; the lock is held only to swap versions. The open rows belong to the writer while
  * it is adding, and to the lock otherwise.
  */
 final class Contents {
-  /** The readings at a cut: those of the segments, of the runs, and of these tails. */
-  record Mark(long cut, List<Tail> tails, CompletableFuture<Checkpoint> result) {}
+  /**
+   * A checkpoint that has been asked for. It holds the segments and, at first, the runs and these
+   * parts. Once it is {@code settled} it holds only the segments and these parts, and nothing else
+   * may merge them.
+   */
+  record Mark(
+      long cut,
+      List<? extends Part> parts,
+      boolean settled,
+      CompletableFuture<Checkpoint> result) {}
 
   /** A large add makes tails of this many times the usual size, so that it has fewer to search. */
   private static final int BULK_FACTOR = 16;
@@ -27,6 +36,7 @@ final class Contents {
   private final NodeStores node;
   private final int batchRows;
   private volatile Version version;
+  private volatile Box retained = Box.ALL;
   private long cut;
   private boolean adding;
   private boolean closeWanted;
@@ -46,6 +56,18 @@ final class Contents {
 
   Version version() {
     return version;
+  }
+
+  /** The box outside which rows may be dropped. */
+  Box retained() {
+    return retained;
+  }
+
+  /** Narrows that box, and returns whether it changed. */
+  synchronized boolean retain(Box box) {
+    Box before = retained;
+    retained = before.intersect(box);
+    return !retained.equals(before);
   }
 
   Version add(long newCut, List<Rows> offered) {
@@ -144,26 +166,36 @@ final class Contents {
     expectedRows = tail == null ? 0 : tail.rows() + tail.rows() / 4;
     closeWanted = false;
     if (wanted != null) {
-      mark = new Mark(cut, version.closed(), wanted);
+      mark = new Mark(cut, version.closed(), false, wanted);
       wanted = null;
     }
   }
 
-  /**
-   * The newest version and the mark, as of one moment. Without a mark, the version holds no row
-   * that a later mark leaves out, so its parts may be merged.
-   */
+  /** The newest version and the mark, as of one moment. */
   record Snapshot(Version version, @Nullable Mark mark) {}
 
   synchronized Snapshot snapshot() {
     return new Snapshot(version, mark);
   }
 
+  /** Fixes the parts that the mark holds. Only the folding job calls it, between its merges. */
+  synchronized void settle(Mark unsettled) {
+    var parts = new ArrayList<Part>(version.runs());
+    version.closed().stream().filter(unsettled.parts()::contains).forEach(parts::add);
+    mark = new Mark(unsettled.cut(), parts, true, unsettled.result());
+  }
+
   synchronized void clearMark() {
     mark = null;
   }
 
-  synchronized void rearrange(List<Segment> segments, List<? extends Part> gone, List<Run> added) {
-    version = version.rearranged(segments, gone, added);
+  /** Puts a run, or nothing, in place of parts in memory. */
+  synchronized void folded(List<? extends Part> gone, @Nullable Run run) {
+    version = version.rearranged(version.segments(), gone, run == null ? List.of() : List.of(run));
+  }
+
+  /** Takes new segments, in place of the old ones and of some parts in memory. */
+  synchronized void sealed(List<? extends Part> gone, List<Segment> segments) {
+    version = version.rearranged(segments, gone, List.of());
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A tile's files: immutable segments, and the manifest whose renaming commits them. One thread uses
- * it at a time: the one that opens the store, then the store's background job.
+ * it at a time: the one that opens the store, then the store's disk job.
  */
 final class Folder {
   static final int CHUNK_BYTES = 256 << 10;

@@ -1,11 +1,17 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Part;
 import io.gridfold.cell.Partials;
+import io.gridfold.cell.Run;
+import io.gridfold.cell.RunBuilder;
+import io.gridfold.cell.Shape;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Meters;
+import io.gridfold.reading.Box;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +31,15 @@ final class NodeStores implements Stores {
   final Gate compacting = new Gate();
 
   final LongConsumer repeatedRows;
-  final LongConsumer builtRows;
-  final LongConsumer cellSplits;
   final LongConsumer seals;
   final LongConsumer compactions;
   final LongConsumer scrubbedBytes;
+  private final LongConsumer builtRows;
+  private final LongConsumer cellSplits;
   private final Disk disk;
+
+  /** The present, as the data shows it. */
+  private final AtomicLong newestMillis = new AtomicLong();
 
   NodeStores(Disk disk, Executor background, Meters meters, StoreSettings settings) {
     this.disk = disk;
@@ -77,6 +86,28 @@ final class NodeStores implements Stores {
     List<Segment> segments = folder.load(manifest);
     folder.commit(manifest);
     return new Store(this, folder, manifest, segments, onDamage);
+  }
+
+  /** Builds a run of the parts' rows in a box, for a file or for memory; null if there are none. */
+  @Nullable Run merge(List<? extends Part> parts, Box kept, boolean lasting) {
+    boolean old = parts.stream().allMatch(this::isOld);
+    var shape = new Shape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows());
+    Run run = RunBuilder.merge(parts, kept, shape, lasting);
+    if (run != null) {
+      builtRows.accept(run.rows());
+      cellSplits.accept((run.rows() - 1) / settings.leafRows());
+      // A few rows from a sensor whose clock runs fast must not make all the others old.
+      if (2L * run.rows() >= settings.slabRows()) {
+        newestMillis.accumulateAndGet(run.typicalMillis(), Math::max);
+      }
+    }
+    return run;
+  }
+
+  /** Old rows are asked for over long windows, which thick slabs serve best. */
+  boolean isOld(Part part) {
+    return part instanceof Run run
+        && run.typicalMillis() < newestMillis.get() - settings.recentMillis();
   }
 
   @Override

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a tile's manifest and then each segment, round and round. The background job owns it. */
+/** Checks a tile's manifest and then each segment, round and round. The disk job owns it. */
 final class Scrubber {
   private final Folder folder;
   private @Nullable FileCheck current;

@@ -9,11 +9,18 @@ import io.gridfold.cell.Shape;
  * @param tailRows a tail with this many rows is folded into cells
  * @param mergeRuns how many runs of a size are merged in memory into one
  * @param slabRows about how many rows, close in time, share one tree
- * @param segmentRows the most rows that are merged into one run; each takes 60 bytes meanwhile
+ * @param segmentRows the most rows that are merged into one run; each takes 70 bytes meanwhile
+ * @param recentMillis a segment this far behind the node's newest rows becomes a single slab
  * @param cacheBytes memory for what can be recomputed, shared by all tiles
  */
 public record StoreSettings(
-    int leafRows, int tailRows, int mergeRuns, int slabRows, int segmentRows, long cacheBytes) {
+    int leafRows,
+    int tailRows,
+    int mergeRuns,
+    int slabRows,
+    int segmentRows,
+    long recentMillis,
+    long cacheBytes) {
   private static final int MAX_SEGMENT_ROWS = 1 << 24;
 
   public StoreSettings {
@@ -27,16 +34,12 @@ public record StoreSettings(
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes) {
     int segmentRows = Math.clamp(cacheBytes / 48, 1 << 18, 1 << 22);
-    return new StoreSettings(512, 8192, 16, 1 << 19, segmentRows, cacheBytes);
+    return new StoreSettings(512, 8192, 16, 1 << 19, segmentRows, 3_600_000, cacheBytes);
   }
 
   /** So small that a few dozen rows make cells split, seal and compact. */
   public static StoreSettings tiny() {
-    return new StoreSettings(4, 8, 3, 32, 96, 4096);
-  }
-
-  Shape shape() {
-    return new Shape(leafRows, slabRows);
+    return new StoreSettings(4, 8, 3, 16, 96, 2_000, 4096);
   }
 
   private static void require(String name, long value, long least, long most) {

@@ -14,7 +14,8 @@ import net.jqwik.api.Property;
 
 /** A store answers as brute force does, whatever its rows and however they are arranged. */
 class StoreTest {
-  private static final StoreSettings MEDIUM = new StoreSettings(100, 150, 3, 1500, 4000, 1 << 14);
+  private static final StoreSettings MEDIUM =
+      new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 14);
 
   @Property(tries = 200)
   void tiny(@ForAll Feed.Kind kind, @ForAll long seed) {
@@ -90,7 +91,7 @@ class StoreTest {
 
   @Example
   void aQuietTileKeepsFewFiles() {
-    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
+    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
     for (int i = 0; i < 500; i++) {
       rig.add(5);
       rig.checkpoint();
@@ -101,7 +102,7 @@ class StoreTest {
 
   @Example
   void coveredCellsAreNotScanned() {
-    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
+    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(40_000);
     rig.checkpoint();
     var totals = new Totals(1);

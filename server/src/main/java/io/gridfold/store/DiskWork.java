@@ -1,0 +1,191 @@
+package io.gridfold.store;
+
+import io.gridfold.cell.Filter;
+import io.gridfold.cell.Run;
+import io.gridfold.cell.Search;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.DiskFullException;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's background work on its files, most urgent first: checkpoints, scrubbing, trimming and
+ * compacting. Any thread may leave a request. Its job owns the plain fields.
+ */
+final class DiskWork {
+  final Job job;
+
+  private final NodeStores node;
+  private final Contents contents;
+  private final Sealer sealer;
+  private final Scrubber scrubber;
+  private final Consumer<DamagedFileException> onDamage;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final AtomicLong scrubBytes = new AtomicLong();
+  private volatile boolean closing;
+
+  /** The box for which no segment is worth trimming. */
+  private Box trimmedTo = Box.ALL;
+
+  /** Set by a full disk or by damage. Segments are then left alone until the next checkpoint. */
+  private boolean stalled;
+
+  DiskWork(
+      NodeStores node,
+      Contents contents,
+      Folder folder,
+      @Nullable Manifest manifest,
+      Consumer<DamagedFileException> onDamage) {
+    this.node = node;
+    this.contents = contents;
+    this.onDamage = onDamage;
+    sealer = new Sealer(node, contents, folder, manifest);
+    scrubber = new Scrubber(folder);
+    job = new Job(node.background, this::step);
+  }
+
+  @Nullable Checkpoint durable() {
+    return sealer.durable();
+  }
+
+  void scrub(long bytes) {
+    scrubBytes.accumulateAndGet(bytes, Math::max);
+    job.run();
+  }
+
+  CompletableFuture<Void> close() {
+    closing = true;
+    job.run();
+    return closed;
+  }
+
+  boolean isClosing() {
+    return closing;
+  }
+
+  private boolean step() {
+    try {
+      return takeMostUrgent();
+    } catch (DiskFullException e) {
+      stalled = true;
+    } catch (DamagedFileException e) {
+      stalled = true;
+      onDamage.accept(e);
+    }
+    return true;
+  }
+
+  private boolean takeMostUrgent() {
+    Contents.Snapshot now = contents.snapshot();
+    Contents.Mark mark = now.mark();
+    if (mark != null) {
+      if (mark.settled()) {
+        seal(mark);
+      }
+      return mark.settled();
+    }
+    if (closing) {
+      now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
+      closed.complete(null);
+      return false;
+    }
+    return scrubSome(now.version()) || (!stalled && tidy(now.version()));
+  }
+
+  private void seal(Contents.Mark mark) {
+    if (closed.isDone()) {
+      contents.clearMark();
+      mark.result().completeExceptionally(new IllegalStateException("the store is closed"));
+      return;
+    }
+    Checkpoint checkpoint;
+    try {
+      checkpoint = sealer.seal(mark, contents.retained());
+    } catch (DiskFullException | DamagedFileException e) {
+      contents.clearMark();
+      mark.result().completeExceptionally(e);
+      throw e;
+    }
+    stalled = false;
+    contents.clearMark();
+    mark.result().complete(checkpoint);
+  }
+
+  private boolean scrubSome(Version version) {
+    long bytes = scrubBytes.getAndSet(0);
+    Checkpoint durable = sealer.durable();
+    if (bytes <= 0 || durable == null) {
+      return false;
+    }
+    node.scrubbedBytes.accept(scrubber.scrub(durable.manifest(), version.segments(), bytes));
+    return true;
+  }
+
+  private boolean tidy(Version version) {
+    Box kept = contents.retained();
+    List<Run> all = version.segments().stream().map(Segment::run).toList();
+    // A segment copied from a larger node may be too big to unpack here.
+    List<Run> workable =
+        all.stream().filter(run -> run.rows() <= node.settings.segmentRows()).toList();
+    if (!kept.equals(trimmedTo)) {
+      List<Run> outside = all.stream().filter(run -> !run.bounds().overlaps(kept)).toList();
+      if (!outside.isEmpty()) {
+        sealer.compact(outside, kept);
+        return true;
+      }
+      for (Run run : workable) {
+        if (worthTrimming(run, kept)) {
+          return compact(List.of(run), kept);
+        }
+      }
+      trimmedTo = kept;
+    }
+    List<Run> runs = node.policy.segmentsToMerge(version.segments());
+    if (!runs.isEmpty()) {
+      return compact(runs, kept);
+    }
+    for (Run run : workable) {
+      if (run.wantsFilter() && node.filters.fits(run)) {
+        return alone(() -> giveFilter(run));
+      }
+      if (run.isSliced() && node.isOld(run)) {
+        return compact(List.of(run), kept);
+      }
+    }
+    return false;
+  }
+
+  /** Whether enough of a segment lies outside a box to pay for rewriting it. */
+  private static boolean worthTrimming(Run run, Box kept) {
+    var inside = new Totals(1);
+    run.aggregate(new Search(kept, Buckets.of(kept), inside, null));
+    return 4 * inside.count(0) <= 3L * run.rows();
+  }
+
+  private void giveFilter(Run run) {
+    run.setFilter(Filter.of(run));
+    node.filters.admit(run);
+  }
+
+  private boolean compact(List<Run> runs, Box kept) {
+    return alone(() -> sealer.compact(runs, kept));
+  }
+
+  private boolean alone(Runnable task) {
+    if (!node.compacting.enter(job)) {
+      return false;
+    }
+    try {
+      task.run();
+    } finally {
+      node.compacting.open();
+    }
+    return true;
+  }
+}
