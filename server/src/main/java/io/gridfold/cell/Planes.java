@@ -1,6 +1,6 @@
 package io.gridfold.cell;
 
-import java.util.Arrays;
+import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -17,6 +17,8 @@ final class Planes {
   static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
   static final int PADDING = WORDS.length();
 
+  private static final long[] STRIP_STARTS =
+      LongStream.range(0, strips(Shape.MAX_LEAF_ROWS) + PADDING).map(strip -> 64 * strip).toArray();
   private static final long[] LOW_HALVES = {
     0x5555555555555555L, 0x3333333333333333L, 0x0F0F0F0F0F0F0F0FL,
     0x00FF00FF00FF00FFL, 0x0000FFFF0000FFFFL, 0x00000000FFFFFFFFL
@@ -93,18 +95,23 @@ final class Planes {
   /** Sets a mask to the first so many rows. */
   static void first(int rows, int strips, long[] mask) {
     for (int strip = 0; strip < strips; strip += WORDS.length()) {
-      LongVector.zero(WORDS).intoArray(mask, strip);
+      LongVector wanted = LongVector.fromArray(WORDS, STRIP_STARTS, strip).neg().add(rows).max(0);
+      LongVector ones = LongVector.broadcast(WORDS, -1);
+      ones.lanewise(VectorOperators.LSHL, wanted)
+          .not()
+          .blend(ones, wanted.compare(VectorOperators.GE, 64))
+          .intoArray(mask, strip);
     }
-    Arrays.fill(mask, 0, rows >>> 6, -1);
-    mask[rows >>> 6] = (1L << rows) - 1;
   }
 
   /** Moves the first so many rows of a mask to another. */
   static void takeFirst(int rows, int strips, long[] from, long[] to) {
     first(rows, strips, to);
-    for (int strip = 0; strip < strips; strip++) {
-      to[strip] &= from[strip];
-      from[strip] ^= to[strip];
+    for (int strip = 0; strip < strips; strip += WORDS.length()) {
+      LongVector all = LongVector.fromArray(WORDS, from, strip);
+      LongVector taken = all.and(LongVector.fromArray(WORDS, to, strip));
+      taken.intoArray(to, strip);
+      all.lanewise(VectorOperators.XOR, taken).intoArray(from, strip);
     }
   }
 

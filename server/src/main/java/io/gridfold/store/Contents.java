@@ -49,7 +49,7 @@ final class Contents {
     this.node = node;
     this.cut = cut;
     StoreSettings settings = node.settings;
-    batchRows = Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 4);
+    batchRows = Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16);
     segments.forEach(segment -> node.partials.enroll(segment.run()));
     version = new Version(node.partials, segments, List.of(), List.of(), null);
   }

@@ -85,10 +85,7 @@ final class DiskWork {
     Contents.Snapshot now = contents.snapshot();
     Contents.Mark mark = now.mark();
     if (mark != null) {
-      if (mark.settled()) {
-        seal(mark);
-      }
-      return mark.settled();
+      return mark.settled() && node.withRoomFor(mark.parts(), job, () -> seal(mark));
     }
     if (closing) {
       now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
@@ -152,7 +149,7 @@ final class DiskWork {
     }
     for (Run run : workable) {
       if (run.wantsFilter() && node.filters.fits(run)) {
-        return alone(() -> giveFilter(run));
+        return node.withRoomFor(List.of(run), job, () -> giveFilter(run));
       }
       if (run.isSliced() && node.isOld(run)) {
         return compact(List.of(run), kept);
@@ -174,18 +171,6 @@ final class DiskWork {
   }
 
   private boolean compact(List<Run> runs, Box kept) {
-    return alone(() -> sealer.compact(runs, kept));
-  }
-
-  private boolean alone(Runnable task) {
-    if (!node.compacting.enter(job)) {
-      return false;
-    }
-    try {
-      task.run();
-    } finally {
-      node.compacting.open();
-    }
-    return true;
+    return node.withRoomFor(runs, job, () -> sealer.compact(runs, kept));
   }
 }

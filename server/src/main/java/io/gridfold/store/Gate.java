@@ -4,40 +4,48 @@ import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
- * Holds stores' work back without blocking a thread: whoever finds it shut is called when it opens.
- * Any thread may call it.
+ * Shares out room among stores' jobs without blocking a thread: a job that finds too little is
+ * woken when some is given back. Any thread may call it.
  */
 final class Gate {
-  private final LinkedHashSet<Runnable> waiting = new LinkedHashSet<>();
-  private boolean shut;
+  private final LinkedHashSet<Job> waiting = new LinkedHashSet<>();
+  private long room;
 
-  /** Returns whether the gate is open. If not, it will run the task, once, when it is. */
-  synchronized boolean pass(Runnable whenOpen) {
-    if (shut) {
-      waiting.add(whenOpen);
+  Gate(long room) {
+    this.room = room;
+  }
+
+  /** Takes this much room if it is there, and says whether it was. */
+  private synchronized boolean enter(long size, Job job) {
+    if (size > room) {
+      waiting.add(job);
+      return false;
     }
-    return !shut;
+    room -= size;
+    return true;
   }
 
-  /** Passes, and shuts the gate behind. */
-  synchronized boolean enter(Runnable whenOpen) {
-    boolean passed = pass(whenOpen);
-    shut = true;
-    return passed;
-  }
-
-  synchronized void shut() {
-    shut = true;
-  }
-
-  /** Runs the waiting tasks, so call it with no lock held. */
-  void open() {
-    List<Runnable> woken;
+  /** Gives room back. */
+  private void leave(long size) {
+    List<Job> woken;
     synchronized (this) {
-      shut = false;
+      room += size;
       woken = List.copyOf(waiting);
       waiting.clear();
     }
-    woken.forEach(Runnable::run);
+    woken.forEach(Job::run);
+  }
+
+  /** Runs a task within this much room if it is there, and says whether it was. */
+  boolean within(long size, Job job, Runnable task) {
+    if (!enter(size, job)) {
+      return false;
+    }
+    try {
+      task.run();
+    } finally {
+      leave(size);
+    }
+    return true;
   }
 }

@@ -54,12 +54,21 @@ record MergePolicy(StoreSettings settings) {
     return List.of();
   }
 
-  /** Divides parts, in order, into groups that each make one run. */
-  List<List<Part>> groups(List<? extends Part> parts) {
+  /** The first few of some tails: so few that folding them need never wait for memory. */
+  List<Part> tailsToFold(List<? extends Part> tails) {
+    return groups(tails, settings.segmentRows() / 16).getFirst();
+  }
+
+  /** Divides parts, in order, into groups that each make one segment. */
+  List<List<Part>> groupsToSeal(List<? extends Part> parts) {
+    return groups(parts, settings.segmentRows());
+  }
+
+  private static List<List<Part>> groups(List<? extends Part> parts, int mostRows) {
     var groups = new ArrayList<List<Part>>();
-    long rows = settings.segmentRows();
+    long rows = mostRows;
     for (Part part : parts) {
-      if (rows + part.rows() > settings.segmentRows()) {
+      if (rows + part.rows() > mostRows) {
         groups.add(new ArrayList<>());
         rows = 0;
       }

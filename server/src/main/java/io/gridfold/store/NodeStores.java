@@ -9,7 +9,9 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Meters;
 import io.gridfold.reading.Box;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -24,12 +26,6 @@ final class NodeStores implements Stores {
   final Filters filters;
   final Partials partials;
 
-  /** Shut while folding is paused. */
-  final Gate folding = new Gate();
-
-  /** Lets one store at a time unpack whole segments, which takes much memory. */
-  final Gate compacting = new Gate();
-
   final LongConsumer repeatedRows;
   final LongConsumer seals;
   final LongConsumer compactions;
@@ -38,6 +34,14 @@ final class NodeStores implements Stores {
   private final LongConsumer cellSplits;
   private final Disk disk;
 
+  /** Counts the rows that merges have unpacked, which take much memory. */
+  private final Gate merging;
+
+  /** The folding jobs that found folding paused. */
+  private final Set<Job> paused = new LinkedHashSet<>();
+
+  private boolean pausing;
+
   /** The present, as the data shows it. */
   private final AtomicLong newestMillis = new AtomicLong();
 
@@ -45,6 +49,7 @@ final class NodeStores implements Stores {
     this.disk = disk;
     this.background = background;
     this.settings = settings;
+    merging = new Gate(settings.segmentRows() * 3L / 2);
     policy = new MergePolicy(settings);
     filters = new Filters(settings.cacheBytes() / 4);
     partials = new Partials(settings.cacheBytes() / 4);
@@ -110,12 +115,29 @@ final class NodeStores implements Stores {
         && run.typicalMillis() < newestMillis.get() - settings.recentMillis();
   }
 
+  /**
+   * Runs a task that merges these parts, a segment's worth at a time, if the node has memory for it
+   * now. If not, the job is woken when it may have.
+   */
+  boolean withRoomFor(List<? extends Part> parts, Job job, Runnable task) {
+    long rows = parts.stream().mapToLong(Part::rows).sum();
+    return merging.within(Math.min(rows, settings.segmentRows()), job, task);
+  }
+
+  /** Whether folding may go on. If not, the job is woken when it may. */
+  synchronized boolean mayFold(Job job) {
+    if (pausing) {
+      paused.add(job);
+    }
+    return !pausing;
+  }
+
   @Override
-  public void pauseFolding(boolean paused) {
-    if (paused) {
-      folding.shut();
-    } else {
-      folding.open();
+  public synchronized void pauseFolding(boolean pause) {
+    pausing = pause;
+    if (!pause) {
+      paused.forEach(Job::run);
+      paused.clear();
     }
   }
 }

@@ -55,7 +55,7 @@ final class Sealer {
     Manifest manifest;
     try {
       List<? extends Part> wanted = parts.stream().filter(p -> p.bounds().overlaps(kept)).toList();
-      for (var group : node.policy.groups(wanted)) {
+      for (var group : node.policy.groupsToSeal(wanted)) {
         Run run = node.merge(group, kept, true);
         if (run != null) {
           segments.add(folder.write(run));

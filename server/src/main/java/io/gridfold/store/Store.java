@@ -52,7 +52,7 @@ final class Store implements TileStore {
 
   @Override
   public void foldTail() {
-    if (node.folding.pass(folding)) {
+    if (node.mayFold(folding)) {
       contents.requestClose();
       folding.run();
     }
@@ -98,7 +98,7 @@ final class Store implements TileStore {
     Contents.Snapshot now = contents.snapshot();
     Contents.Mark mark = now.mark();
     List<? extends Part> marked = mark == null ? List.of() : mark.parts();
-    boolean allowed = !files.isClosing() && node.folding.pass(folding);
+    boolean allowed = !files.isClosing() && node.mayFold(folding);
     if (mark != null && !mark.settled()) {
       // The last tail is folded first, so that it does not wait for the disk.
       List<Tail> last = now.version().closed().stream().filter(marked::contains).toList();
@@ -109,13 +109,18 @@ final class Store implements TileStore {
       files.job.run();
       return true;
     }
-    List<Tail> tails = without(now.version().closed(), marked);
-    List<Run> runs = node.policy.runsToMerge(without(now.version().runs(), marked));
-    if (!allowed || (tails.isEmpty() && runs.isEmpty())) {
+    if (!allowed) {
       return false;
     }
-    merge(runs.isEmpty() ? node.policy.groups(tails).getFirst() : runs);
-    return true;
+    List<Tail> tails = without(now.version().closed(), marked);
+    List<Run> runs = node.policy.runsToMerge(without(now.version().runs(), marked));
+    if (!runs.isEmpty() && node.withRoomFor(runs, folding, () -> merge(runs))) {
+      return true;
+    }
+    if (!tails.isEmpty()) {
+      merge(node.policy.tailsToFold(tails));
+    }
+    return !tails.isEmpty();
   }
 
   private void merge(List<? extends Part> parts) {

@@ -9,7 +9,8 @@ import io.gridfold.cell.Shape;
  * @param tailRows a tail with this many rows is folded into cells
  * @param mergeRuns how many runs of a size are merged in memory into one
  * @param slabRows about how many rows, close in time, share one tree
- * @param segmentRows the most rows that are merged into one run; each takes 70 bytes meanwhile
+ * @param segmentRows the most rows that are merged into one run. All merges at once unpack half as
+ *     many again at most, at 70 bytes each
  * @param recentMillis a segment this far behind the node's newest rows becomes a single slab
  * @param cacheBytes memory for what can be recomputed, shared by all tiles
  */
@@ -25,7 +26,7 @@ public record StoreSettings(
 
   public StoreSettings {
     var _ = new Shape(leafRows, slabRows);
-    require("segment-rows", segmentRows, 4, MAX_SEGMENT_ROWS);
+    require("segment-rows", segmentRows, 16, MAX_SEGMENT_ROWS);
     require("tail-rows", tailRows, 1, MAX_SEGMENT_ROWS);
     require("merge-runs", mergeRuns, 3, 1024);
     require("cache-bytes", cacheBytes, 0, Long.MAX_VALUE);
@@ -33,7 +34,7 @@ public record StoreSettings(
 
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes) {
-    int segmentRows = Math.clamp(cacheBytes / 48, 1 << 18, 1 << 22);
+    int segmentRows = Math.clamp(cacheBytes / 80, 1 << 18, 1 << 22);
     return new StoreSettings(512, 8192, 16, 1 << 19, segmentRows, 3_600_000, cacheBytes);
   }
 
