@@ -102,6 +102,16 @@ public final class Wishes {
       return true;
     }
     if (isGranted(made)) {
+      if (made.wish.kind() == Wish.Kind.DELETE && ledger.map().dataset(made.wish.name()) != null) {
+        // A snapshot skipped both the deletion and a write after it, so its cut is not known.
+        made.done.completeExceptionally(
+            new Refusal(
+                Reason.UNAVAILABLE,
+                "dataset "
+                    + made.wish.name()
+                    + " was deleted, and a write has since created it anew"));
+        return true;
+      }
       ledger.freshness().confirm(cut, () -> made.done.complete(cut));
       return true;
     }
