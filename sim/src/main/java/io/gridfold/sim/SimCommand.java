@@ -1,5 +1,10 @@
 package io.gridfold.sim;
 
+import io.gridfold.api.MergeStage;
+import io.gridfold.sim.check.Report;
+import io.gridfold.sim.drill.HistoryDrill;
+import io.gridfold.sim.drill.MergeDrills;
+import io.gridfold.sim.drill.ScaleDrill;
 import io.gridfold.sim.world.TraceLogs;
 import io.gridfold.sim.world.World;
 import java.util.concurrent.Callable;
@@ -13,6 +18,17 @@ import picocli.CommandLine.Option;
 @Command(name = "sim", description = "Run whole clusters under seeded faults, and check them.")
 public final class SimCommand implements Callable<Integer> {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,18})\\.\\.(\\d{1,18})");
+
+  private static final int FEED_ROWS_PER_SECOND = 400_000;
+
+  private enum Drill {
+    HOT_CELL,
+    CRASHING_WORKERS,
+    STOPPED_SLICING,
+    STOPPED_FOLDING,
+    SCALE,
+    HISTORY
+  }
 
   @Option(
       names = "--seeds",
@@ -29,10 +45,35 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "With --seed: print each fault, call, message and log.")
   private boolean trace;
 
+  @Option(
+      names = "--drill",
+      paramLabel = "NAME",
+      description = "Run one scenario at full size, with --seed or 1: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Drill drill;
+
+  @Option(names = "--nodes", description = "For the scale drill (default: ${DEFAULT-VALUE}).")
+  private int nodes = 1_000;
+
   @Override
   public Integer call() {
     TraceLogs.install();
-    return seed == null ? sweep() : replay(seed);
+    if (nodes < 3) {
+      throw new IllegalArgumentException("--nodes must be 3 or more, not " + nodes);
+    }
+    return seed == null && drill == null ? sweep() : replay(seed == null ? 1 : seed);
+  }
+
+  private Report runDrill(Drill chosen, World world) {
+    return switch (chosen) {
+      case HOT_CELL -> MergeDrills.hotCell(world, FEED_ROWS_PER_SECOND, 10);
+      case CRASHING_WORKERS -> MergeDrills.crashingWorkers(world, 120);
+      case STOPPED_SLICING ->
+          MergeDrills.stoppedMerging(world, MergeStage.SLICE, FEED_ROWS_PER_SECOND);
+      case STOPPED_FOLDING ->
+          MergeDrills.stoppedMerging(world, MergeStage.FOLD, FEED_ROWS_PER_SECOND);
+      case SCALE -> ScaleDrill.run(world, nodes);
+      case HISTORY -> HistoryDrill.run(world, 30);
+    };
   }
 
   private int replay(long oneSeed) {
@@ -41,9 +82,8 @@ public final class SimCommand implements Callable<Integer> {
       world.traceTo(System.out::println);
     }
     try {
-      Simulation.Result result = Simulation.run(world);
-      result.counts().forEach((name, count) -> System.out.printf("%-56s %,12d%n", name, count));
-      System.out.printf("seed %d passed, fingerprint %016x%n", oneSeed, result.fingerprint());
+      System.out.println(drill == null ? Simulation.run(world) : runDrill(drill, world));
+      System.out.printf("seed %d passed, fingerprint %016x%n", oneSeed, world.fingerprint());
       return 0;
     } catch (AssertionError failure) {
       System.out.printf("seed %d failed at %.6f s%n", oneSeed, world.nowNanos() / 1e9);

@@ -5,6 +5,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.History;
+import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Cluster;
@@ -13,22 +14,12 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.fault.Faults;
 import io.gridfold.sim.world.World;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * One seed: a cluster under clients and faults, then left to heal, then checked. The calling thread
  * owns it.
  */
 public final class Simulation {
-
-  /**
-   * A run in which every invariant held.
-   *
-   * @param counts the nodes' counters, the faults and the requests, as they were when the faults
-   *     ended, and the answers checked
-   */
-  public record Result(long fingerprint, Map<String, Long> counts) {}
 
   private final World world;
   private final Rig rig;
@@ -43,18 +34,21 @@ public final class Simulation {
     cluster = rig.cluster();
   }
 
-  /** Runs a new world, and throws an {@link AssertionError} that names the broken invariant. */
-  public static Result run(World world) {
+  /**
+   * Runs a new world, and gives its counters as they were when the faults ended, or throws an
+   * {@link AssertionError} that names the broken invariant.
+   */
+  public static Report run(World world) {
     return new Simulation(world).run();
   }
 
-  private Result run() {
+  private Report run() {
     var workload = new Workload(cluster, rig.client(), rig.history());
     var faults = new Faults(cluster, rig.health(), rig.client());
-    var counts = new TreeMap<String, Long>();
+    var counts = new Report();
     try {
       world.runFor(world.random().nextLong(3 * SECONDS, (world.chance(0.1) ? 14 : 7) * SECONDS));
-      counts.putAll(world.meters().counts());
+      world.meters().counts().forEach(counts::put);
       faults.stop();
       world.runFor(SECONDS);
       workload.stop();
@@ -70,10 +64,10 @@ public final class Simulation {
       throw failure;
     }
     History.Checked checked = rig.history().check();
-    counts.put("checked answers", (long) checked.answers());
-    counts.put("checked answers equal to a scan", (long) checked.exact());
+    counts.put("checked answers", checked.answers());
+    counts.put("checked answers equal to a scan", checked.exact());
     counts.put("events", world.eventCount());
-    return new Result(world.fingerprint(), counts);
+    return counts;
   }
 
   /** The rest must go on, and where machines are left for it, make three copies again. */

@@ -41,7 +41,7 @@ final class Sweep {
   private void run(long seed, BiConsumer<Long, Throwable> onFailure) {
     try {
       Simulation.run(new World(seed))
-          .counts()
+          .figures()
           .forEach((name, n) -> counts.merge(name, new Count(n, Long.signum(n)), Count::plus));
     } catch (RuntimeException | Error failure) {
       failures.put(seed, failure);

@@ -42,6 +42,14 @@ public final class Client {
     void ended(boolean succeeded);
   }
 
+  /** How closely an aggregate's answer is checked. */
+  public enum Scrutiny {
+    CUT_ONLY,
+    SCAN,
+    /** The query also asks which batches its cut holds, so the scan need not guess. */
+    WITNESS
+  }
+
   /** A witness also covers this many batches that do not exist when it is sent. */
   private static final int WITNESS_MARGIN = 16;
 
@@ -74,14 +82,14 @@ public final class Client {
             attempt::refuse);
   }
 
-  /** Asks for some parts, and with a witness also for the batches that the cut holds. */
   public void aggregate(
       Member node,
       Dataset dataset,
       List<Buckets> parts,
-      boolean witness,
+      Scrutiny scrutiny,
       Consumer<Answer> onAnswer,
       Outcome outcome) {
+    boolean witness = scrutiny == Scrutiny.WITNESS;
     var asked = new ArrayList<>(parts);
     if (witness) {
       asked.add(Markers.witness(dataset.batchCount() + WITNESS_MARGIN));
@@ -92,7 +100,7 @@ public final class Client {
         Answer::cut,
         answer -> {
           Totals marks = witness ? answer.totals().getLast() : null;
-          for (int i = 0; i < parts.size(); i++) {
+          for (int i = 0; i < parts.size() && scrutiny != Scrutiny.CUT_ONLY; i++) {
             dataset.observe(
                 new AggregateSeen(
                     request.name, answer.cut(), parts.get(i), answer.totals().get(i), marks));

@@ -8,6 +8,7 @@ import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Dataset;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.client.Client.Outcome;
+import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
@@ -112,7 +113,13 @@ public final class Workload {
         world.chance(0.1)
             ? List.of(questions.next(dataset), questions.next(dataset))
             : List.of(questions.next(dataset));
-    client.aggregate(node, dataset, parts, world.chance(0.7), _ -> {}, Outcome.IGNORE);
+    client.aggregate(
+        node,
+        dataset,
+        parts,
+        world.chance(0.7) ? Scrutiny.WITNESS : Scrutiny.SCAN,
+        _ -> {},
+        Outcome.IGNORE);
   }
 
   private Member anyNode() {

@@ -8,6 +8,8 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Dataset;
 import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.check.Report;
+import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Questions;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.world.World;
@@ -35,6 +37,7 @@ final class Fleet {
       int radiusE7,
       long timeScale) {}
 
+  private static final int CHECKS_PER_SECOND = 10;
   private static final List<String> CARS =
       IntStream.range(0, 10_000).mapToObj("car-%013d"::formatted).toList();
 
@@ -48,6 +51,7 @@ final class Fleet {
   private boolean stopped;
   private long unacknowledged;
   private long acknowledgedRows;
+  private long asked;
   private long answered;
   private long refused;
   private long mostRowsBuffered;
@@ -118,7 +122,9 @@ final class Fleet {
             rig.anyNode(),
             dataset,
             List.of(load.towns > 2 ? nearACar() : questions.next(dataset)),
-            load.towns <= 2,
+            asked++ % Math.ceilDiv(load.queriesPerSecond, CHECKS_PER_SECOND) == 0
+                ? Scrutiny.WITNESS
+                : Scrutiny.CUT_ONLY,
             answer ->
                 mostRowsBuffered =
                     Math.max(mostRowsBuffered, answer.totals().getFirst().rowsBuffered()),
@@ -151,11 +157,17 @@ final class Fleet {
     List<Buckets> all = List.of(Buckets.of(Box.ALL));
     rig.insist(
         "a query",
-        outcome -> rig.client().aggregate(rig.anyNode(), dataset, all, true, _ -> {}, outcome));
+        outcome ->
+            rig.client()
+                .aggregate(rig.anyNode(), dataset, all, Scrutiny.WITNESS, _ -> {}, outcome));
     report.put("rows acknowledged", acknowledgedRows);
     report.put("queries answered", answered);
     report.put("queries refused", refused);
     report.put("answers equal to a scan", rig.history().check().exact());
+  }
+
+  long refused() {
+    return refused;
   }
 
   long acknowledgedRows() {

@@ -5,6 +5,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.api.MergeStage;
 import io.gridfold.merge.MergeMessage;
+import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;

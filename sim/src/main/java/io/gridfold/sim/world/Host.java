@@ -73,6 +73,11 @@ public final class Host {
     }
   }
 
+  /** How many files the process holds open for writing. */
+  public int openFiles() {
+    return process == null ? 0 : process.openFiles;
+  }
+
   /** How many times a process has been paused. */
   public long pauses() {
     return pauses;

@@ -49,6 +49,7 @@ final class ProcessDisk implements Disk {
       throw new DiskFullException(path);
     }
     names.link(null, path, file);
+    process.openFiles++;
     return new Output() {
       private boolean closed;
 
@@ -78,6 +79,7 @@ final class ProcessDisk implements Disk {
 
       @Override
       public void close() {
+        process.openFiles -= closed ? 0 : 1;
         closed = true;
       }
 

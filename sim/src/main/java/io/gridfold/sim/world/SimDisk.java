@@ -100,6 +100,11 @@ public final class SimDisk {
     return failedSyncs;
   }
 
+  /** How many of the files have been mapped. */
+  public long mappedFiles() {
+    return names.visible.values().stream().filter(SimFile::isMapped).count();
+  }
+
   public long usedBytes() {
     return names.visible.values().stream().mapToLong(SimFile::length).sum();
   }

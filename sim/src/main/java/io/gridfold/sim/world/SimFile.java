@@ -48,6 +48,10 @@ final class SimFile {
     return mapping.asReadOnly();
   }
 
+  boolean isMapped() {
+    return mapping != null;
+  }
+
   /** Keeps none, some or all of the unsynced bytes, perhaps with a hole of zeros among them. */
   void tear(RandomGenerator random) {
     if (syncedLength < length) {

@@ -29,6 +29,7 @@ final class SimProcess {
   final World world;
   final SimLoop loop;
   final SimNetwork.Port port;
+  int openFiles;
   private final List<Runnable> heldByPause = new ArrayList<>();
   private final long clockStartNanos;
   private final double clockRate;

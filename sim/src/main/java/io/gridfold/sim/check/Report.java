@@ -1,17 +1,22 @@
-package io.gridfold.sim.drill;
+package io.gridfold.sim.check;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** What a drill counted, in the order that it did. A wrong answer throws instead. */
+/** What a run counted, in the order that it did. A wrong answer throws instead. */
 public final class Report {
   private final Map<String, Long> figures = new LinkedHashMap<>();
 
-  void put(String name, long figure) {
+  public void put(String name, long figure) {
     figures.put(name, figure);
+  }
+
+  public Map<String, Long> figures() {
+    return Collections.unmodifiableMap(figures);
   }
 
   public long get(String name) {

@@ -1,0 +1,60 @@
+package io.gridfold.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+class SimulationTest {
+  private static final int SEEDS = 40;
+
+  @Test
+  void thePromisesHoldWhileEveryMechanismMeetsFaults() {
+    var sweep = new Sweep(1, SEEDS, 2, (_, _) -> {});
+    sweep
+        .failures()
+        .forEach((seed, failure) -> {
+          throw new AssertionError("replay with: gridfold sim --trace --seed " + seed, failure);
+        });
+    for (String mechanism :
+        List.of(
+            "cell_splits",
+            "tile_splits",
+            "tile_moves",
+            "tile_copies",
+            "seals",
+            "compactions",
+            "buffer_trims",
+            "ledger_snapshots")) {
+      long seeds = sweep.counts().get("gridfold_" + mechanism + "_total").seeds();
+      assertTrue(seeds >= SEEDS / 8, mechanism + " happened in only " + seeds + " seeds");
+    }
+    long answers = sweep.counts().get("checked answers").total();
+    long exact = sweep.counts().get("checked answers equal to a scan").total();
+    assertTrue(answers > 20 * SEEDS && exact > answers * 0.95, exact + " of " + answers);
+  }
+
+  @ParameterizedTest(name = "{0}: {1}")
+  @CsvFileSource(resources = "/seeds-that-failed.csv")
+  void aSeedThatOnceFailedPasses(long seed, String cause) {
+    assertTrue(Simulation.run(new World(seed)).get("checked answers") > 0, cause);
+  }
+
+  @Test
+  void aSeedReplaysExactlyWithOrWithoutATrace() {
+    for (long seed = 1; seed <= 3; seed++) {
+      var plain = new World(seed);
+      var traced = new World(seed);
+      var lines = new ArrayList<String>();
+      traced.traceTo(lines::add);
+      assertEquals(Simulation.run(plain).figures(), Simulation.run(traced).figures());
+      assertEquals(plain.fingerprint(), traced.fingerprint());
+      assertTrue(lines.stream().anyMatch(line -> line.matches(" *[0-9.]+ n\\d+ +INFO .*")));
+    }
+  }
+}
