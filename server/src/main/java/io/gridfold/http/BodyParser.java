@@ -32,6 +32,10 @@ record BodyParser(
   private static final int SMALL_BYTES = 128 << 10;
 
   private static final int WORST_HEAP_BYTES_A_BYTE = 8;
+
+  /** A request stays whole while it is encoded, sent, decoded and sliced. */
+  private static final int COPIES_WHILE_STORING = 6;
+
   private static final int PARSER_BYTES = 1 << 20;
 
   /**
@@ -93,9 +97,9 @@ record BodyParser(
     return batches;
   }
 
-  /** Makes one of the batches, and leases for it and for the copy that the service will encode. */
+  /** Makes one of the batches, and leases for it and for the copies that the service will make. */
   Parsed join(List<Parsed> batches) {
-    lease.resize(2 * heapBytes(batches));
+    lease.resize(COPIES_WHILE_STORING * heapBytes(batches));
     if (batches.size() == 1) {
       return batches.getFirst();
     }

@@ -114,8 +114,8 @@ class ConnectionTest {
 
   @Test
   void refusesWritesWhileItsMemoryIsFull() throws Exception {
-    String rows = "a,1799136000000,1,2,3\n".repeat(20_000);
-    node.write(rows.repeat(12)).refused(413, "--memory");
+    String rows = "a,1799136000000,1,2,3\n".repeat(7500);
+    node.write(rows.repeat(32)).refused(413, "--memory");
     node.service.gate = new CompletableFuture<>();
     var waiting = new ArrayList<RawClient>();
     for (int i = 0; i < 5; i++) {
