@@ -15,6 +15,9 @@ final class Body {
     void accept(byte[] bytes, int length);
   }
 
+  /** Admitting bodies that will not fit once they are rows would let them starve each other. */
+  private static final int USUAL_HEAP_BYTES_A_BYTE = 4;
+
   private final MemoryBudget.Lease lease;
   private final int limitBytes;
   private final long declaredBytes;
@@ -31,7 +34,7 @@ final class Body {
     if (declaredBytes > limitBytes) {
       throw tooLarge(limitBytes);
     }
-    lease.expect(2 * Math.max(0, declaredBytes));
+    lease.expect(USUAL_HEAP_BYTES_A_BYTE * Math.max(0, declaredBytes));
   }
 
   static HttpError tooLarge(int limitBytes) {

@@ -19,9 +19,10 @@ final class MemoryBudget {
   final class Lease {
     private long bytes;
 
-    /** Refuses now if a share of this size would be refused, without taking it. */
-    void expect(long newBytes) {
-      check(newBytes, usedBytes.get() + newBytes - bytes);
+    /** Throws a 429 now if there is no room for an estimated share. It takes nothing. */
+    void expect(long estimatedBytes) {
+      long shareBytes = Math.min(estimatedBytes, limitBytes);
+      check(shareBytes, usedBytes.get() + shareBytes - bytes);
     }
 
     /** Changes the share's size, or throws a 429 or 413. Shrinking always works. */
