@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** Splits NDJSON into lines of bounded length, without decoding them. One thread uses it. */
 final class ByteLines {
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
   private final InputStream in;
   private byte[] buffer;
   private int limit;
@@ -48,6 +50,18 @@ final class ByteLines {
     int read = in.read(buffer, limit, buffer.length - limit);
     limit += Math.max(read, 0);
     return read > 0;
+  }
+
+  /** The line's first byte after a UTF-8 byte-order mark and blanks, or -1 if it has none. */
+  int firstVisible() {
+    boolean marked =
+        length() >= 3 && Arrays.equals(buffer, start, start + 3, BYTE_ORDER_MARK, 0, 3);
+    for (int at = marked ? start + 3 : start; at < end; at++) {
+      if (buffer[at] != ' ' && buffer[at] != '\t' && buffer[at] != '\r') {
+        return Byte.toUnsignedInt(buffer[at]);
+      }
+    }
+    return -1;
   }
 
   byte[] buffer() {

@@ -78,25 +78,25 @@ final class JsonInput {
   /** Each line gets a parser of its own, so that a broken line spoils no other. */
   void readLines(InputStream in) throws IOException {
     for (var lines = new ByteLines(in); lines.next(); ) {
-      String fault;
-      try (JsonParser parser =
-          JSON.createParser(
-              ObjectReadContext.empty(), lines.buffer(), lines.start(), lines.length())) {
-        if (parser.nextToken() == null) {
-          continue;
-        }
-        if (parser.isExpectedStartArrayToken()) {
-          end(lines.number(), "a reading must be a JSON object; send an array as application/json");
-          continue;
-        }
-        fault = readObject(parser);
-        if (parser.nextToken() != null) {
-          fault = "the line must hold one JSON object and nothing else";
-        }
-      } catch (JacksonException e) {
-        fault = reason(e);
+      // Another format's lines are turned away here, since a parser's exception takes microseconds.
+      if (lines.firstVisible() == '{') {
+        end(lines.number(), readLine(lines));
+      } else if (lines.firstVisible() >= 0) {
+        end(lines.number(), "each line of NDJSON must be one JSON object, in UTF-8");
       }
-      end(lines.number(), fault);
+    }
+  }
+
+  private @Nullable String readLine(ByteLines line) {
+    try (JsonParser parser =
+        JSON.createParser(ObjectReadContext.empty(), line.buffer(), line.start(), line.length())) {
+      parser.nextToken();
+      String fault = readObject(parser);
+      return parser.nextToken() == null
+          ? fault
+          : "the line must hold one JSON object and nothing else";
+    } catch (JacksonException e) {
+      return reason(e);
     }
   }
 

@@ -5,7 +5,9 @@ import static io.gridfold.input.InputFormat.NDJSON;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +66,15 @@ class JsonInputTest {
     assertRefused(2, "more follows", JSON, "[" + ROW + "][" + ROW + "]");
     assertRefused(1, "nothing else", NDJSON, ROW + ROW);
     assertRefused(2, "1 MiB", NDJSON, ROW + "\n" + " ".repeat(Input.MAX_LINE_CHARS + 1));
+  }
+
+  @Test
+  void utf16LinesAreRefusedAndNotReadAByteOff() {
+    String lines = "\ufeff" + (ROW.replace(":7", ":\"Łódź\"") + "\n").repeat(2);
+    Parsed parsed =
+        Inputs.parse(NDJSON, lines.getBytes(StandardCharsets.UTF_16LE), "on_error=skip");
+    assertEquals(0, parsed.rows().size());
+    assertTrue(parsed.errors().getFirst().message().contains("UTF-8"));
   }
 
   @Test
