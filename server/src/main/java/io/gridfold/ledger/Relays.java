@@ -61,6 +61,8 @@ public final class Relays {
       return;
     }
     plannedAt = map.nodesChangedAt();
+    // A seed is known here by its address but answers by its name, so its probe would go on and on.
+    contacts.stream().filter(contact -> map.node(contact) == null).forEach(peers::heard);
     Seats seats = map.header().seats();
     NodeId self = peers.self();
     List<NodeId> relays =
