@@ -71,7 +71,7 @@ public final class SimCommand implements Callable<Integer> {
           MergeDrills.stoppedMerging(world, MergeStage.SLICE, FEED_ROWS_PER_SECOND);
       case STOPPED_FOLDING ->
           MergeDrills.stoppedMerging(world, MergeStage.FOLD, FEED_ROWS_PER_SECOND);
-      case SCALE -> ScaleDrill.run(world, nodes);
+      case SCALE -> ScaleDrill.run(world, nodes, 1);
       case HISTORY -> HistoryDrill.run(world, 30);
     };
   }

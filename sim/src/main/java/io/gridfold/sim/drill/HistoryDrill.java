@@ -10,6 +10,7 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.drill.Fleet.Load;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
+import java.util.ArrayList;
 
 /**
  * Loads days of history into 30 nodes, as many tiles as 400,000 readings a second would fill at 128
@@ -75,7 +76,11 @@ public final class HistoryDrill {
     report.put(
         "milliseconds to ready after a power loss of all",
         (world.nowNanos() - restartNanos) / MILLIS);
-    rig.insist("an export", outcome -> rig.client().exportAll(rig.anyNode(), outcome));
+    long exportNanos = world.nowNanos();
+    var outcomes = new ArrayList<Boolean>();
+    rig.client().exportAll(rig.anyNode(), outcomes::add);
+    rig.health().await(() -> outcomes.contains(true), "the export of everything does not finish");
+    report.put("milliseconds to export everything", (world.nowNanos() - exportNanos) / MILLIS);
     report.put("answers equal to a scan", rig.history().check().exact());
     return report;
   }

@@ -26,7 +26,8 @@ public final class ScaleDrill {
 
   private ScaleDrill() {}
 
-  public static Report run(World world, int nodes) {
+  /** With a divisor above 1, that many times fewer requests and queries are sent. */
+  public static Report run(World world, int nodes, int divisor) {
     Settings settings = Settings.standard(256 << 20);
     settings =
         settings
@@ -40,7 +41,8 @@ public final class ScaleDrill {
     report.put("milliseconds from a cold start to all ready", world.nowNanos() / 1_000_000);
     report.put("cuts that the cold start took", rig.health().latest().orElseThrow().cut());
     countMessages(rig, "idle", report);
-    var load = new Load(400_000 / SHRINK, 1_000 / SHRINK, 2_000, 40, 2_000_000, 1);
+    var load =
+        new Load(400_000 / SHRINK / divisor, 1_000 / SHRINK, 2_000 / divisor, 40, 2_000_000, 1);
     var fleet = new Fleet(rig, load, 0);
     world.runFor(15 * SECONDS);
     countMessages(rig, "loaded", report);
@@ -63,6 +65,9 @@ public final class ScaleDrill {
     report.put(when + ", leader: distinct peers", leader.peers());
     report.put(when + ", busiest node: messages a second, in and out", perSecond(busiest));
     report.put(when + ", busiest node: distinct peers", busiest.peers());
+    report.put(
+        when + ", most distinct peers of any node",
+        all.stream().mapToInt(Traffic::peers).max().orElseThrow());
     report.put(when + ", median node: messages a second, in and out", median);
   }
 

@@ -8,6 +8,7 @@ import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class DiskLoss {
   private final Health health;
   private final Map<Member, SimDisk.Image> backups = new HashMap<>();
   private final Set<Member> everUp = new HashSet<>();
+  private final List<Member> toRestart = new ArrayList<>();
   private @Nullable String stricken;
   private long struckNanos;
   private boolean stopped;
@@ -40,6 +42,7 @@ final class DiskLoss {
 
   void stop() {
     stopped = true;
+    List.copyOf(toRestart).forEach(this::restart);
   }
 
   private void backUp() {
@@ -128,6 +131,13 @@ final class DiskLoss {
     // Cached pages can hide damage, so only a restart makes sure that the node has met it.
     long runsOnNanos = world.chance(0.5) ? 0 : world.random().nextLong(2 * SECONDS);
     struckNanos += runsOnNanos;
-    world.after(runsOnNanos, member.host()::crash);
+    toRestart.add(member);
+    world.after(runsOnNanos, () -> restart(member));
+  }
+
+  private void restart(Member member) {
+    if (toRestart.remove(member)) {
+      member.host().crash();
+    }
   }
 }

@@ -1,0 +1,28 @@
+package io.gridfold.sim.drill;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.sim.check.Report;
+import io.gridfold.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** Small sizes of the drills that {@code gridfold sim --drill} runs at 1,000 nodes and 30 days. */
+class GrowthDrillsTest {
+  @Test
+  void theLeaderOfAHundredNodesTalksToFewOfThemAndAnswersSurviveFaults() {
+    Report report = ScaleDrill.run(new World(1), 100, 20);
+    // Two members, ten relays, and the five nodes whose status page is opened meanwhile.
+    assertTrue(report.get("idle, leader: distinct peers") <= 17, report::toString);
+    assertEquals(0, report.get("queries refused before any fault"));
+    assertTrue(report.get("answers equal to a scan") > 100, report::toString);
+  }
+
+  @Test
+  void aDayOfTilesSpreadsOverAllNodesAndKeepsFewFilesOpen() {
+    Report report = HistoryDrill.run(new World(1), 1);
+    assertTrue(report.get("fewest tile replicas on a node") > 0, report::toString);
+    assertTrue(report.get("most open files on a node") <= 4, report::toString);
+    assertTrue(report.get("bytes of the largest ledger snapshot") < 200_000, report::toString);
+  }
+}
