@@ -15,7 +15,10 @@ record HttpLimits(
   static final int HEADER_BYTES = 16_384;
   static final int BODY_BYTES = 32 << 20;
 
-  /** How much may wait behind a full socket before a watch is dropped. */
+  /**
+   * A watch's socket buffer, and how much may wait behind it before the watch is dropped. The
+   * system's default buffer would hide hours of old events.
+   */
   static final int UNSENT_BYTES = 8192;
 
   /** A body must keep up this average once its patience has run out. */

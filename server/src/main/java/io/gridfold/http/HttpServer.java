@@ -80,6 +80,10 @@ public final class HttpServer implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  int openWatches() {
+    return shared.watches.get();
+  }
+
   long memoryInUseBytes() {
     return shared.memory.usedBytes();
   }

@@ -1,6 +1,7 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
+import io.netty.channel.ChannelOption;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ final class WatchEndpoint {
     exchange.await(
         query.ask(service),
         answer -> {
+          exchange.channel.config().setOption(ChannelOption.SO_SNDBUF, HttpLimits.UNSENT_BYTES);
           exchange.replyHeaders.set("x-accel-buffering", "no");
           exchange.startStream("text/event-stream");
           watches

@@ -11,6 +11,10 @@ import io.gridfold.input.BackupReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -77,6 +81,19 @@ class StreamTest {
     node.service.gate.complete(null);
     try (RawClient client = node.connect()) {
       assertEquals(200, client.get(WATCH).reply().status());
+    }
+  }
+
+  @Test
+  void aWatchThatIsNotReadIsDropped() throws Exception {
+    try (var socket = new Socket()) {
+      socket.setReceiveBufferSize(1024);
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), node.server.port()));
+      socket
+          .getOutputStream()
+          .write(("GET " + WATCH + " HTTP/1.1\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+      eventually("the watch ticks", () -> node.service.queries.get() > 1);
+      eventually("the watch is dropped", () -> node.server.openWatches() == 0);
     }
   }
 

@@ -1,0 +1,33 @@
+# Bounding the memory of requests in flight
+
+**Problem.** A body may be 32 MiB, a node may have 512 MiB (274 MiB of heap, 51 MiB of direct
+memory), and overload must give 429, never a crash.
+
+**Options.**
+
+- Reserve the declared length when the head arrives. Not built: a few clients that declare 32 MiB
+  and send nothing would hold the whole budget, and gzip and chunked bodies declare nothing useful.
+- Lease as bytes arrive and as rows are parsed, from one budget of a quarter of the heap. Chosen.
+  The declared length only gives an early 429, so a doomed upload is not collected.
+
+**What went wrong on the way.**
+
+1. The first version (39961a4) held the body and two copies of its rows at once. By arithmetic that
+   is 83 MiB for a full CSV body, over a small node's 68 MiB. Parsing in batches and letting the body
+   go before joining them (a138b17) made it fit.
+2. That was the wrong goal. With it, one 32 MiB body on a 512 MiB node was acknowledged once, and on
+   the next try killed the node: the heap held 184 MB of byte arrays and 67 MB of columns when the
+   slicer asked for more. A request stays whole through encoding, sending, decoding and slicing, so
+   its 25 MB of rows cost several times that. The lease is now six times the rows (5e56469). The
+   price is that such a node answers 413 above about 250,000 rows. Lifting that needs fewer copies
+   after the gateway, not a change here.
+3. Netty copies each write whole into direct memory, which the peers' connections share. One GeoJSON
+   grid is about 20 MB. This was found by reading, and replies now go out in 64 KiB pieces (2d830b5).
+
+**Trial.** Three 512 MiB nodes. One got, for about 30 s: 12 loops of 12 MiB writes, 4 of gzip that
+expands to 1 GiB, 4 of gzip with 3.3 million ten-byte rows, 120 exports and grids that nobody read,
+and 4,000 connections that stalled in a 16 KB header. The node stayed up at 430 MiB, and its budget
+and connections were free afterwards. Small aggregates were answered until the stalled connections
+reached the limit of 2,922; they were then refused or closed until those timed out after 10 s. There
+is no limit for each client, so one client can do that. No large write got through during the storm,
+since each needed most of the budget; 4b1427d turns more of them away at their head.
