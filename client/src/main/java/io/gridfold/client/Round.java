@@ -109,7 +109,11 @@ final class Round {
     if (status / 100 == 2) {
       return reply.body();
     }
-    failure = new GridfoldException(status, Json.errorMessage(status, reply.body().bytes()), null);
+    String message =
+        status == 401 && transport.token() == null
+            ? "the cluster needs a token, and none was given"
+            : Json.errorMessage(status, reply.body().bytes());
+    failure = new GridfoldException(status, message, null);
     if (!failure.isTransient() || hedge == null) {
       throw failure;
     }

@@ -85,7 +85,7 @@ public final class ImportCommand implements Callable<Integer> {
       } catch (GridfoldException e) {
         throw new IOException(
             e.getMessage()
-                + (uploader.hasSent()
+                + (uploader.hasSent() && (e.isTransient() || uploader.acknowledgedRows() > 0)
                     ? "\nEarlier rows may be stored. Running the import again is safe."
                     : ""),
             e);

@@ -44,6 +44,9 @@ final class Saver {
 
   private static void replace(Supplier<Download> source, Path file, boolean gzip, Copy copy)
       throws IOException {
+    if (!Files.isDirectory(file.resolveSibling("."))) {
+      throw new IOException(file.getParent() + ": no such folder");
+    }
     Path part = Path.of(file + "." + ProcessHandle.current().pid() + ".part");
     Files.createFile(part).toFile().deleteOnExit();
     if (Files.exists(file)) {
