@@ -9,6 +9,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Wire;
 import io.gridfold.ledger.Change;
+import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Entry;
@@ -16,8 +17,10 @@ import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.peer.Peers;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -155,23 +158,36 @@ public final class Sequencer {
             });
   }
 
-  /** The reported chunks that come next in open streams. */
+  /**
+   * The reported chunks that come next in open streams, from each stream in turn. A tile applies a
+   * cut all at once, so a cut's size is bounded.
+   */
   private List<ChunkRef> nextChunks() {
-    var chunks = new ArrayList<ChunkRef>();
     reported
         .entrySet()
         .removeIf(entry -> {
-          if (!(context.map().stream(entry.getKey()) instanceof StreamInfo stream
-              && stream.open())) {
-            return true;
-          }
-          long next = context.cuts().progress(stream.id()).length();
-          entry.getValue().headMap(next).clear();
-          for (ChunkRef chunk; (chunk = entry.getValue().get(next)) != null; next++) {
-            chunks.add(chunk);
-          }
-          return entry.getValue().isEmpty();
+          entry.getValue().headMap(context.cuts().progress(entry.getKey()).length()).clear();
+          return entry.getValue().isEmpty()
+              || !(context.map().stream(entry.getKey()) instanceof StreamInfo stream
+                  && stream.open());
         });
+    var next = new ArrayList<ChunkKey>();
+    reported
+        .keySet()
+        .forEach(
+            stream -> next.add(new ChunkKey(stream, context.cuts().progress(stream).length())));
+    Collections.rotate(next, (int) (context.view().cut() % Math.max(1, next.size())));
+    var chunks = new ArrayList<ChunkRef>();
+    long room = Math.ceilDiv(next.size(), Placement.COPIES) * 8L * context.tuning().pageBytes();
+    for (int i = 0; i < next.size() && room > 0; i++) {
+      ChunkKey key = next.get(i);
+      if (Objects.requireNonNull(reported.get(key.stream())).get(key.index())
+          instanceof ChunkRef chunk) {
+        chunks.add(chunk);
+        room -= chunk.bytes();
+        next.add(new ChunkKey(key.stream(), key.index() + 1));
+      }
+    }
     return chunks;
   }
 }

@@ -16,7 +16,7 @@ package io.gridfold.env;
  * @param bufferBytes the most that a node's share of the intake buffer may hold
  * @param logFileBytes the size of one file of the intake buffer
  * @param reserveBytes writes are refused when a disk has less room than this
- * @param pageBytes the size of one message of an export or a copy
+ * @param pageBytes the size of one message of an export or a copy; a chunk may hold 4, and a cut 8
  * @param copyBytesPerSecond the pace at which a node copies tiles in
  * @param fanOut clusters with more nodes than this use relays
  */
@@ -61,7 +61,7 @@ public record Tuning(
         4L << 30,
         64 << 20,
         256 << 20,
-        1 << 20,
+        Math.clamp(memoryBytes / 1_024, 64 << 10, 1 << 20),
         200 << 20,
         36);
   }

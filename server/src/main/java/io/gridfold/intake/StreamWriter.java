@@ -68,7 +68,7 @@ final class StreamWriter {
     if (uncommitted.values().stream().anyMatch(chunk -> chunk.senders.contains(sender))) {
       return;
     }
-    if (heldBytes > context.tuning().memoryBytes() / 16) {
+    if (heldBytes > context.tuning().memoryBytes() / 32) {
       answer(sender, 0);
     } else if (queued.putIfAbsent(sender, append) == null) {
       heldBytes += append.bulkBytes();

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
+  /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
+  private static final long UNSHARED_BYTES = 96 << 20;
+
   private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final PrometheusMeters meters = new PrometheusMeters();
   private final NodeOptions options;
@@ -45,7 +48,7 @@ final class NodeProcess {
   }
 
   private void run() throws IOException, InterruptedException {
-    var thresholds = Thresholds.of(heapBytes, options.thresholds);
+    var thresholds = Thresholds.of(heapBytes - UNSHARED_BYTES, options.thresholds);
     HttpSettings httpSettings = httpSettings();
     PeerSettings peerSettings = peerSettings();
     try (var lock = new FolderLock(options.dir)) {
@@ -70,7 +73,7 @@ final class NodeProcess {
         NodeOptions.addresses(options.founders),
         NodeOptions.addresses(options.peerAddresses),
         Node.messageTypes(),
-        heapBytes / 6,
+        heapBytes / 10,
         security == null ? null : security.peerTls());
   }
 
