@@ -41,6 +41,7 @@ public final class SliceServer {
     // A puller that has lost patience asks again, which must not make a busy node busier.
     var job = new Job(from, pull.chunks().getFirst(), pull.shapes());
     if (!running.add(job)) {
+      context.peers().send(from, new Pulled(pull.call(), 0));
       return;
     }
     var reader = log.reader(pull.chunks());

@@ -29,6 +29,9 @@ final class Puller {
   /** How long a pushed slice may trail its cut. */
   private static final long GRACE_NANOS = 8 * Tuning.MILLIS;
 
+  /** A pull from this node's own buffer cannot get lost; it is only slow when the node is. */
+  private static final long OWN_TIMEOUT_NANOS = 5 * Tuning.SECONDS;
+
   private static final int MAX_CHUNKS = 128;
 
   /** Replicas that are catching up pull apart from the others, so as not to hold them up. */
@@ -112,7 +115,7 @@ final class Puller {
             source,
             call -> new Pull(call, chunks, shapes),
             Pulled.class,
-            Tuning.SECONDS,
+            source.equals(context.self()) ? OWN_TIMEOUT_NANOS : Tuning.SECONDS,
             Peers.GiveUp.WHEN_SILENT,
             reply -> {
               pulling.remove(lane);
