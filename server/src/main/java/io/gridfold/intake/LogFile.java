@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class LogFile {
   static final String FOLDER = "intake";
 
-  private static final long MAGIC_AND_VERSION = 0x4746_494E_0000_0001L;
+  /**
+   * "GFIN", then the version and its complement, so that damage is not taken for another version.
+   */
+  private static final long MAGIC_AND_VERSION = 0x4746_494E_0001_FFFEL;
+
   private static final int HEADER_BYTES = 24;
 
   /** Where a chunk's record is. */
@@ -93,6 +97,14 @@ public final class LogFile {
   public static List<Place> scan(Disk disk, String path) {
     var places = new ArrayList<Place>();
     long size = disk.size(path);
+    long start = size < Long.BYTES ? 0 : ByteBuffer.wrap(disk.read(path, 0, Long.BYTES)).getLong();
+    short version = (short) (start >> 16);
+    if (start != MAGIC_AND_VERSION
+        && start >> 32 == MAGIC_AND_VERSION >> 32
+        && version == (short) ~start) {
+      throw new IllegalStateException(
+          path + " has format version " + version + ", and this release reads only 1");
+    }
     for (long offset = Long.BYTES; offset + HEADER_BYTES <= size; ) {
       byte[] bytes = disk.read(path, offset, HEADER_BYTES);
       var header = ByteBuffer.wrap(bytes);

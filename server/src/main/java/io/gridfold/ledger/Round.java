@@ -30,10 +30,6 @@ final class Round {
     latestReplies.merge(seat, cut, Math::max);
   }
 
-  boolean hasMajority(Seats seats) {
-    return isKnown(seats, 0);
-  }
-
   /** The cut that this round will give, as far as the replies so far tell. */
   long target(Seats seats) {
     // Cuts from before these seats took over were confirmed by other nodes.

@@ -1,0 +1,59 @@
+package io.gridfold.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.NodeId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RoundTest {
+  private static final NodeId A = new NodeId("a");
+  private static final NodeId B = new NodeId("b");
+  private static final NodeId C = new NodeId("c");
+  private static final NodeId D = new NodeId("d");
+  private static final Seats SEATS = new Seats(List.of(A, B, C), List.of(), 1);
+
+  private final Round round = new Round(1, 0, 0);
+
+  @Test
+  void oneSeatProvesNothing() {
+    round.onReply(A, 9);
+    round.onReply(D, 9);
+    assertFalse(round.isKnown(SEATS, round.target(SEATS)));
+  }
+
+  @Test
+  void theHighestOfAMajorityMustBeKnownToAMajority() {
+    round.onReply(A, 5);
+    round.onReply(B, 9);
+    assertEquals(9, round.target(SEATS));
+    assertFalse(round.isKnown(SEATS, 9));
+    round.onReply(A, 12);
+    assertEquals(9, round.target(SEATS), "later news does not move the target");
+    assertTrue(round.isKnown(SEATS, 9));
+  }
+
+  @Test
+  void aThirdReplyLetsTheRoundLeaveOutASeatThatIsAhead() {
+    round.onReply(A, 5);
+    round.onReply(B, 9);
+    round.onReply(C, 6);
+    assertEquals(6, round.target(SEATS));
+    assertTrue(round.isKnown(SEATS, 6));
+  }
+
+  @Test
+  void changingSeatsNeedBothMajoritiesAndTheCutThatChangedThem() {
+    var changing = new Seats(List.of(A, B, C), List.of(A, B, D), 20);
+    round.onReply(A, 7);
+    round.onReply(C, 7);
+    assertEquals(20, round.target(changing));
+    round.onReply(A, 20);
+    round.onReply(C, 20);
+    assertFalse(round.isKnown(changing, 20));
+    round.onReply(D, 20);
+    assertTrue(round.isKnown(changing, 20));
+  }
+}
