@@ -31,3 +31,6 @@ and connections were free afterwards. Small aggregates were answered until the s
 reached the limit of 2,922; they were then refused or closed until those timed out after 10 s. There
 is no limit for each client, so one client can do that. No large write got through during the storm,
 since each needed most of the budget; 4b1427d turns more of them away at their head.
+
+On three 1 GiB nodes a full 32 MiB body took 0.5 s. Three at once, one to each node just after the
+start on a crowded machine, got 503 in 8 tries of 9, and no node failed. The cause was not found.

@@ -61,7 +61,10 @@ export function chart(parent, lines) {
         {
           ...AXIS,
           size: 28,
-          space: 70,
+          space: 56,
+          // uPlot offers the first round time even if it lies past the end.
+          filter: (self, splits) =>
+            splits.map((at) => (at <= (self.scales.x?.max ?? at) ? at : null)),
           values: (_, splits, _axis, _space, spacing) =>
             splits.map((at) => (Number.isInteger(at) ? timeLabel(at, spacing) : null)),
         },
