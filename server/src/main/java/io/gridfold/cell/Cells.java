@@ -45,13 +45,12 @@ final class Cells {
     return read(image, parents.offset(parent), parents.children(parent));
   }
 
-  void wantChildren(int cell, Prefetch blocks) {
-    blocks.add(offset(cell), offset(cell) + children(cell) * WORDS + 1);
+  void wantChildren(Image image, int cell, Prefetch blocks) {
+    blocks.add(image, offset(cell), offset(cell) + children(cell) * WORDS + 1);
   }
 
-  Cells clear() {
+  void clear() {
     size = 0;
-    return this;
   }
 
   /** Appends a copy of a cell. */
@@ -144,13 +143,36 @@ final class Cells {
     return Pairs.low(words[cell * WORDS + LINK]) & 0xFF;
   }
 
-  boolean overlaps(int cell, Box box) {
-    return lonMax(cell) >= box.lonFromE7()
-        && lonMin(cell) < box.lonUntilE7()
-        && latMax(cell) >= box.latFromE7()
-        && latMin(cell) < box.latUntilE7()
-        && timeMax(cell) >= box.fromMillis()
-        && timeMin(cell) < box.untilMillis();
+  /**
+   * A pair of masks: the cells that overlap a box, which is not empty, and those wholly inside it.
+   * It works on the signs of differences, since branches here would often be mispredicted.
+   */
+  long overlappingAndInside(Box box) {
+    long west = box.lonFromE7();
+    long east = box.lonUntilE7() - 1L;
+    long south = box.latFromE7();
+    long north = box.latUntilE7() - 1L;
+    long first = Math.max(0, box.fromMillis());
+    long last = Math.max(0, box.untilMillis()) - 1;
+    long masks = 0;
+    for (int cell = size - 1; cell >= 0; cell--) {
+      long apart =
+          (lonMax(cell) - west)
+              | (east - lonMin(cell))
+              | (latMax(cell) - south)
+              | (north - latMin(cell))
+              | (timeMax(cell) - first)
+              | (last - timeMin(cell));
+      long sticksOut =
+          (lonMin(cell) - west)
+              | (east - lonMax(cell))
+              | (latMin(cell) - south)
+              | (north - latMax(cell))
+              | (timeMin(cell) - first)
+              | (last - timeMax(cell));
+      masks = (masks << 1) | ((~apart >>> 63) << 32) | (~sticksOut >>> 63);
+    }
+    return masks;
   }
 
   void addTo(int cell, Totals totals, int bucket) {

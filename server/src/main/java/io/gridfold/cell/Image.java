@@ -18,6 +18,8 @@ record Image(String name, MemorySegment bytes) {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  static final Image NONE = new Image("nothing", MemorySegment.NULL);
+
   private static final long ODD = 0xD1342543DE82EF95L;
   private static final long[] WEIGHTS =
       LongStream.range(0, Shape.MAX_LEAF_ROWS + 64).map(at -> (2 * at + 1) * ODD).toArray();

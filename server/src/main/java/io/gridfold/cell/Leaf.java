@@ -1,7 +1,5 @@
 package io.gridfold.cell;
 
-import java.lang.foreign.MemorySegment;
-
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on
@@ -22,7 +20,7 @@ final class Leaf {
   private final long[] bases = new long[COLUMNS];
   private final int[] bits = new int[COLUMNS];
   private final int[] offsets = new int[COLUMNS + 1];
-  private Image image = new Image("nothing", MemorySegment.NULL);
+  private Image image = Image.NONE;
   private int rows;
   private int strips;
   private long spanMillis;
@@ -45,6 +43,11 @@ final class Leaf {
     place(SENSOR, 0, run.sensors().codeBits(), 0);
   }
 
+  /** Lets go of the run. */
+  void close() {
+    image = Image.NONE;
+  }
+
   private void place(int column, long base, int width, int moreWords) {
     bases[column] = base;
     bits[column] = width;
@@ -52,7 +55,7 @@ final class Leaf {
   }
 
   void want(int column, Prefetch blocks) {
-    blocks.add(offsets[column], offsets[column + 1]);
+    blocks.add(image, offsets[column], offsets[column + 1]);
   }
 
   int rows() {

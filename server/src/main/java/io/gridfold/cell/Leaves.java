@@ -16,7 +16,9 @@ final class Leaves {
   Leaves(Run run, Box box) {
     this.run = run;
     this.box = box;
-    push(run.slabs());
+    if (!box.isEmpty()) {
+      push(run.slabs());
+    }
   }
 
   /** The next leaf, valid until the next call, or null after the last. */
@@ -34,8 +36,9 @@ final class Leaves {
   }
 
   private void push(Cells cells) {
+    int overlapping = Pairs.high(cells.overlappingAndInside(box));
     for (int cell = cells.size() - 1; cell >= 0; cell--) {
-      if (cells.overlaps(cell, box)) {
+      if ((overlapping >>> cell & 1) != 0) {
         pending.push(new Pending(cells, cell));
       }
     }

@@ -14,9 +14,6 @@ public sealed interface Part permits Run, Tail {
   /** The smallest box that holds the rows. */
   Box bounds();
 
-  /** Adds the rows that a search asks for to its totals. */
-  void aggregate(Search search);
-
   /** The rows in a box, in small batches, some of which may be empty. */
   Iterator<Rows> scan(Box box);
 

@@ -22,6 +22,7 @@ final class Probe {
   /** Marks those of the first so many chosen arrivals that the run holds. */
   void mark(int count) {
     visit(run.slabs(), count, 0);
+    scratch.leaf.close();
   }
 
   private void visit(Cells cells, int count, int depth) {

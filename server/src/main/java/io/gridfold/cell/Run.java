@@ -115,11 +115,6 @@ public final class Run implements Part {
   }
 
   @Override
-  public void aggregate(Search search) {
-    search.add(this);
-  }
-
-  @Override
   public void markHeld(Arrivals arrivals) {
     int count = arrivals.chooseWithin(bounds);
     Filter known = filter;

@@ -5,8 +5,6 @@ import java.util.List;
 
 /** The buffers that one thread reuses from search to search. */
 final class Scratch {
-  static final int BATCH_CELLS = 40;
-
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
 
   final Prefetch prefetch = new Prefetch();
@@ -20,7 +18,7 @@ final class Scratch {
   long touched;
 
   private final List<Cells> levels = new ArrayList<>();
-  private final List<Cells> batches = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
 
   private Scratch() {}
 
@@ -30,18 +28,27 @@ final class Scratch {
 
   /** The siblings at one depth of a descent. */
   Cells level(int depth) {
-    return at(levels, depth, Cells.MAX);
-  }
-
-  /** The cells that wait at one depth of a descent. */
-  Cells batch(int depth) {
-    return at(batches, depth, BATCH_CELLS);
-  }
-
-  private static Cells at(List<Cells> list, int depth, int capacity) {
-    if (depth == list.size()) {
-      list.add(new Cells(capacity));
+    if (depth == levels.size()) {
+      levels.add(new Cells(Cells.MAX));
     }
-    return list.get(depth);
+    return levels.get(depth);
+  }
+
+  Batch batch(int depth) {
+    if (depth == batches.size()) {
+      batches.add(new Batch());
+    }
+    return batches.get(depth);
+  }
+
+  int depths() {
+    return batches.size();
+  }
+
+  /** Ends a search, whole or not. */
+  void release() {
+    batches.forEach(Batch::clear);
+    prefetch.clear();
+    leaf.close();
   }
 }

@@ -41,9 +41,8 @@ public final class Tail implements Part {
     return 28L * rows.timeMillis().length + rows.sensorBytes().length + indexBytes;
   }
 
-  @Override
-  public void aggregate(Search search) {
-    search.add(rows, bounds);
+  Rows contents() {
+    return rows;
   }
 
   @Override

@@ -161,7 +161,7 @@ final class DiskWork {
   /** Whether enough of a segment lies outside a box to pay for rewriting it. */
   private static boolean worthTrimming(Run run, Box kept) {
     var inside = new Totals(1);
-    run.aggregate(new Search(kept, Buckets.of(kept), inside, null));
+    Search.aggregate(List.of(run), kept, Buckets.of(kept), inside, null);
     return 4 * inside.count(0) <= 3L * run.rows();
   }
 

@@ -43,10 +43,7 @@ record Version(
 
   @Override
   public void aggregate(Box clip, Buckets buckets, Totals totals) {
-    var search = new Search(clip, buckets, totals, partials);
-    for (Part part : parts()) {
-      part.aggregate(search);
-    }
+    Search.aggregate(parts(), clip, buckets, totals, partials);
   }
 
   @Override

@@ -1,0 +1,127 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Totals;
+
+/**
+ * Adds up leaves that edges cross. Each edge divides a mask of the rows, and each bucket's mask
+ * selects from the values' planes, so no row is unpacked. One thread uses it.
+ */
+final class LeafScan {
+  /** A leaf that spreads over more buckets than this is unpacked instead of masked for each. */
+  private static final int MAX_MASKED_BUCKETS = 32;
+
+  private static final int[] COLUMNS = {Leaf.LON, Leaf.LAT, Leaf.TIME};
+
+  private final Question question;
+  private final Totals totals;
+  private final Axis[] axes;
+  private final Scratch scratch = Scratch.get();
+
+  /** On each axis, the intervals of the leaf's two bounds. */
+  private final int[] firsts = new int[3];
+
+  private final int[] lasts = new int[3];
+
+  LeafScan(Question question) {
+    this.question = question;
+    totals = question.totals;
+    axes = new Axis[] {question.lons, question.lats, question.times};
+  }
+
+  /** Names the columns that {@link #add} will read. */
+  void want(Run run, Cells cells, int cell, Prefetch blocks) {
+    Leaf leaf = scratch.leaf;
+    leaf.open(run, cells, cell);
+    locate(cells, cell);
+    leaf.want(Leaf.VALUE, blocks);
+    for (int axis = 0; axis < COLUMNS.length; axis++) {
+      if (firsts[axis] < lasts[axis]) {
+        leaf.want(COLUMNS[axis], blocks);
+      }
+    }
+  }
+
+  void add(Run run, Cells cells, int cell) {
+    Leaf leaf = scratch.leaf;
+    leaf.open(run, cells, cell);
+    totals.addWork(0, leaf.rows(), 0);
+    if (locate(cells, cell) > MAX_MASKED_BUCKETS) {
+      addEachRow(leaf);
+    } else {
+      Planes.first(leaf.rows(), leaf.strips(), scratch.masks[3]);
+      divide(2, scratch.masks[3], 0, cells.max(cell));
+    }
+  }
+
+  /** Returns how many buckets a cell touches, those outside the search included. */
+  private long locate(Cells cells, int cell) {
+    return locate(0, cells.lonMin(cell), cells.lonMax(cell))
+        * locate(1, cells.latMin(cell), cells.latMax(cell))
+        * locate(2, cells.timeMin(cell), cells.timeMax(cell));
+  }
+
+  private long locate(int axis, long min, long max) {
+    firsts[axis] = axes[axis].interval(min);
+    lasts[axis] = axes[axis].interval(max);
+    return 1L + lasts[axis] - firsts[axis];
+  }
+
+  private void addEachRow(Leaf leaf) {
+    long[] lon = leaf.decode(Leaf.LON);
+    long[] value = leaf.decode(Leaf.VALUE);
+    long[] lat = leaf.decode(Leaf.LAT);
+    long[] time = leaf.decode(Leaf.TIME);
+    for (int row = 0; row < leaf.rows(); row++) {
+      question.add((int) lon[row], (int) lat[row], time[row], value[row]);
+    }
+  }
+
+  /** Divides the leaf's masked rows among the intervals of one axis, then of those before it. */
+  private void divide(int axis, long[] rest, int outerBucket, long leafMax) {
+    if (axis < 0) {
+      addMasked(rest, outerBucket, leafMax);
+      return;
+    }
+    Axis edges = axes[axis];
+    for (int interval = firsts[axis]; interval <= lasts[axis]; interval++) {
+      long[] rows = rest;
+      if (interval < lasts[axis]) {
+        rows = scratch.masks[axis];
+        scratch.leaf.takeBelow(COLUMNS[axis], edges.edge(interval + 1), rest, rows);
+      }
+      if (interval >= 0 && interval < edges.intervals()) {
+        divide(axis - 1, rows, outerBucket * edges.intervals() + interval, leafMax);
+      }
+    }
+  }
+
+  private void addMasked(long[] mask, int bucket, long leafMax) {
+    Leaf leaf = scratch.leaf;
+    int strips = leaf.strips();
+    int count = Planes.count(mask, strips);
+    if (count == 0) {
+      return;
+    }
+    long[] planes = leaf.planes(Leaf.VALUE);
+    int bits = leaf.bits(Leaf.VALUE);
+    long base = leaf.base(Leaf.VALUE);
+    long step = leaf.valueStep();
+    // Most leaves cannot better the bucket's extremes, and need not be searched for theirs.
+    boolean first = totals.count(bucket) == 0;
+    long min = totals.minE6(bucket);
+    long max = totals.maxE6(bucket);
+    if (first || base < min) {
+      min = base + step * Planes.extreme(planes, strips, bits, mask, false);
+    }
+    if (first || leafMax > max) {
+      max = base + step * Planes.extreme(planes, strips, bits, mask, true);
+    }
+    var sum = new Summary();
+    sum.add(count, Math.multiplyHigh(count, base), count * base);
+    for (int bit = 0; bit < bits; bit += 32) {
+      long steps = Planes.sum(planes, strips, bit, Math.min(bits, bit + 32), mask);
+      sum.add(0, Math.multiplyHigh(steps, step << bit), steps * (step << bit));
+    }
+    totals.add(bucket, count, sum.sumHigh, sum.sumLow, min, max);
+  }
+}

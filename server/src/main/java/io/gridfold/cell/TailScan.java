@@ -1,0 +1,63 @@
+package io.gridfold.cell;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Adds up rows that are not in cells. Any thread may call it. */
+final class TailScan {
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+
+  private TailScan() {}
+
+  static void add(Rows rows, Question question) {
+    Scratch scratch = Scratch.get();
+    int[] found = scratch.leafRows;
+    for (int from = 0; from < rows.size(); from += found.length) {
+      int count =
+          findInPlace(
+              rows, from, Math.min(rows.size(), from + found.length), question.box, scratch);
+      long seen = 0;
+      for (int i = 0; i < count; i++) {
+        seen += rows.timeMillis()[found[i]] + rows.valueE6()[found[i]];
+      }
+      scratch.touched += seen;
+      for (int i = 0; i < count; i++) {
+        int row = found[i];
+        question.add(
+            rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
+      }
+    }
+    question.totals.addWork(0, rows.size(), rows.size());
+  }
+
+  /** Lists the rows that may be in the box's place. The comparing has no branch to mispredict. */
+  private static int findInPlace(Rows rows, int from, int until, Box box, Scratch scratch) {
+    int[] found = scratch.leafRows;
+    int[] masks = scratch.laneMasks;
+    int vectors = (until - from) / INTS.length();
+    for (int vector = 0; vector < vectors; vector++) {
+      IntVector lon = IntVector.fromArray(INTS, rows.lonE7(), from + vector * INTS.length());
+      IntVector lat = IntVector.fromArray(INTS, rows.latE7(), from + vector * INTS.length());
+      masks[vector] =
+          (int)
+              lon.compare(VectorOperators.GE, box.lonFromE7())
+                  .and(lon.lt(box.lonUntilE7()))
+                  .and(lat.compare(VectorOperators.GE, box.latFromE7()))
+                  .and(lat.lt(box.latUntilE7()))
+                  .toLong();
+    }
+    int count = 0;
+    for (int vector = 0; vector < vectors; vector++) {
+      for (int lanes = masks[vector]; lanes != 0; lanes &= lanes - 1) {
+        found[count++] = from + vector * INTS.length() + Integer.numberOfTrailingZeros(lanes);
+      }
+    }
+    for (int row = from + vectors * INTS.length(); row < until; row++) {
+      found[count++] = row;
+    }
+    return count;
+  }
+}
