@@ -2,6 +2,12 @@ package io.gridfold.cell;
 
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Puts a draft's rows in k-d order. A range splits across its longer side; rows on one point split
@@ -9,9 +15,14 @@ import java.util.function.IntToLongFunction;
  * thread uses it.
  */
 final class Splitter {
+  private static final VectorSpecies<Long> KEYS = Planes.WORDS;
+  private static final VectorSpecies<Integer> ROWS =
+      VectorSpecies.of(int.class, VectorShape.forBitSize(KEYS.vectorBitSize() / 2));
   private static final int SAMPLE = 63;
   private static final int LON = 0;
   private static final int LAT = 32;
+
+  /** Shifting a long by 64 leaves it as it is. */
   private static final int WHOLE = 64;
 
   private final Draft draft;
@@ -126,7 +137,23 @@ final class Splitter {
    */
   private int partition(int from, int until, int half, long pivot) {
     int later = 0;
-    for (int i = from; i < until; i++) {
+    int i = from;
+    for (; i <= until - KEYS.length(); i += KEYS.length()) {
+      LongVector someKeys = LongVector.fromArray(KEYS, keys, i);
+      IntVector someRows = IntVector.fromArray(ROWS, rows, i);
+      VectorMask<Long> late =
+          someKeys
+              .lanewise(VectorOperators.LSHL, half)
+              .lanewise(VectorOperators.ASHR, half == WHOLE ? 0 : 32)
+              .compare(VectorOperators.GE, pivot);
+      VectorMask<Integer> lateRows = late.cast(ROWS);
+      someKeys.compress(late.not()).intoArray(keys, i - later);
+      someRows.compress(lateRows.not()).intoArray(rows, i - later);
+      someKeys.compress(late).intoArray(laterKeys, later);
+      someRows.compress(lateRows).intoArray(laterRows, later);
+      later += late.trueCount();
+    }
+    for (; i < until; i++) {
       long key = keys[i];
       int row = rows[i];
       keys[i - later] = key;
