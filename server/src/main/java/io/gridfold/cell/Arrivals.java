@@ -40,6 +40,10 @@ public final class Arrivals {
     return rows;
   }
 
+  Box bounds() {
+    return bounds;
+  }
+
   int[] hashes() {
     return hashes;
   }

@@ -22,23 +22,28 @@ public final class RowSet {
   /** Adds the arrivals that are neither marked nor here already. */
   public void addNew(Arrivals arrivals) {
     Rows offered = arrivals.rows();
-    index.expect(size() + offered.size());
-    int seen = 0;
-    for (int hash : arrivals.hashes()) {
-      seen += index.guess(hash);
-    }
-    Scratch.get().touched += seen;
-    for (int row = 0; row < offered.size(); row++) {
-      if (!arrivals.isHeld(row)) {
-        int hash = arrivals.hashes()[row];
-        int slot = find(offered, row, hash);
-        if (index.number(slot) < 0) {
-          index.put(slot, hash, size());
-          rows.add(offered, row);
-          extent.cover(offered.lonE7()[row], offered.latE7()[row], offered.timeMillis()[row]);
-        }
+    int count = arrivals.chooseWithin(arrivals.bounds());
+    index.expect(size() + count);
+    warm(arrivals.hashes(), arrivals.chosen(), count);
+    for (int i = 0; i < count; i++) {
+      int row = arrivals.chosen()[i];
+      int hash = arrivals.hashes()[row];
+      int slot = find(offered, row, hash);
+      if (index.number(slot) < 0) {
+        index.put(slot, hash, size());
+        rows.add(offered, row);
+        extent.cover(offered.lonE7()[row], offered.latE7()[row], offered.timeMillis()[row]);
       }
     }
+  }
+
+  /** Reads the slots of some rows with no branches, so that the cache misses overlap. */
+  void warm(int[] hashes, int[] chosen, int count) {
+    int seen = 0;
+    for (int i = 0; i < count; i++) {
+      seen += index.guess(hashes[chosen[i]]);
+    }
+    Scratch.get().touched += seen;
   }
 
   /** The rows so far. */

@@ -65,6 +65,7 @@ public final class Tail implements Part {
   @Override
   public void markHeld(Arrivals arrivals) {
     int count = arrivals.chooseWithin(bounds);
+    source.warm(arrivals.hashes(), arrivals.chosen(), count);
     for (int i = 0; i < count; i++) {
       int row = arrivals.chosen()[i];
       if (source.holds(arrivals, row)) {

@@ -33,6 +33,9 @@ final class Contents {
   /** A large add makes tails of this many times the usual size, so that it has fewer to search. */
   private static final int BULK_FACTOR = 16;
 
+  /** Slices with fewer rows than this, on average, are joined before they are searched for. */
+  private static final int WORTH_A_BATCH = 128;
+
   private final NodeStores node;
   private final int batchRows;
   private volatile Version version;
@@ -109,8 +112,9 @@ final class Contents {
 
   private List<Arrivals> batches(List<Rows> offered) {
     int left = offered.stream().mapToInt(Rows::size).sum();
-    if (offered.size() == 1 && left > 0 && left <= batchRows) {
-      return List.of(new Arrivals(offered.getFirst()));
+    if (offered.size() <= 1 + left / WORTH_A_BATCH
+        && offered.stream().allMatch(rows -> rows.size() > 0 && rows.size() <= batchRows)) {
+      return offered.stream().map(Arrivals::new).toList();
     }
     var batches = new ArrayList<Arrivals>();
     var batch = new RowsBuilder(Math.min(left, batchRows));

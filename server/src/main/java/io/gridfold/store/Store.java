@@ -124,7 +124,11 @@ final class Store implements TileStore {
   }
 
   private void merge(List<? extends Part> parts) {
-    contents.folded(parts, node.merge(parts, contents.retained(), false));
+    Run run = node.merge(parts, contents.retained(), false);
+    if (run != null) {
+      node.partials.enroll(run);
+    }
+    contents.folded(parts, run);
   }
 
   private static <T> List<T> without(List<T> parts, List<? extends Part> marked) {

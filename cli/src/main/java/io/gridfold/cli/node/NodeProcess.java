@@ -12,6 +12,7 @@ import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.runtime.RealEnv;
 import io.gridfold.runtime.SecurityFolder;
 import io.gridfold.runtime.transport.PeerSettings;
+import io.gridfold.store.Stores;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** The life of a node's process, from its options to its end. */
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long WARM_UP_HEAP_BYTES = 1L << 30;
 
   /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
   private static final long UNSHARED_BYTES = 96 << 20;
@@ -60,6 +62,10 @@ final class NodeProcess {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
       announce();
       node.start();
+      // Small nodes come many to a machine, and would only slow each other's start.
+      if (heapBytes >= WARM_UP_HEAP_BYTES) {
+        Stores.warmUp(env.disk(), "warm-up", thresholds.store());
+      }
       new CountDownLatch(1).await();
     }
   }
