@@ -28,6 +28,11 @@ record MergePolicy(StoreSettings settings) {
     return choose(runs, MERGE_SEGMENTS, true);
   }
 
+  /** Full tails come only from bulk loads. Their runs are better left to the next checkpoint. */
+  private int mostRowsInMemory() {
+    return Math.min(settings.segmentRows() / 3, 8 * settings.tailRows());
+  }
+
   private List<Run> choose(List<Run> runs, int count, boolean sealed) {
     for (int from = 0; from < runs.size(); from++) {
       long rows = runs.get(from).rows();
@@ -36,12 +41,12 @@ record MergePolicy(StoreSettings settings) {
       for (int until = from + 2; until <= runs.size(); until++) {
         rows += runs.get(until - 1).rows();
         largest = Math.max(largest, runs.get(until - 1).rows());
-        if (rows > settings.segmentRows() / (sealed ? 1 : 3)) {
+        if (rows > (sealed ? settings.segmentRows() : mostRowsInMemory())) {
           break;
         }
         boolean full =
             until < runs.size() && rows + runs.get(until).rows() > settings.segmentRows();
-        boolean small = rows <= 2L * settings.tailRows();
+        boolean small = rows <= 8L * settings.leafRows();
         if ((until - from >= count && largest * (count - 1) <= rows)
             || (sealed && (small || (full && 3 * largest <= 2 * rows)))) {
           best = until;

@@ -35,7 +35,8 @@ public record StoreSettings(
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes) {
     int segmentRows = Math.clamp(cacheBytes / 80, 1 << 18, 1 << 22);
-    return new StoreSettings(1024, 8192, 16, 1 << 19, segmentRows, 3_600_000, cacheBytes);
+    return new StoreSettings(
+        1024, segmentRows / 64, 16, 1 << 19, segmentRows, 3_600_000, cacheBytes);
   }
 
   /** So small that a few dozen rows make cells split, seal and compact. */

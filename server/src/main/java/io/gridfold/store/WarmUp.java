@@ -33,7 +33,7 @@ final class WarmUp {
   private final TileStore store;
 
   private WarmUp(Disk disk, String folder, int leafRows) {
-    var small = new StoreSettings(leafRows, 2048, 8, 1 << 15, 1 << 17, Long.MAX_VALUE / 2, 1 << 22);
+    var small = new StoreSettings(leafRows, 2048, 6, 1 << 15, 1 << 17, Long.MAX_VALUE / 2, 1 << 22);
     store = new NodeStores(disk, tasks::add, new Unrecorded(), small).create(folder, _ -> {});
   }
 
