@@ -15,6 +15,12 @@ import java.util.List;
  * java.io.UncheckedIOException} that nobody catches, so it stops the node.
  */
 public interface Disk {
+  /**
+   * A file that is appended in steps of this size can be cached and mapped in huge pages, which
+   * makes random reads of it several times quicker.
+   */
+  int HUGE_PAGE_BYTES = 2 << 20;
+
   /** A file that is being written from its start. One thread uses it at a time. */
   interface Output extends AutoCloseable {
     /**

@@ -23,7 +23,7 @@ import java.util.List;
 public final class FileDisk implements Disk {
   /**
    * The JDK copies a heap buffer through a direct one of the same size, which each thread then
-   * keeps. Moving this much at a time bounds that memory.
+   * keeps. Reading this much at a time, and writing a huge page, bounds that memory.
    */
   private static final int STEP_BYTES = 256 << 10;
 
@@ -192,7 +192,8 @@ public final class FileDisk implements Disk {
     @Override
     public void append(ByteBuffer bytes) {
       while (bytes.hasRemaining()) {
-        ByteBuffer step = bytes.slice(bytes.position(), Math.min(STEP_BYTES, bytes.remaining()));
+        ByteBuffer step =
+            bytes.slice(bytes.position(), Math.min(HUGE_PAGE_BYTES, bytes.remaining()));
         bytes.position(bytes.position() + writing(path, () -> file.write(step)));
       }
     }

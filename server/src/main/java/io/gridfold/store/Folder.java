@@ -91,7 +91,7 @@ final class Folder {
   private int write(String name, MemorySegment bytes) {
     uncommitted.add(name);
     var crc = new CRC32C();
-    byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, bytes.byteSize())];
+    byte[] chunk = new byte[(int) Math.min(Disk.HUGE_PAGE_BYTES, bytes.byteSize())];
     try (Disk.Output out = disk.create(pathOf(name))) {
       for (long at = 0; at < bytes.byteSize(); at += chunk.length) {
         int length = (int) Math.min(chunk.length, bytes.byteSize() - at);

@@ -25,13 +25,16 @@ final class TileCopy {
   /**
    * Syncing as it goes keeps a copy from piling up writes that the buffer's syncs would wait for.
    */
-  private static final int PAGES_PER_SYNC = 8;
+  private static final int STEPS_PER_SYNC = 4;
 
   private final Context context;
   private final Acquirer.Attempt attempt;
   private final CopyPace pace;
   private final Disk disk;
   private final String folder;
+
+  /** At the standard tuning, a {@link Disk#HUGE_PAGE_BYTES huge page}. */
+  private final int stepBytes;
 
   /** Used by one task at a time. */
   private Disk.@Nullable Output output;
@@ -44,6 +47,7 @@ final class TileCopy {
     this.pace = pace;
     disk = context.env().disk();
     folder = attempt.replica.folder();
+    stepBytes = 2 * context.tuning().pageBytes();
   }
 
   void start() {
@@ -82,7 +86,7 @@ final class TileCopy {
       return;
     }
     long size = source.offer.files().get(file).bytes();
-    int length = (int) Math.min(context.tuning().pageBytes(), size - offset);
+    int length = (int) Math.min(stepBytes, size - offset);
     pace.take(
         length,
         () ->
@@ -124,7 +128,7 @@ final class TileCopy {
     output = file;
     try {
       file.append(ByteBuffer.wrap(bytes));
-      if (last || (offset / context.tuning().pageBytes() + 1) % PAGES_PER_SYNC == 0) {
+      if (last || (offset / stepBytes + 1) % STEPS_PER_SYNC == 0) {
         file.sync();
       }
     } catch (DiskFullException full) {
