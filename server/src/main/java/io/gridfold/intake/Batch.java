@@ -12,12 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 
 /**
- * Requests that travel together, each dataset's rows joined into one part, so that tiny requests
+ * Requests that travel together, their rows joined and then grouped by tile, so that tiny requests
  * cost little from here on.
  */
 record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, int unknownFromTile) {
+  private static final int MIN_PART_ROWS = 16;
+
   /** Encodes and routes the requests. It takes time, so it runs off the main loop. */
   static Batch of(
       Map<Integer, List<Write>> writes, Map<Integer, Tiling> tilings, int unknownFromTile) {
@@ -26,16 +29,56 @@ record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, in
     writes.forEach((dataset, requests) -> {
       Rows rows = join(requests);
       Tiling tiling = Objects.requireNonNull(tilings.get(dataset));
-      boolean[] touched = new boolean[tiling.shapes().size()];
-      tiling.route(rows, (shape, _) -> touched[shape] = true);
-      for (int shape = 0; shape < touched.length; shape++) {
-        if (touched[shape]) {
-          tiles.set(tiling.shapes().get(shape).tile());
-        }
+      for (int[] group : group(rows, tiling, tiles)) {
+        parts.add(
+            new Chunk.Part(
+                dataset,
+                RowsCodec.encode(group.length == rows.size() ? rows : rows.select(group))));
       }
-      parts.add(new Chunk.Part(dataset, RowsCodec.encode(rows)));
     });
     return new Batch(writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile);
+  }
+
+  /**
+   * Puts each row in one group, and notes the tiles that the rows touch. A tile with many rows gets
+   * a group to itself, which every replica can then take as it is.
+   */
+  private static List<int[]> group(Rows rows, Tiling tiling, BitSet touched) {
+    int[][] byShape = tiling.divide(rows);
+    var groups = new ArrayList<int[]>();
+    boolean[] taken = new boolean[rows.size()];
+    for (int shape = 0; shape < byShape.length; shape++) {
+      int[] group = byShape[shape];
+      if (group.length > 0) {
+        touched.set(tiling.shapes().get(shape).tile());
+      }
+      if (group.length >= MIN_PART_ROWS && take(group, taken)) {
+        groups.add(group);
+      }
+    }
+    var rest = new IntArrayList();
+    for (int row = 0; row < taken.length; row++) {
+      if (!taken[row]) {
+        rest.addInt(row);
+      }
+    }
+    if (!rest.isEmpty()) {
+      groups.add(rest.toIntArray());
+    }
+    return groups;
+  }
+
+  /** Takes all the rows or, if a tile of another layer has taken one of them, none. */
+  private static boolean take(int[] rows, boolean[] taken) {
+    for (int row : rows) {
+      if (taken[row]) {
+        return false;
+      }
+    }
+    for (int row : rows) {
+      taken[row] = true;
+    }
+    return true;
   }
 
   private static Rows join(List<Write> requests) {

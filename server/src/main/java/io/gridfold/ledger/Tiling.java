@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ public final class Tiling {
   public interface RowVisitor {
     void visit(int shape, int row);
   }
+
+  private static final int[] NO_ROWS = {};
 
   private final List<Shape> shapes;
   private final List<Layer> layers = new ArrayList<>();
@@ -55,6 +58,26 @@ public final class Tiling {
       }
     }
     return found;
+  }
+
+  /** For each of the {@link #shapes}, the numbers of the rows that it holds. */
+  public int[][] divide(Rows rows) {
+    int[] counts = new int[shapes.size()];
+    var visits = new LongArrayList(rows.size(), -1);
+    route(
+        rows,
+        (shape, row) -> {
+          counts[shape]++;
+          visits.addLong((long) shape << Integer.SIZE | row);
+        });
+    int[][] byShape = new int[counts.length][];
+    Arrays.setAll(byShape, shape -> counts[shape] == 0 ? NO_ROWS : new int[counts[shape]]);
+    for (int i = visits.size() - 1; i >= 0; i--) {
+      long visit = visits.getLong(i);
+      int shape = (int) (visit >>> Integer.SIZE);
+      byShape[shape][--counts[shape]] = (int) visit;
+    }
+    return byShape;
   }
 
   /** Visits each row once for every tile that holds it. */

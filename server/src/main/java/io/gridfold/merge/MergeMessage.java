@@ -17,7 +17,7 @@ public sealed interface MergeMessage extends Message {
     public int bulkBytes() {
       int bytes = 0;
       for (Slice slice : slices) {
-        bytes += slice.rows().length + 64;
+        bytes += slice.bytes() + 64;
       }
       return bytes;
     }

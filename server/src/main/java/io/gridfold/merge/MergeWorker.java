@@ -102,7 +102,7 @@ public final class MergeWorker {
   }
 
   private void push(
-      ChunkKey key, Map<Integer, byte[]> rowsByTile, long mapCut, Predicate<NodeId> fed) {
+      ChunkKey key, Map<Integer, List<byte[]>> rowsByTile, long mapCut, Predicate<NodeId> fed) {
     var byNode = new LinkedHashMap<NodeId, List<Slice>>();
     rowsByTile.forEach((id, rows) -> {
       if (context.map().tile(id) instanceof Tile tile) {

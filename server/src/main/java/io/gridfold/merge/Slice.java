@@ -1,8 +1,18 @@
 package io.gridfold.merge;
 
 import io.gridfold.ledger.ChunkKey;
+import java.util.List;
 
 /**
- * All of one chunk's rows in one tile's box, as {@link io.gridfold.reading.RowsCodec} writes them.
+ * All of one chunk's rows in one tile's box, in parts as {@link io.gridfold.reading.RowsCodec}
+ * writes them.
  */
-public record Slice(ChunkKey chunk, int tile, byte[] rows) {}
+public record Slice(ChunkKey chunk, int tile, List<byte[]> parts) {
+  public int bytes() {
+    int bytes = 0;
+    for (byte[] part : parts) {
+      bytes += part.length;
+    }
+    return bytes;
+  }
+}

@@ -10,8 +10,6 @@ import io.gridfold.ledger.Tiling;
 import io.gridfold.merge.MergeMessage.Pull;
 import io.gridfold.merge.MergeMessage.Pulled;
 import io.gridfold.merge.MergeMessage.Slices;
-import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,6 @@ import java.util.stream.Collectors;
  * Answers tile replicas that read their rows from the buffer themselves. Called on the main loop.
  */
 public final class SliceServer {
-  private static final byte[] NO_ROWS = RowsCodec.encode(Rows.NONE);
 
   private record Job(NodeId from, ChunkKey first, List<Shape> shapes) {}
 
@@ -56,11 +53,11 @@ public final class SliceServer {
           Map<ChunkKey, Chunk> chunks = reader.get();
           var slices = new ArrayList<Slice>();
           chunks.forEach((key, chunk) -> {
-            Map<Integer, byte[]> rows = Slicer.slice(chunk, tilings, _ -> true);
+            Map<Integer, List<byte[]>> rows = Slicer.slice(chunk, tilings, _ -> true);
             pull.shapes()
                 .forEach(shape ->
                     slices.add(
-                        new Slice(key, shape.tile(), rows.getOrDefault(shape.tile(), NO_ROWS))));
+                        new Slice(key, shape.tile(), rows.getOrDefault(shape.tile(), List.of()))));
           });
           if (!slices.isEmpty()) {
             // The boxes are the puller's own, so it needs no newer map to use them.

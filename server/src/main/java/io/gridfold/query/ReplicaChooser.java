@@ -38,8 +38,10 @@ final class ReplicaChooser {
   /**
    * The best replica not yet asked, or null. This node comes first, then one that the read goes to
    * anyway. Among the rest a box always takes the same, whose cache then knows it.
+   *
+   * @param chosen the nodes that the read goes to anyway, or null to favour no node
    */
-  @Nullable NodeId choose(Share share, List<NodeId> asked, Set<NodeId> chosen) {
+  @Nullable NodeId choose(Share share, List<NodeId> asked, @Nullable Set<NodeId> chosen) {
     Tile tile = context.map().tile(share.tile());
     if (tile == null) {
       return null;
@@ -59,9 +61,9 @@ final class ReplicaChooser {
     return best;
   }
 
-  private int rank(NodeId node, int tile, Set<NodeId> chosen) {
+  private int rank(NodeId node, int tile, @Nullable Set<NodeId> chosen) {
     if (node.equals(context.self())) {
-      return tiles.isCurrent(tile) ? 0 : 3;
+      return !tiles.isCurrent(tile) ? 3 : chosen == null ? 2 : 0;
     }
     if (context.peers().isSilent(node) || !context.map().isUp(node)) {
       return 5;
@@ -69,6 +71,6 @@ final class ReplicaChooser {
     if (!avoided.isEmpty() && avoided.contains(new Held(node, tile))) {
       return 4;
     }
-    return chosen.contains(node) ? 1 : 2;
+    return chosen != null && chosen.contains(node) ? 1 : 2;
   }
 }

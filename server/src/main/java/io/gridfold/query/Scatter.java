@@ -141,9 +141,11 @@ final class Scatter {
 
   private void ask(List<Pending> pendings) {
     var byNode = new LinkedHashMap<NodeId, List<Share>>();
+    // A large read is spread over the replicas, and any other goes to as few nodes as it can.
+    boolean spread = Read.isLarge(question.parts());
     long now = context.nowNanos();
     for (Pending pending : pendings) {
-      NodeId node = chooser.choose(pending.share, pending.asked, byNode.keySet());
+      NodeId node = chooser.choose(pending.share, pending.asked, spread ? null : byNode.keySet());
       if (node == null) {
         // Every replica has been asked. One that is slow may yet answer, for a while.
         stuck |=

@@ -27,6 +27,30 @@ public record Rows(
     return new String(sensorBytes, sensorOffsets[row], sensorLength(row), StandardCharsets.UTF_8);
   }
 
+  /** A copy of the rows with these numbers. */
+  public Rows select(int[] rows) {
+    int count = rows.length;
+    long[] times = new long[count];
+    int[] lats = new int[count];
+    int[] lons = new int[count];
+    long[] values = new long[count];
+    int[] offsets = new int[count + 1];
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      times[i] = timeMillis[row];
+      lats[i] = latE7[row];
+      lons[i] = lonE7[row];
+      values[i] = valueE6[row];
+      offsets[i + 1] = offsets[i] + sensorLength(row);
+    }
+    byte[] sensors = new byte[offsets[count]];
+    for (int i = 0; i < count; i++) {
+      System.arraycopy(
+          sensorBytes, sensorOffsets[rows[i]], sensors, offsets[i], offsets[i + 1] - offsets[i]);
+    }
+    return new Rows(count, times, lats, lons, values, offsets, sensors);
+  }
+
   /** About how much memory the rows take. */
   public int heapBytes() {
     return 28 * size + sensorOffsets[size];

@@ -2,14 +2,16 @@ package io.gridfold.reading;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Rows as bytes, for chunks, slices and backups. Little-endian: the format version, the row count,
  * then each column whole. A 64-bit column whose range fits in 31 bits is a base and 32-bit steps.
  */
 public final class RowsCodec {
-  private static final byte FORMAT_VERSION = 1;
-  private static final long WIDE = Long.MIN_VALUE;
+  static final byte FORMAT_VERSION = 1;
+  static final long WIDE = Long.MIN_VALUE;
 
   private RowsCodec() {}
 
@@ -34,45 +36,39 @@ public final class RowsCodec {
 
   /** Reads what {@link #encode} wrote, or throws {@link IllegalArgumentException}. */
   public static Rows decode(byte[] bytes) {
-    try {
-      return read(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN));
-    } catch (java.nio.BufferUnderflowException e) {
-      throw new IllegalArgumentException("the rows end early, after " + bytes.length + " bytes", e);
-    }
+    return decode(List.of(bytes));
   }
 
-  private static Rows read(ByteBuffer in) {
-    byte version = in.get();
-    int size = in.getInt();
-    if (version != FORMAT_VERSION || size < 0 || size > in.remaining() / 17) {
-      throw new IllegalArgumentException(
-          "expected rows of format version "
-              + FORMAT_VERSION
-              + " but got version "
-              + version
-              + " with "
-              + size
-              + " rows in "
-              + in.limit()
-              + " bytes");
+  /** Reads several parts as one, in order. */
+  public static Rows decode(List<byte[]> parts) {
+    var encoded = new ArrayList<EncodedRows>(parts.size());
+    int size = 0;
+    int sensorBytes = 0;
+    for (byte[] part : parts) {
+      encoded.add(new EncodedRows(part));
+      size += encoded.getLast().size;
+      sensorBytes += encoded.getLast().sensorBytes();
     }
-    long[] times = getLongs(in, size);
-    long[] values = getLongs(in, size);
-    int[] lats = new int[size];
-    int[] lons = new int[size];
-    in.asIntBuffer().get(lats).get(lons);
-    in.position(in.position() + 8 * size);
-    int[] offsets = new int[size + 1];
-    for (int row = 0; row < size; row++) {
-      offsets[row + 1] = offsets[row] + Byte.toUnsignedInt(in.get());
+    var rows =
+        new Rows(
+            size,
+            new long[size],
+            new int[size],
+            new int[size],
+            new long[size],
+            new int[size + 1],
+            new byte[sensorBytes]);
+    int row = 0;
+    for (EncodedRows part : encoded) {
+      part.copyTo(rows, row);
+      row += part.size;
     }
-    if (offsets[size] != in.remaining()) {
-      throw new IllegalArgumentException(
-          "expected " + offsets[size] + " bytes of sensors but got " + in.remaining());
-    }
-    byte[] sensors = new byte[offsets[size]];
-    in.get(sensors);
-    return new Rows(size, times, lats, lons, values, offsets, sensors);
+    return rows;
+  }
+
+  /** The smallest box that holds the encoded rows. It is empty if there are none. */
+  public static Box bounds(byte[] bytes) {
+    return new EncodedRows(bytes).bounds();
   }
 
   private static long base(long[] column, int size) {
@@ -94,14 +90,5 @@ public final class RowsCodec {
         out.putInt((int) (column[row] - base));
       }
     }
-  }
-
-  private static long[] getLongs(ByteBuffer in, int size) {
-    long base = in.getLong();
-    long[] column = new long[size];
-    for (int row = 0; row < size; row++) {
-      column[row] = base == WIDE ? in.getLong() : base + in.getInt();
-    }
-    return column;
   }
 }

@@ -22,7 +22,7 @@ import java.util.function.LongConsumer;
  * pool one tile at a time, where it takes turns with other large ones and delays no small one.
  */
 final class Aggregator {
-  private static final int SMALL_BUCKETS = 256;
+
   private static final long SMALL_NANOS = 10 * Tuning.MILLIS;
 
   private final Context context;
@@ -57,12 +57,12 @@ final class Aggregator {
   void start(NodeId from, Read read, List<Pinned> shares) {
     var job = new Job(from, read, shares, context.nowNanos() + Tuning.REQUEST_NANOS);
     jobs.put(read.read(), job);
-    if (read.parts().getFirst().count() > SMALL_BUCKETS) {
+    if (Read.isLarge(read.parts())) {
       context.env().heavy().execute(job::runLarge);
     } else {
       // Queries get slower the longer merging is starved, so a strained node leaves it the cores.
       int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
-      queue.add(job, tiles.isStrained() ? Math.ceilDiv(cores, 4) : cores);
+      queue.add(job, tiles.wantsRelief() ? Math.ceilDiv(cores, 4) : cores);
     }
   }
 

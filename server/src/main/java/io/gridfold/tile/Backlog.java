@@ -20,7 +20,7 @@ final class Backlog {
     final long cut;
     final ChunkRef chunk;
     final long seenAtNanos;
-    byte @Nullable [] rows;
+    @Nullable Slice slice;
 
     Need(long cut, ChunkRef chunk, long seenAtNanos) {
       this.cut = cut;
@@ -30,9 +30,13 @@ final class Backlog {
   }
 
   /** Everything that one cut adds to the tile. */
-  record Step(long cut, long seenAtNanos, List<byte[]> slices) {}
+  record Step(long cut, long seenAtNanos, List<Slice> slices) {
+    long bytes() {
+      return slices.stream().mapToLong(Slice::bytes).sum();
+    }
+  }
 
-  private record Early(byte[] rows, long atNanos) {}
+  private record Early(Slice slice, long atNanos) {}
 
   private final LinkedHashMap<ChunkKey, Need> needs = new LinkedHashMap<>();
   private final LinkedHashMap<ChunkKey, Early> early = new LinkedHashMap<>();
@@ -41,27 +45,27 @@ final class Backlog {
   void add(long cut, ChunkRef chunk, long nowNanos) {
     var need = new Need(cut, chunk, nowNanos);
     Early pushed = early.remove(chunk.key());
-    need.rows = pushed == null ? null : pushed.rows;
+    need.slice = pushed == null ? null : pushed.slice;
     needs.put(chunk.key(), need);
   }
 
   /** Keeps a slice that is needed, or that came before its cut. */
   void offer(Slice slice, boolean committed, long nowNanos) {
     Need need = needs.get(slice.chunk());
-    if (need != null && need.rows == null) {
-      need.rows = slice.rows();
-      heldBytes += slice.rows().length;
+    if (need != null && need.slice == null) {
+      need.slice = slice;
+      heldBytes += slice.bytes();
     } else if (need == null
         && !committed
-        && early.putIfAbsent(slice.chunk(), new Early(slice.rows(), nowNanos)) == null) {
-      heldBytes += slice.rows().length;
+        && early.putIfAbsent(slice.chunk(), new Early(slice, nowNanos)) == null) {
+      heldBytes += slice.bytes();
     }
   }
 
   /** Drops pushed slices whose cut has not come. If it does come, they are pulled. */
   void expire(long nowNanos) {
     while (!early.isEmpty() && nowNanos - early.firstEntry().getValue().atNanos > EARLY_NANOS) {
-      heldBytes -= early.pollFirstEntry().getValue().rows.length;
+      heldBytes -= early.pollFirstEntry().getValue().slice.bytes();
     }
   }
 
@@ -86,7 +90,7 @@ final class Backlog {
       }
       cut = need.cut;
       room -= need.chunk.bytes() + 4_096;
-      if (need.rows == null) {
+      if (need.slice == null) {
         missing.add(need);
       }
     }
@@ -98,10 +102,8 @@ final class Backlog {
     var steps = new ArrayList<Step>();
     long bytes = 0;
     for (Step step; bytes < maxBytes && (step = firstIfWhole()) != null; steps.add(step)) {
-      for (byte[] slice : step.slices) {
-        needs.pollFirstEntry();
-        bytes += slice.length;
-      }
+      step.slices.forEach(_ -> needs.pollFirstEntry());
+      bytes += step.bytes();
     }
     heldBytes -= bytes;
     return steps;
@@ -109,18 +111,18 @@ final class Backlog {
 
   private @Nullable Step firstIfWhole() {
     Need first = first();
-    if (first == null || first.rows == null) {
+    if (first == null || first.slice == null) {
       return null;
     }
-    var slices = new ArrayList<byte[]>();
+    var slices = new ArrayList<Slice>();
     for (Need need : needs.values()) {
       if (need.cut != first.cut) {
         break;
       }
-      if (need.rows == null) {
+      if (need.slice == null) {
         return null;
       }
-      slices.add(need.rows);
+      slices.add(need.slice);
     }
     return new Step(first.cut, first.seenAtNanos, slices);
   }

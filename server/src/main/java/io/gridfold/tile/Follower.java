@@ -30,6 +30,8 @@ final class Follower {
     /** False while unsealed rows take too much memory. */
     boolean mayApply();
 
+    Bundler bundler();
+
     void onApplied();
 
     LongConsumer lagTimer();
@@ -172,7 +174,13 @@ final class Follower {
     List<Backlog.Step> steps = backlog.takeWhole(context.tuning().pageBytes() / 4);
     if (!steps.isEmpty()) {
       applying = steps.getFirst();
-      context.loop().offload(context.env().foreground(), () -> write(steps), this::onWritten);
+      host.bundler()
+          .offload(
+              steps.stream().mapToLong(Backlog.Step::bytes).sum(),
+              () -> {
+                Result result = write(steps);
+                return () -> onWritten(result);
+              });
     }
   }
 
@@ -194,13 +202,10 @@ final class Follower {
     var applied = new ArrayList<Applied>(steps.size());
     try {
       for (Backlog.Step step : steps) {
-        var rows = new ArrayList<Rows>(step.slices().size());
-        int count = 0;
-        for (byte[] slice : step.slices()) {
-          rows.add(RowsCodec.decode(slice));
-          count += rows.getLast().size();
-        }
-        applied.add(new Applied(step, count, store.add(step.cut(), rows)));
+        var parts = new ArrayList<byte[]>();
+        step.slices().forEach(slice -> parts.addAll(slice.parts()));
+        Rows rows = RowsCodec.decode(parts);
+        applied.add(new Applied(step, rows.size(), store.add(step.cut(), List.of(rows))));
       }
       return new Result(applied, null);
     } catch (DamagedFileException damage) {

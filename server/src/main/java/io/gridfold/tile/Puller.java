@@ -45,11 +45,17 @@ final class Puller {
   private final Set<Lane> pulling = new HashSet<>();
   private final Map<Integer, Integer> failures = new HashMap<>();
 
+  /** Streams from which no push has come since the last pull. Their chunks get no grace. */
+  private final Set<Integer> unpushed = new HashSet<>();
+
+  private final Pacer hurrier;
+
   Puller(Context context, Tiles tiles, MergeWorker worker) {
     this.context = context;
     this.tiles = tiles;
     this.worker = worker;
     pacer = new Pacer(context.loop(), () -> GRACE_NANOS / 2, this::pull);
+    hurrier = new Pacer(context.loop(), () -> GRACE_NANOS / 16, this::pull);
     pulledCounter =
         context
             .env()
@@ -60,7 +66,17 @@ final class Puller {
   }
 
   void wake() {
-    pacer.later();
+    if (unpushed.isEmpty()) {
+      pacer.later();
+    } else {
+      hurrier.soon();
+    }
+  }
+
+  void onPushed(int stream) {
+    if (!unpushed.isEmpty()) {
+      unpushed.remove(stream);
+    }
   }
 
   private void pull() {
@@ -75,7 +91,8 @@ final class Puller {
         pacer.later();
         ChunkKey key = need.chunk.key();
         var lane = new Lane(key.stream(), caughtUp);
-        if (context.nowNanos() - need.seenAtNanos >= GRACE_NANOS
+        if ((context.nowNanos() - need.seenAtNanos >= GRACE_NANOS
+                || unpushed.contains(key.stream()))
             && !pulling.contains(lane)
             && !worker.isSlicing(key)) {
           wanted
@@ -86,6 +103,8 @@ final class Puller {
       }
     }
     failures.keySet().removeIf(stream -> context.map().stream(stream) == null);
+    unpushed.removeIf(
+        id -> !(context.map().stream(id) instanceof StreamInfo stream && stream.open()));
     wanted.forEach(this::send);
   }
 
@@ -109,6 +128,9 @@ final class Puller {
                 stream.replicas(), (own >= 0 ? own : context.self().hashCode() & 0xffff) + failed)
             .getFirst();
     pulling.add(lane);
+    if (lane.caughtUp) {
+      unpushed.add(lane.stream);
+    }
     context
         .peers()
         .call(
@@ -124,7 +146,7 @@ final class Puller {
                 pacer.later();
               } else {
                 pulledCounter.accept(reply.chunks());
-                pacer.soon();
+                hurrier.soon();
               }
             });
   }

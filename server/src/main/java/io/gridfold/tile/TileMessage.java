@@ -17,8 +17,14 @@ public sealed interface TileMessage extends Message {
   record Share(int number, int tile, Box clip, int part) {}
 
   /** Asks for totals at a cut, or with no {@code parts}, opens scans at that cut. */
-  record Read(long read, long cut, List<Share> shares, List<Buckets> parts)
-      implements TileMessage {}
+  record Read(long read, long cut, List<Share> shares, List<Buckets> parts) implements TileMessage {
+    private static final int SMALL_BUCKETS = 256;
+
+    /** Whether a read of these parts is sure to take long. */
+    public static boolean isLarge(List<Buckets> parts) {
+      return !parts.isEmpty() && parts.getFirst().count() > SMALL_BUCKETS;
+    }
+  }
 
   /** How a replica dealt with a share. */
   enum Outcome {

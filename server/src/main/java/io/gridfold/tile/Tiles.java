@@ -61,8 +61,14 @@ public final class Tiles {
         meters.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
     LongConsumer lagTimer =
         meters.timer("gridfold_merge_lag_seconds", "Time from a cut until its rows are in cells.");
+    var bundler = new Bundler(context.env());
     host =
         new Follower.Host() {
+          @Override
+          public Bundler bundler() {
+            return bundler;
+          }
+
           @Override
           public boolean mayApply() {
             return checkpointer.hasRoom();
@@ -150,7 +156,10 @@ public final class Tiles {
                       slice.chunk().index()
                           < context.cuts().progress(slice.chunk().stream()).length();
                   follower.backlog.offer(slice, committed, context.nowNanos());
-                  heldSliceBytes += slice.rows().length;
+                  if (pushed) {
+                    puller.onPushed(slice.chunk().stream());
+                  }
+                  heldSliceBytes += slice.bytes();
                 }
               }
               for (Slice slice : message.slices()) {
@@ -166,12 +175,7 @@ public final class Tiles {
     return follower(tile) instanceof Follower follower && follower.isCurrent();
   }
 
-  /** Whether merging on this node cannot keep up. */
-  boolean isStrained() {
-    return strained;
-  }
-
-  /** Whether it also wants writers slowed down, which a drill's backlog is no reason for. */
+  /** Whether merging on this node cannot keep up. A drill's backlog does not count. */
   boolean wantsRelief() {
     return strained && !foldingPaused;
   }

@@ -1,0 +1,117 @@
+package io.gridfold.reading;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Finds the columns in what {@link RowsCodec} wrote, and reads them in place. Immutable. */
+final class EncodedRows {
+  private static final int TIMES_AT = 5;
+
+  /** The fewest bytes that a row takes. */
+  private static final int ROW_BYTES = 17;
+
+  final int size;
+  private final ByteBuffer in;
+  private final int valuesAt;
+  private final int latsAt;
+  private final int lonsAt;
+  private final int lengthsAt;
+  private final int sensorsAt;
+
+  EncodedRows(byte[] bytes) {
+    in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    reach(TIMES_AT);
+    size = in.getInt(1);
+    if (bytes[0] != RowsCodec.FORMAT_VERSION || size < 0 || size > bytes.length / ROW_BYTES) {
+      throw new IllegalArgumentException(
+          "expected rows of format version "
+              + RowsCodec.FORMAT_VERSION
+              + " but got version "
+              + bytes[0]
+              + " with "
+              + size
+              + " rows in "
+              + bytes.length
+              + " bytes");
+    }
+    valuesAt = skipLongs(TIMES_AT);
+    latsAt = skipLongs(valuesAt);
+    lonsAt = latsAt + Integer.BYTES * size;
+    lengthsAt = lonsAt + Integer.BYTES * size;
+    sensorsAt = reach(lengthsAt + size);
+  }
+
+  private int skipLongs(int at) {
+    int first = reach(at + Long.BYTES);
+    return first + size * (in.getLong(at) == RowsCodec.WIDE ? Long.BYTES : Integer.BYTES);
+  }
+
+  private int reach(int at) {
+    if (at > in.limit()) {
+      throw new IllegalArgumentException("the rows end early, after " + in.limit() + " bytes");
+    }
+    return at;
+  }
+
+  int sensorBytes() {
+    return in.limit() - sensorsAt;
+  }
+
+  /** Fills in rows from one number on. Those before it are there already. */
+  void copyTo(Rows rows, int first) {
+    copyLongs(TIMES_AT, rows.timeMillis(), first);
+    copyLongs(valuesAt, rows.valueE6(), first);
+    in.slice(latsAt, lengthsAt - latsAt)
+        .order(in.order())
+        .asIntBuffer()
+        .get(rows.latE7(), first, size)
+        .get(rows.lonE7(), first, size);
+    int[] offsets = rows.sensorOffsets();
+    byte[] bytes = in.array();
+    int end = offsets[first];
+    for (int row = 0; row < size; row++) {
+      end += Byte.toUnsignedInt(bytes[lengthsAt + row]);
+      offsets[first + row + 1] = end;
+    }
+    if (end - offsets[first] != sensorBytes()) {
+      throw new IllegalArgumentException(
+          "expected " + (end - offsets[first]) + " bytes of sensors but got " + sensorBytes());
+    }
+    in.get(sensorsAt, rows.sensorBytes(), offsets[first], sensorBytes());
+  }
+
+  private void copyLongs(int at, long[] column, int first) {
+    long base = in.getLong(at);
+    for (int row = 0; row < size; row++) {
+      column[first + row] = longAt(at, base, row);
+    }
+  }
+
+  private long longAt(int at, long base, int row) {
+    return base == RowsCodec.WIDE
+        ? in.getLong(at + Long.BYTES * (1 + row))
+        : base + in.getInt(at + Long.BYTES + Integer.BYTES * row);
+  }
+
+  Box bounds() {
+    int lonMin = Integer.MAX_VALUE;
+    int lonMax = Integer.MIN_VALUE;
+    int latMin = Integer.MAX_VALUE;
+    int latMax = Integer.MIN_VALUE;
+    long timeMin = Long.MAX_VALUE;
+    long timeMax = Long.MIN_VALUE;
+    long timeBase = in.getLong(TIMES_AT);
+    for (int row = 0; row < size; row++) {
+      int lon = in.getInt(lonsAt + Integer.BYTES * row);
+      int lat = in.getInt(latsAt + Integer.BYTES * row);
+      long time = longAt(TIMES_AT, timeBase, row);
+      lonMin = Math.min(lonMin, lon);
+      lonMax = Math.max(lonMax, lon);
+      latMin = Math.min(latMin, lat);
+      latMax = Math.max(latMax, lat);
+      timeMin = Math.min(timeMin, time);
+      timeMax = Math.max(timeMax, time);
+    }
+    return new Box(lonMin, lonMax + 1, latMin, latMax + 1, timeMin, timeMax + 1);
+  }
+}
