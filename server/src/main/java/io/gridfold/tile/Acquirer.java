@@ -9,7 +9,9 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -36,7 +38,11 @@ final class Acquirer {
   private final Pacer pacer;
   private final Pacer retrier;
   private final LongConsumer copiesCounter;
-  private int running;
+
+  /** Hand-overs wait for serving tiles, so they are counted apart and never take their turns. */
+  private final Set<Replica> handingOver = new HashSet<>();
+
+  private final Set<Replica> running = new HashSet<>();
 
   Acquirer(Context context, Tiles tiles, Stores stores, RowSource rowSource) {
     this.context = context;
@@ -72,10 +78,12 @@ final class Acquirer {
                     .thenComparingInt(replica -> -replica.id()))
             .toList();
     for (Replica replica : idle) {
+      Set<Replica> lane = replica.tile.isPlanned() ? handingOver : running;
       if (context.nowNanos() - replica.retryAtNanos < 0) {
         retrier.later();
-      } else if (running < (isQuiet(replica) && replica.triedOwnFiles ? QUIET_AT_ONCE : AT_ONCE)) {
-        running++;
+      } else if (lane.size()
+          < (isQuiet(replica) && replica.triedOwnFiles ? QUIET_AT_ONCE : AT_ONCE)) {
+        lane.add(replica);
         replica.busy = true;
         new Attempt(replica).start();
       }
@@ -181,7 +189,8 @@ final class Acquirer {
     }
 
     private void end() {
-      running--;
+      handingOver.remove(replica);
+      running.remove(replica);
       wake();
     }
 
