@@ -58,6 +58,12 @@ public interface Consensus {
     return participant;
   }
 
+  /**
+   * Whether this node has a log that counts. After a start on an empty disk it has none until every
+   * other member has answered it, and until then the group cannot bear the loss of another disk.
+   */
+  boolean hasLog();
+
   /** Takes a message from a peer's consensus. */
   void receive(NodeId from, ConsensusMessage message);
 

@@ -279,6 +279,7 @@ final class Member implements RaftLoop.Listener, Transport {
       throw new IllegalStateException("MicroRaft has stopped; its log line above says why");
     }
     rollCall.review();
+    owner.onStanding(guard.blank());
     NodeId leader = leader();
     if (leader != null) {
       lostElections = 0;

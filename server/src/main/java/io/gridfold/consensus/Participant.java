@@ -29,6 +29,7 @@ final class Participant implements Consensus {
   private @Nullable Member member;
   private boolean waitingForRoom;
   private long failedWakes;
+  private volatile boolean hasLog;
 
   Participant(Env env, Options options, Machine machine, long seed) {
     this.env = env;
@@ -44,6 +45,15 @@ final class Participant implements Consensus {
     if (log.standing().known().has(options.self())) {
       wake(log);
     }
+  }
+
+  @Override
+  public boolean hasLog() {
+    return hasLog;
+  }
+
+  void onStanding(boolean blank) {
+    hasLog = !blank;
   }
 
   @Override

@@ -86,7 +86,7 @@ final class Parts {
             relays,
             () ->
                 !view.map().header().seats().contains(config.self())
-                    || machine.appliedCut() >= view.incarnation());
+                    || (consensus.hasLog() && machine.appliedCut() >= view.incarnation()));
     cutGauge = env.meters().gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
         env.meters().gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
