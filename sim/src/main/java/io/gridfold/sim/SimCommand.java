@@ -104,12 +104,7 @@ public final class SimCommand implements Callable<Integer> {
     long first = Long.parseLong(range.group(1));
     long last = Long.parseLong(range.group(2));
     long startNanos = System.nanoTime();
-    var sweep =
-        new Sweep(
-            first,
-            last,
-            threads,
-            (failed, why) -> System.out.println("seed " + failed + " failed: " + why.getMessage()));
+    var sweep = new Sweep(first, last, threads, System.out::println);
     System.out.printf("%-56s %16s %10s%n", "while faults ran", "total", "in seeds");
     sweep
         .counts()

@@ -6,7 +6,7 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Runs a range of seeds on several threads, each seed on one. */
 final class Sweep {
@@ -21,31 +21,38 @@ final class Sweep {
     }
   }
 
+  private static final int SEEDS_PER_NEWS = 2_000;
+
+  private final AtomicLong done = new AtomicLong();
   private final SortedMap<String, Count> counts = new ConcurrentSkipListMap<>();
   private final SortedMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
-  /** Runs the seeds, both ends included, and tells of each failure as it happens. */
-  Sweep(long first, long last, int threads, BiConsumer<Long, Throwable> onFailure) {
+  /** Runs the seeds, both ends included, and tells of progress and of each failure. */
+  Sweep(long first, long last, int threads, Consumer<String> news) {
     var next = new AtomicLong(first);
     try (var pool = new ForkJoinPool(threads)) {
       for (int i = 0; i < threads; i++) {
         pool.execute(() -> {
           for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
-            run(seed, onFailure);
+            run(seed, news);
           }
         });
       }
     }
   }
 
-  private void run(long seed, BiConsumer<Long, Throwable> onFailure) {
+  private void run(long seed, Consumer<String> news) {
     try {
       Simulation.run(new World(seed))
           .figures()
           .forEach((name, n) -> counts.merge(name, new Count(n, Long.signum(n)), Count::plus));
     } catch (RuntimeException | Error failure) {
       failures.put(seed, failure);
-      onFailure.accept(seed, failure);
+      news.accept("seed " + seed + " failed: " + failure.getMessage());
+    }
+    long count = done.incrementAndGet();
+    if (count % SEEDS_PER_NEWS == 0) {
+      news.accept(count + " seeds so far");
     }
   }
 

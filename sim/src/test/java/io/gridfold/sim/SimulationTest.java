@@ -15,7 +15,7 @@ class SimulationTest {
 
   @Test
   void thePromisesHoldWhileEveryMechanismMeetsFaults() {
-    var sweep = new Sweep(1, SEEDS, 2, (_, _) -> {});
+    var sweep = new Sweep(1, SEEDS, 2, _ -> {});
     sweep
         .failures()
         .forEach((seed, failure) -> {
