@@ -41,6 +41,13 @@ import picocli.CommandLine.Spec;
 public final class PeersCommand implements Callable<Integer> {
   private static final Goal RELAXED = new Goal(200, Double.POSITIVE_INFINITY);
 
+  /**
+   * Its largest queries alone can miss the other goals, at any rate. This one shows its capacity.
+   */
+  private static final Goal ANSWERING = new Goal(2_000, Double.POSITIVE_INFINITY);
+
+  private static final List<Goal> GOALS = List.of(ANSWERING, RELAXED, Goal.KESTREL);
+
   /** Sizes the history in flight as for this many nodes, since the loader wants large commits. */
   private static final int PRELOAD_NODES = 16;
 
@@ -53,11 +60,11 @@ public final class PeersCommand implements Callable<Integer> {
   @Option(
       names = "--peer-queries",
       paramLabel = "RATE",
-      description = "Where QuestDB's search starts (200).")
-  private double firstRate = 200;
+      description = "Where QuestDB's search starts (120).")
+  private double firstRate = 120;
 
-  @Option(names = "--peer-clients", paramLabel = "N", description = "SQL connections (24).")
-  private int clients = 24;
+  @Option(names = "--peer-clients", paramLabel = "N", description = "SQL connections (10).")
+  private int clients = 10;
 
   @Option(
       names = "--peer-set",
@@ -87,12 +94,12 @@ public final class PeersCommand implements Callable<Integer> {
     }
     reports.forEach(report -> report.verdict().examples().forEach(out::println));
     out.println();
-    for (Goal goal : List.of(Goal.KESTREL, RELAXED)) {
+    for (Goal goal : GOALS) {
       out.println(best("QuestDB", peer, goal));
     }
     if (!peerOnly) {
       out.println(best("Gridfold", reports.getLast(), Goal.KESTREL));
-      for (Goal goal : List.of(Goal.KESTREL, RELAXED)) {
+      for (Goal goal : GOALS) {
         double ratio = rate(reports.getLast(), Goal.KESTREL) / rate(peer, goal);
         out.printf(
             "ratio to QuestDB at %s: %s%n",
@@ -132,8 +139,10 @@ public final class PeersCommand implements Callable<Integer> {
     Step.Event noteLag =
         queries -> usual.event().happen(queries) + target.commitsBehind() + " commits behind";
     var step = new Step(usual.name(), firstRate, usual.readingsPerSecond(), noteLag);
-    var steps = new ArrayList<>(run.search(step, RELAXED, List.of()));
-    steps.addAll(run.search(step, Goal.KESTREL, steps));
+    var steps = new ArrayList<StepResult>();
+    for (Goal goal : GOALS) {
+      steps.addAll(run.search(step, goal, steps));
+    }
 
     run.stopFeed();
     long nowMillis = Clock.millis();

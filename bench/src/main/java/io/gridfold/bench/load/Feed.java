@@ -117,8 +117,11 @@ public final class Feed {
     var _ =
         bulkRoom.tryAcquire(
             settings.bulkWrites(), deadlineNanos - Clock.nanos(), TimeUnit.NANOSECONDS);
-    throwIfRefused();
-    abandoned = true;
+    try {
+      throwIfRefused();
+    } finally {
+      abandoned = true;
+    }
   }
 
   /** Throws if the store has said that a request is wrong, which no retry mends. */

@@ -63,6 +63,10 @@ final class Write {
   }
 
   private void attempt() {
+    if (abandoned.getAsBoolean()) {
+      outcome.completeExceptionally(new IllegalStateException("a write was given up"));
+      return;
+    }
     int node = traffic.balancer().pick();
     var _ = traffic.target().write(node, batch, timeout).thenAccept(reply -> ended(node, reply));
   }
@@ -76,7 +80,7 @@ final class Write {
         boolean slow = Clock.nanos() - sentNanos >= traffic.patience().slowWrite().toNanos();
         outcome.complete(new Acknowledgement(done.cut(), failures > 0 || slow));
       }
-      case Reply.Failed failed when failed.permanent() || abandoned.getAsBoolean() ->
+      case Reply.Failed failed when failed.permanent() ->
           outcome.completeExceptionally(
               new IllegalStateException("a write was refused: " + failed.cause()));
       case Reply.Failed failed -> {

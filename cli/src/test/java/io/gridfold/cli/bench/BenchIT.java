@@ -1,0 +1,19 @@
+package io.gridfold.cli.bench;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.fixture.Gridfold;
+import org.junit.jupiter.api.Test;
+
+class BenchIT {
+  @Test
+  void answersStayRightWhileEachNodeIsPausedInTurn() throws Exception {
+    String line =
+        "bench --scale 0.002 --preload 2m --rows 50 --queries 50 --warm-up 0 --settle 0"
+            + " --duration 2s --drill pause --down-time 1s --memory 512m --port "
+            + Gridfold.freePorts(13);
+    String output = Gridfold.run((Object[]) line.split(" ", -1)).succeeded();
+    assertTrue(
+        output.matches("(?s).*pause 2: .*ready .*: [1-9]\\d* exact, .* 0 wrong\\s*"), output);
+  }
+}
