@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * @param background work that nobody waits for: folding, sealing, compacting and scrubbing
  * @param io short blocking calls to the disk
  * @param random for the main loop only; other threads take a seed from it
- * @param wallClock for retention and display only; no promise depends on it
+ * @param wallClock for retention, pacing and display only; no promise depends on it
  */
 public record Env(
     Loop loop,

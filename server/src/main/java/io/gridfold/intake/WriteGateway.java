@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -30,6 +31,7 @@ public final class WriteGateway {
   private final Wishes wishes;
   private final Dispatcher dispatcher;
   private final TrafficSampler sampler;
+  private final BackfillPace pace;
 
   /** Every admitted request, oldest first, until those before it are answered too. */
   private final ArrayDeque<Write> admitted = new ArrayDeque<>();
@@ -41,7 +43,8 @@ public final class WriteGateway {
   private final LongConsumer rowsCounter;
   private long admittedBytes;
 
-  public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler) {
+  public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler, BackfillPace pace) {
+    this.pace = pace;
     this.context = context;
     this.wishes = wishes;
     this.sampler = sampler;
@@ -61,17 +64,33 @@ public final class WriteGateway {
 
   public void write(String dataset, Rows rows, CompletableFuture<Long> done) {
     var write = new Write(dataset, rows, context.nowNanos() + Tuning.REQUEST_NANOS, done);
+    OptionalLong turnNanos = pace.turnNanos(rows);
+    if (turnNanos.isEmpty()) {
+      refuse(write, "old readings are arriving faster than the queries leave time for");
+    } else if (turnNanos.getAsLong() > 0) {
+      context.loop().schedule(turnNanos.getAsLong(), () -> admit(write));
+    } else {
+      admit(write);
+    }
+  }
+
+  private void refuse(Write write, String why) {
+    write
+        .done()
+        .completeExceptionally(
+            context.ledger().freshness().isInTouch()
+                ? new Refusal(Reason.OVERLOADED, why)
+                : Wishes.noMajority());
+  }
+
+  private void admit(Write write) {
     forgetAnswered();
     String pressure = context.map().header().pressure();
     if (!pressure.isEmpty() && context.ledger().freshness().isInTouch()) {
-      done.completeExceptionally(new Refusal(Reason.OVERLOADED, pressure));
+      refuse(write, pressure);
     } else if (!admitted.isEmpty()
         && admittedBytes + write.bytes() > context.tuning().memoryBytes() / 10) {
-      done.completeExceptionally(
-          context.ledger().freshness().isInTouch()
-              ? new Refusal(
-                  Reason.OVERLOADED, "writes are arriving faster than the cluster can store them")
-              : Wishes.noMajority());
+      refuse(write, "writes are arriving faster than the cluster can store them");
     } else {
       admitted.add(write);
       admittedBytes += write.bytes();

@@ -5,6 +5,7 @@ import io.gridfold.control.ControlMessage.Heartbeats;
 import io.gridfold.control.Heart;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
+import io.gridfold.intake.BackfillPace;
 import io.gridfold.intake.IntakeLog;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.intake.IntakeReplica;
@@ -61,9 +62,15 @@ final class Roles {
     writers = new StreamWriters(context);
     slices = new SliceServer(context, log);
     wishes = new Wishes(context.loop(), context.peers(), context.ledger());
-    writes = new WriteGateway(context, wishes, sampler);
+
     tiles = new Tiles(context, Stores.of(context.env(), settings), worker, this::export);
     reads = new ReadServer(context, tiles);
+    writes =
+        new WriteGateway(
+            context,
+            wishes,
+            sampler,
+            new BackfillPace(context::nowNanos, context.env().wallClock(), reads::queries));
     copies = new CopyServer(context, tiles);
     queries = new QueryGateway(context, tiles);
     heart =

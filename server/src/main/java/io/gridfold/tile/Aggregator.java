@@ -25,9 +25,10 @@ final class Aggregator {
 
   private static final long SMALL_NANOS = 10 * Tuning.MILLIS;
 
+  final QueryQueue queue;
   private final Context context;
   private final Tiles tiles;
-  private final QueryQueue queue;
+
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
 

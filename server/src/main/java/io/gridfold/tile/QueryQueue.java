@@ -15,6 +15,10 @@ final class QueryQueue {
   private static final long NEWEST_FIRST_NANOS = 150 * Tuning.MILLIS;
   private static final long TURN_AWAY_NANOS = 600 * Tuning.MILLIS;
 
+  private static final long IN_USE_NANOS = Tuning.SECONDS;
+  private static final long CROWDED_NANOS = 2 * Tuning.MILLIS;
+  private static final long MAX_TURN_NANOS = 20 * Tuning.MILLIS;
+
   /** Exactly one of its methods is called. */
   interface Query {
     void run();
@@ -28,28 +32,52 @@ final class QueryQueue {
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private int running;
   private int width = 1;
+  private long addedAtNanos;
+
+  /** The mean wait for a core, over the last few dozen queries. */
+  private long meanWaitNanos;
 
   QueryQueue(Env env) {
     this.env = env;
+    addedAtNanos = env.loop().nanoTime() - IN_USE_NANOS;
+  }
+
+  synchronized boolean isInUse() {
+    return env.loop().nanoTime() - addedAtNanos < IN_USE_NANOS;
+  }
+
+  synchronized boolean isCrowded() {
+    return meanWaitNanos > CROWDED_NANOS;
   }
 
   /** Queues a query, and sets how many may run at once from now on. */
   synchronized void add(Query query, int newWidth) {
-    queue.add(new Queued(query, env.loop().nanoTime()));
+    addedAtNanos = env.loop().nanoTime();
+    queue.add(new Queued(query, addedAtNanos));
     width = newWidth;
     if (running < width) {
       running++;
-      env.foreground().execute(this::runOne);
+      askForTurn();
     }
   }
 
-  private void runOne() {
-    Runnable next = take();
-    if (next != null) {
+  private void askForTurn() {
+    long askedAtNanos = env.loop().nanoTime();
+    env.foreground().execute(() -> takeTurn(askedAtNanos));
+  }
+
+  /** A turn lasts as long as the wait for it, so a flood of writes gets half the pool at most. */
+  private void takeTurn(long askedAtNanos) {
+    long now = env.loop().nanoTime();
+    long untilNanos = now + Math.min(MAX_TURN_NANOS, now - askedAtNanos);
+    for (Runnable next; (next = take()) != null; ) {
       next.run();
+      if (env.loop().nanoTime() - untilNanos >= 0) {
+        break;
+      }
     }
     if (goesOn()) {
-      env.foreground().execute(this::runOne);
+      askForTurn();
     }
   }
 
@@ -58,6 +86,7 @@ final class QueryQueue {
       return null;
     }
     long waited = env.loop().nanoTime() - queue.getFirst().atNanos;
+    meanWaitNanos += (waited - meanWaitNanos) / 32;
     if (waited > TURN_AWAY_NANOS) {
       return queue.removeFirst().query::turnAway;
     }

@@ -3,6 +3,7 @@ package io.gridfold.tile;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
+import io.gridfold.intake.BackfillPace;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.TileVersion;
@@ -67,6 +68,16 @@ public final class ReadServer {
       context.ledger().feed().await(read.cut(), from, releaser::soon);
       sweeper.later();
     }
+  }
+
+  public BackfillPace.Queries queries() {
+    QueryQueue queue = aggregator.queue;
+    if (!queue.isInUse()) {
+      return BackfillPace.Queries.NONE;
+    }
+    return queue.isCrowded() || tiles.isLagging()
+        ? BackfillPace.Queries.CROWDED
+        : BackfillPace.Queries.EASY;
   }
 
   public void onEnd(NodeId from, long read) {

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Tiles {
   private static final Logger LOG = LoggerFactory.getLogger(Tiles.class);
   private static final long STRAINED_NANOS = 500 * Tuning.MILLIS;
+  private static final long LAGGING_NANOS = 600 * Tuning.MILLIS;
   private static final long TICK_NANOS = 100 * Tuning.MILLIS;
 
   private final Context context;
@@ -44,6 +45,7 @@ public final class Tiles {
   private final Follower.Host host;
   private final LongConsumer damageCounter;
   private final Stores stores;
+  private boolean lagging;
   private boolean strained;
   private boolean foldingPaused;
   private long seenCut;
@@ -173,6 +175,11 @@ public final class Tiles {
   /** Whether this node holds the tile and would answer for a fresh cut at once. */
   public boolean isCurrent(int tile) {
     return follower(tile) instanceof Follower follower && follower.isCurrent();
+  }
+
+  /** Whether merging has begun to fall behind, which comes well before {@link #wantsRelief}. */
+  boolean isLagging() {
+    return lagging;
   }
 
   /** Whether merging on this node cannot keep up. A drill's backlog does not count. */
@@ -322,11 +329,14 @@ public final class Tiles {
     heldSliceBytes = 0;
     checkpointer.tick();
     strained = checkpointer.isBehind();
+    lagging = strained;
     for (Replica replica : replicas.values()) {
       if (replica.follower != null) {
         replica.follower.tick();
         strained |=
             replica.follower.hasCaughtUp() && replica.follower.behindNanos() > STRAINED_NANOS;
+        lagging |=
+            replica.follower.hasCaughtUp() && replica.follower.mergeLagNanos() > LAGGING_NANOS;
         heldSliceBytes += replica.follower.backlog.heldBytes();
       }
     }
