@@ -95,9 +95,8 @@ final class Balancer {
 
   /** What the tile adds to a node's load. */
   private double size(Tile tile, NodeId node) {
-    Reports.Activity activity = reports.activity(tile);
     return measure == Measure.ROWS
-        ? (double) activity.load().rows()
-        : placement.heat(tile, activity) / Math.max(1, placement.info(node).cores());
+        ? (double) placement.rows(tile)
+        : placement.heat(tile) / Math.max(1, placement.info(node).cores());
   }
 }

@@ -17,7 +17,8 @@ public sealed interface ControlMessage extends Message {
   record TellStatus(long call, ClusterStatus status) implements ControlMessage, Reply {
     @Override
     public int bulkBytes() {
-      return 200 * (status.nodes().size() + status.tiles().size());
+      int bytes = 200 * (status.nodes().size() + status.tiles().size());
+      return bytes < 65_536 ? 0 : bytes;
     }
   }
 }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Controller {
   static final long TICK_NANOS = 100 * Tuning.MILLIS;
 
+  /** The slow policies look at every tile, so on a large map they skip some ticks. */
+  private static final int TILES_PER_TICK = 2_000;
+
   final Reports reports;
 
   private final Context context;
@@ -30,6 +33,7 @@ final class Controller {
   private final List<Policy> slow;
   private final LinkedHashSet<Policy> due = new LinkedHashSet<>();
   private long ticks;
+  private long turns;
 
   Controller(Context context, Consensus consensus, Supplier<List<NodeId>> voters) {
     this.context = context;
@@ -73,8 +77,10 @@ final class Controller {
     reports.advance(TICK_NANOS);
     traffic.expire();
     due.addAll(quick);
-    due.add(slow.get((int) (ticks++ % slow.size())));
-    due.add(slow.get((int) (ticks++ % slow.size())));
+    if (ticks++ % (1 + context.map().tiles().size() / TILES_PER_TICK) == 0) {
+      due.add(slow.get((int) (turns++ % slow.size())));
+      due.add(slow.get((int) (turns++ % slow.size())));
+    }
   }
 
   boolean isDue() {

@@ -32,28 +32,43 @@ final class Placement {
     STREAMS
   }
 
+  private static final class Load {
+    double heat;
+    double rows;
+    double streams;
+  }
+
   private final Context context;
   private final Reports reports;
 
-  private record Loaded(NodeId node, Measure measure) {}
+  private final Map<NodeId, Load> loads = new HashMap<>();
+  private final Map<Integer, Reports.Activity> activities = new HashMap<>();
 
-  private final Map<Loaded, Double> loads = new HashMap<>();
+  /** Thousands of tiles share a few replica sets. */
+  private final Map<List<NodeId>, Integer> spreads = new HashMap<>();
 
   Placement(Context context, Reports reports) {
     this.context = context;
     this.reports = reports;
     ClusterMap map = context.map();
-    for (Tile tile : map.tiles()) {
-      Reports.Activity activity = reports.activity(tile);
-      tile.holders().forEach(node -> addTile(node, heat(tile, activity), activity.load().rows()));
-    }
+
     map.streams().stream().filter(StreamInfo::open).forEach(this::addStream);
     if (map.nodes().size() > 2 * COPIES) {
       for (NodeId seat : map.header().seats().current()) {
-        add(seat, Measure.STREAMS, 4);
+        loadOf(seat).streams += 4;
         addTile(seat, 0.02 * Math.min(map.nodes().size(), 50), 0);
       }
     }
+  }
+
+  /** Also counts the tiles, without which only {@link Measure#STREAMS} means anything. */
+  static Placement withTiles(Context context, Reports reports) {
+    var placement = new Placement(context, reports);
+    for (Tile tile : context.map().tiles()) {
+      tile.holders()
+          .forEach(node -> placement.addTile(node, placement.heat(tile), placement.rows(tile)));
+    }
+    return placement;
   }
 
   /** How many replicas a set has: three, unless the cluster is smaller. */
@@ -62,24 +77,38 @@ final class Placement {
   }
 
   /** The cores that one replica of the tile takes. */
-  double heat(Tile tile, Reports.Activity activity) {
+  double heat(Tile tile) {
+    Reports.Activity activity = activity(tile);
     return activity.rowsPerSecond() / context.tuning().tileRowsPerSecond() * CORES_PER_TILE
         + activity.queryCores() / tile.replicas().size();
   }
 
+  long rows(Tile tile) {
+    return activity(tile).load().rows();
+  }
+
+  Reports.Activity activity(Tile tile) {
+    return activities.computeIfAbsent(tile.id(), _ -> reports.activity(tile));
+  }
+
   double load(NodeId node, Measure measure) {
-    return loads.getOrDefault(new Loaded(node, measure), 0.0);
+    return !(loads.get(node) instanceof Load load)
+        ? 0
+        : switch (measure) {
+          case HEAT -> load.heat;
+          case ROWS -> load.rows;
+          case STREAMS -> load.streams;
+        };
   }
 
   void addTile(NodeId node, double cores, long rows) {
-    add(node, Measure.HEAT, cores / Math.max(1, info(node).cores()));
-    add(node, Measure.ROWS, (double) rows);
+    Load load = loadOf(node);
+    load.heat += cores / Math.max(1, info(node).cores());
+    load.rows += (double) rows;
   }
 
   void addStream(StreamInfo stream) {
-    stream
-        .replicas()
-        .forEach(node -> add(node, Measure.STREAMS, node.equals(stream.writer()) ? 3 : 1));
+    stream.replicas().forEach(node -> loadOf(node).streams += node.equals(stream.writer()) ? 3 : 1);
   }
 
   boolean isFit(NodeInfo node) {
@@ -132,6 +161,10 @@ final class Placement {
 
   /** Orders sets by how many machines they span, and then zones, up to three of each. */
   int spread(List<NodeId> set) {
+    return spreads.computeIfAbsent(List.copyOf(set), this::countSpread);
+  }
+
+  private int countSpread(List<NodeId> set) {
     long zones =
         set.stream()
             .map(this::info)
@@ -146,8 +179,8 @@ final class Placement {
     return Objects.requireNonNull(context.map().node(node));
   }
 
-  private void add(NodeId node, Measure measure, double amount) {
-    loads.merge(new Loaded(node, measure), amount, Double::sum);
+  private Load loadOf(NodeId node) {
+    return loads.computeIfAbsent(node, _ -> new Load());
   }
 
   private @Nullable NodeId best(List<NodeId> beside, Predicate<NodeInfo> allowed, Measure measure) {

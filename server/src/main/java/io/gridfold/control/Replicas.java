@@ -60,7 +60,7 @@ final class Replicas implements Policy {
   /** One pass over the tiles. */
   final class Plan {
     final Draft draft;
-    final Placement placement = new Placement(context, reports);
+    final Placement placement = Placement.withTiles(context, reports);
     private final int copies;
     private final int bestSpread;
     private final Map<NodeId, Integer> incoming = new HashMap<>();
@@ -78,9 +78,7 @@ final class Replicas implements Policy {
     }
 
     Measure measure(Tile tile) {
-      return placement.heat(tile, reports.activity(tile)) > WARM_CORES
-          ? Measure.HEAT
-          : Measure.ROWS;
+      return placement.heat(tile) > WARM_CORES ? Measure.HEAT : Measure.ROWS;
     }
 
     /** The best node to stand beside these replicas of the tile, if it can take a copy now. */
@@ -100,10 +98,9 @@ final class Replicas implements Policy {
     }
 
     void addIncoming(Tile tile, NodeId node) {
-      Reports.Activity activity = reports.activity(tile);
       draft.place(tile, tile.replicas(), List.of(node));
       incoming.merge(node, 1, Integer::sum);
-      placement.addTile(node, placement.heat(tile, activity), activity.load().rows());
+      placement.addTile(node, placement.heat(tile), placement.rows(tile));
     }
 
     private void tend(Tile tile) {
@@ -135,7 +132,7 @@ final class Replicas implements Policy {
     }
 
     private int wanted(Tile tile, int staying) {
-      double cores = reports.activity(tile).queryCores();
+      double cores = placement.activity(tile).queryCores();
       if (staying >= copies && cores > ADD_READER_CORES * staying) {
         return staying + 1;
       }
@@ -154,9 +151,8 @@ final class Replicas implements Policy {
       List<NodeId> rest = without(tile.replicas(), worst);
       List<NodeId> serving = rest.stream().filter(node -> reports.serves(node, tile)).toList();
       if (serving.size() >= copies && draft.map.isSpread(serving)) {
-        Reports.Activity activity = reports.activity(tile);
         draft.place(tile, rest, List.of());
-        placement.addTile(worst, -placement.heat(tile, activity), -activity.load().rows());
+        placement.addTile(worst, -placement.heat(tile), -placement.rows(tile));
       }
     }
   }

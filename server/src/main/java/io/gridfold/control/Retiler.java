@@ -122,7 +122,7 @@ final class Retiler implements Policy {
           Objects.requireNonNull(draft.map.dataset(dataset)).name(),
           from,
           layer.size());
-      var placement = new Placement(context, reports);
+      var placement = Placement.withTiles(context, reports);
       draft.addLayer(
           dataset,
           Tile.Stage.PLANNED,

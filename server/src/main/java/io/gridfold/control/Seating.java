@@ -81,7 +81,7 @@ final class Seating implements Policy {
           staying.stream()
               .max(Comparator.comparingInt(node -> placement.spread(with(chosen, node))))
               .orElse(null);
-      NodeId other = placement.next(chosen, node -> !now.contains(node), Placement.Measure.HEAT);
+      NodeId other = placement.next(chosen, node -> !now.contains(node), Placement.Measure.STREAMS);
       NodeId next =
           other != null
                   && (sitting == null

@@ -39,7 +39,7 @@ final class WishGranter implements Policy {
     if (wishes.isEmpty()) {
       return;
     }
-    var placement = new Placement(context, reports);
+    var placement = Placement.withTiles(context, reports);
     for (Wish wish : wishes.values()) {
       Dataset dataset = draft.map.dataset(wish.name());
       switch (wish.kind()) {

@@ -15,12 +15,14 @@ import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.TileSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The one writer of an open stream. It groups batches into chunks, sends each to the replicas, and
@@ -31,13 +33,16 @@ final class StreamWriter {
 
   private record Sender(NodeId gateway, long batch) {}
 
+  /** When the last chunk that a replica synced had been sent, and when it said so. */
+  private record Progress(long sentAtNanos, long heardAtNanos) {}
+
   private static final class Unconfirmed {
     final ChunkRef ref;
     final Chunk chunk;
     final List<Sender> senders;
     final Set<NodeId> synced = new HashSet<>();
     long sentAtNanos;
-    long patienceNanos = REPEAT_NANOS;
+
     boolean reported;
 
     Unconfirmed(ChunkRef ref, Chunk chunk, List<Sender> senders) {
@@ -53,6 +58,8 @@ final class StreamWriter {
   private final TreeMap<Long, Unconfirmed> uncommitted = new TreeMap<>();
   private final Pacer chunker;
   private final Pacer repeater;
+  private final Map<NodeId, Progress> progress = new HashMap<>();
+  private long patienceNanos = REPEAT_NANOS;
   private long nextIndex;
   private long heldBytes;
 
@@ -79,6 +86,8 @@ final class StreamWriter {
   void onStored(NodeId replica, long index) {
     Unconfirmed chunk = uncommitted.get(index);
     if (chunk != null && stream.replicas().contains(replica) && chunk.synced.add(replica)) {
+      progress.put(replica, new Progress(chunk.sentAtNanos, context.nowNanos()));
+      patienceNanos = replica.equals(context.self()) ? patienceNanos : REPEAT_NANOS;
       report(false);
     }
   }
@@ -135,22 +144,23 @@ final class StreamWriter {
                 unknownFromTile),
             chunk,
             senders);
+    made.sentAtNanos = context.nowNanos();
     uncommitted.put(nextIndex++, made);
-    send(made);
+    send(made, context.map()::isUp);
     repeater.later();
     if (!queued.isEmpty()) {
       chunker.soon();
     }
   }
 
-  private void send(Unconfirmed chunk) {
-    chunk.sentAtNanos = context.nowNanos();
-    var store = new StoreChunk(chunk.ref.key(), chunk.chunk);
-    for (NodeId replica : stream.replicas()) {
-      if (!chunk.synced.contains(replica)
-          && (context.map().isUp(replica) || chunk.patienceNanos > REPEAT_NANOS)) {
-        context.peers().send(replica, store);
-      }
+  private void send(Unconfirmed chunk, Predicate<NodeId> wanted) {
+    var replicas =
+        stream.replicas().stream()
+            .filter(replica -> !chunk.synced.contains(replica) && wanted.test(replica))
+            .toList();
+    for (NodeId replica : replicas) {
+      chunk.sentAtNanos = context.nowNanos();
+      context.peers().send(replica, new StoreChunk(chunk.ref.key(), chunk.chunk));
     }
   }
 
@@ -182,15 +192,34 @@ final class StreamWriter {
       return;
     }
     long now = context.nowNanos();
-    if (now - uncommitted.firstEntry().getValue().sentAtNanos > REPEAT_NANOS) {
+    if (now - uncommitted.firstEntry().getValue().sentAtNanos >= REPEAT_NANOS) {
       report(true);
     }
+    // A slow replica must not be sent its whole queue again. A chunk counts as lost only when a
+    // later one has overtaken it, or when it is the oldest and the replica has gone quiet.
+    boolean oldest = true;
     for (Unconfirmed chunk : uncommitted.values()) {
-      if (!isDurable(chunk) && now - chunk.sentAtNanos > chunk.patienceNanos) {
-        chunk.patienceNanos = Math.min(2 * chunk.patienceNanos, Tuning.SECONDS);
-        send(chunk);
+      long sentAtNanos = chunk.sentAtNanos;
+      if (isDurable(chunk) || now - sentAtNanos < REPEAT_NANOS) {
+        oldest &= isDurable(chunk);
+      } else if (oldest && now - sentAtNanos > patienceNanos) {
+        send(chunk, replica -> hasSyncedSince(replica, sentAtNanos) || isQuiet(replica));
+        patienceNanos = Math.min(2 * patienceNanos, Tuning.SECONDS);
+        oldest = false;
+      } else {
+        send(chunk, replica -> hasSyncedSince(replica, sentAtNanos));
+        oldest = false;
       }
     }
     repeater.later();
+  }
+
+  private boolean hasSyncedSince(NodeId replica, long sentAtNanos) {
+    return progress.get(replica) instanceof Progress last && last.sentAtNanos - sentAtNanos > 0;
+  }
+
+  private boolean isQuiet(NodeId replica) {
+    return !(progress.get(replica) instanceof Progress last)
+        || context.nowNanos() - last.heardAtNanos > REPEAT_NANOS;
   }
 }
