@@ -7,6 +7,13 @@ public record Chunk(List<Part> parts) {
   /** Rows of one dataset, as {@link io.gridfold.reading.RowsCodec} writes them. */
   public record Part(int dataset, byte[] rows) {}
 
+  /**
+   * About how much longer than a small chunk this one may take to send and sync, on a slow node.
+   */
+  long slownessNanos() {
+    return 60L * bytes();
+  }
+
   public int bytes() {
     int bytes = 0;
     for (Part part : parts) {

@@ -119,10 +119,11 @@ final class Dispatcher {
       return true;
     }
     long waited = now - flight.sentAtNanos;
+    long slowness = flight.batch.requests().slownessNanos();
     if (waited < PROBE_NANOS + 2 * context.view().cutGapNanos()) {
       return false;
     }
-    if (waited > flight.patienceNanos) {
+    if (waited > flight.patienceNanos + 2 * slowness) {
       boolean first = flight.patienceNanos == PATIENCE_NANOS;
       flight.patienceNanos *= 2;
       if (first && now - committedAtNanos > PROBE_NANOS) {
@@ -137,6 +138,7 @@ final class Dispatcher {
     context.peers().probe(stream.writer());
     boolean closed =
         !(context.map().stream(stream.id()) instanceof StreamInfo current && current.open());
-    return closed || context.peers().silentNanos(stream.writer()) > 2 * Tuning.HEDGE_NANOS;
+    return closed
+        || context.peers().silentNanos(stream.writer()) > 2 * Tuning.HEDGE_NANOS + slowness / 4;
   }
 }

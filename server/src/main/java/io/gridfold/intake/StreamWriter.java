@@ -202,7 +202,7 @@ final class StreamWriter {
       long sentAtNanos = chunk.sentAtNanos;
       if (isDurable(chunk) || now - sentAtNanos < REPEAT_NANOS) {
         oldest &= isDurable(chunk);
-      } else if (oldest && now - sentAtNanos > patienceNanos) {
+      } else if (oldest && now - sentAtNanos > patienceNanos + chunk.chunk.slownessNanos()) {
         send(chunk, replica -> hasSyncedSince(replica, sentAtNanos) || isQuiet(replica));
         patienceNanos = Math.min(2 * patienceNanos, Tuning.SECONDS);
         oldest = false;
