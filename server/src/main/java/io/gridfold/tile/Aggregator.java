@@ -23,7 +23,8 @@ import java.util.function.LongConsumer;
  */
 final class Aggregator {
 
-  private static final long SMALL_NANOS = 10 * Tuning.MILLIS;
+  private static final long TURN_NANOS = 5 * Tuning.MILLIS;
+  private static final long SMALL_NANOS = 100 * Tuning.MILLIS;
 
   final QueryQueue queue;
   private final Context context;
@@ -63,7 +64,8 @@ final class Aggregator {
     } else {
       // Queries get slower the longer merging is starved, so a strained node leaves it the cores.
       int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
-      queue.add(job, tiles.wantsRelief() ? Math.ceilDiv(cores, 4) : cores);
+      queue.setWidth(tiles.wantsRelief() ? Math.ceilDiv(cores, 4) : cores);
+      queue.add(job);
     }
   }
 
@@ -79,6 +81,7 @@ final class Aggregator {
     private final List<Pinned> shares;
     private final long deadlineNanos;
     private int next;
+    private long spentNanos;
     private volatile boolean cancelled;
 
     Job(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
@@ -92,17 +95,18 @@ final class Aggregator {
     public void run() {
       long startedAtNanos = context.nowNanos();
       var results = new ArrayList<Result>(shares.size());
-      while (hasMore() && context.nowNanos() - startedAtNanos < SMALL_NANOS) {
+      while (hasMore() && context.nowNanos() - startedAtNanos < TURN_NANOS) {
         results.add(compute(shares.get(next++)));
       }
+      spentNanos += context.nowNanos() - startedAtNanos;
       reply(results);
     }
 
     @Override
     public void turnAway() {
       turnedAwayCounter.accept(1);
-      next = shares.size();
-      reply(List.of(Result.of(shares.getFirst().share(), Outcome.OVERLOADED)));
+      cancelled = true;
+      reply(List.of(Result.of(shares.get(next).share(), Outcome.OVERLOADED)));
     }
 
     void runLarge() {
@@ -117,10 +121,12 @@ final class Aggregator {
       if (!results.isEmpty()) {
         context.peers().send(from, new Results(read.read(), results));
       }
-      if (hasMore()) {
-        context.env().heavy().execute(this::runLarge);
-      } else {
+      if (!hasMore()) {
         jobs.remove(read.read(), this);
+      } else if (spentNanos < SMALL_NANOS && !Read.isLarge(read.parts())) {
+        queue.add(this);
+      } else {
+        context.env().heavy().execute(this::runLarge);
       }
     }
 

@@ -50,11 +50,14 @@ final class QueryQueue {
     return meanWaitNanos > CROWDED_NANOS;
   }
 
-  /** Queues a query, and sets how many may run at once from now on. */
-  synchronized void add(Query query, int newWidth) {
+  /** Sets how many queries may run at once. */
+  synchronized void setWidth(int newWidth) {
+    width = newWidth;
+  }
+
+  synchronized void add(Query query) {
     addedAtNanos = env.loop().nanoTime();
     queue.add(new Queued(query, addedAtNanos));
-    width = newWidth;
     if (running < width) {
       running++;
       askForTurn();
