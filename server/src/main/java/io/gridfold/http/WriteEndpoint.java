@@ -22,7 +22,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
     String dataset = parameters.dataset();
     HttpHeaders headers = exchange.request.headers();
     boolean gzip = isGzip(String.join(", ", headers.getAll(HttpHeaderNames.CONTENT_ENCODING)));
-    var options = InputOptions.of(parameters.values());
+    var options = InputOptions.ofRequest(parameters.values());
     var parser =
         new BodyParser(
             format(headers.get(HttpHeaderNames.CONTENT_TYPE, "")),

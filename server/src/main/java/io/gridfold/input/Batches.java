@@ -3,19 +3,21 @@ package io.gridfold.input;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /** Gathers one input's good and bad rows, and hands them on in batches. One thread uses it. */
 final class Batches {
   private final InputFormat format;
-  private final boolean skipsBadRows;
+  private final InputOptions options;
   private final int expectedRows;
   private final int batchRows;
   private final Consumer<Parsed> sink;
   private final List<Parsed.BadRow> errors = new ArrayList<>();
   private RowsBuilder rows;
   private long rejected;
-  private int errorsKept;
+  private long rejectedInAll;
+  private long brokenLines;
 
   Batches(
       InputFormat format,
@@ -24,7 +26,7 @@ final class Batches {
       int batchRows,
       Consumer<Parsed> sink) {
     this.format = format;
-    this.skipsBadRows = options.skipsBadRows();
+    this.options = options;
     this.expectedRows = expectedRows;
     this.batchRows = batchRows;
     this.sink = sink;
@@ -35,15 +37,34 @@ final class Batches {
     return rows;
   }
 
-  /** Throws {@link BadInputException}, unless bad rows are skipped. */
+  /** Throws {@link BadInputException}, unless bad rows are skipped and within the limit. */
   void reject(long line, String reason) {
-    if (!skipsBadRows) {
+    if (!options.skipsBadRows()) {
       throw new BadInputException(format, line, reason);
     }
     rejected++;
-    if (errorsKept < Parsed.MAX_ERRORS) {
-      errorsKept++;
+    checkLimit(++rejectedInAll, Input.MAX_SKIPPED_ROWS, "bad rows", line, reason);
+    if (rejectedInAll <= Parsed.MAX_ERRORS) {
       errors.add(new Parsed.BadRow(line, reason));
+    }
+  }
+
+  /** Counts a line that is not valid JSON, before it is rejected. */
+  void countBroken(long line, String reason) {
+    checkLimit(++brokenLines, Input.MAX_BROKEN_LINES, "lines of broken JSON", line, reason);
+  }
+
+  private void checkLimit(long count, int limit, String what, long line, String reason) {
+    if (count > limit && options.limitsSkipping) {
+      throw new BadInputException(
+          format,
+          line,
+          String.format(
+              Locale.ROOT,
+              "%s. One request may skip at most %,d %s; `gridfold import` has no such limit",
+              reason,
+              limit,
+              what));
     }
   }
 

@@ -18,6 +18,12 @@ public final class Input {
 
   public static final int MAX_JSON_DEPTH = 64;
 
+  /** The most bad rows that one request may skip. A full body holds fewer rows of usual length. */
+  public static final int MAX_SKIPPED_ROWS = 1_000_000;
+
+  /** The most of those that may be broken JSON, each of which takes microseconds to refuse. */
+  public static final int MAX_BROKEN_LINES = 100_000;
+
   static final String LINE_TOO_LONG = "the line is longer than the limit of 1 MiB";
 
   /** A CSV body up to this size is decoded in one piece. */

@@ -25,7 +25,7 @@ public final class InputOptions {
           "decimal",
           "on_error");
 
-  public static final InputOptions DEFAULTS = new InputOptions(Map.of());
+  public static final InputOptions DEFAULTS = new InputOptions(Map.of(), false);
 
   static final String CONSTANT_AND_VALUE =
       "constant= is for input with no value, and this has one; leave constant= out";
@@ -35,14 +35,24 @@ public final class InputOptions {
   final @Nullable List<String> columns;
   final @Nullable Long constantE6;
   final char decimalMark;
+
+  /** Whether {@link Input#MAX_SKIPPED_ROWS} and {@link Input#MAX_BROKEN_LINES} apply. */
+  final boolean limitsSkipping;
+
   private final boolean skipsBadRows;
 
   /** Throws {@link BadInputException} for a parameter that is unknown or wrong. */
   public static InputOptions of(Map<String, String> parameters) {
-    return parameters.isEmpty() ? DEFAULTS : new InputOptions(parameters);
+    return parameters.isEmpty() ? DEFAULTS : new InputOptions(parameters, false);
   }
 
-  private InputOptions(Map<String, String> parameters) {
+  /** As {@link #of}, for a request to a node, whose cores other clients need too. */
+  public static InputOptions ofRequest(Map<String, String> parameters) {
+    return parameters.isEmpty() ? DEFAULTS : new InputOptions(parameters, true);
+  }
+
+  private InputOptions(Map<String, String> parameters, boolean limitsSkipping) {
+    this.limitsSkipping = limitsSkipping;
     parameters.forEach(InputOptions::check);
     var given = new EnumMap<Field, String>(Field.class);
     for (Field field : Field.ALL) {

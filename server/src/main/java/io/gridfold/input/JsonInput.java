@@ -96,7 +96,9 @@ final class JsonInput {
           ? fault
           : "the line must hold one JSON object and nothing else";
     } catch (JacksonException e) {
-      return reason(e);
+      String reason = reason(e);
+      batches.countBroken(line.number(), reason);
+      return reason;
     }
   }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.input.Input;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -65,6 +66,23 @@ class WriteTest {
     assertEquals(101, reply.get("rejected").asInt());
     assertEquals(100, reply.get("errors").size());
     assertEquals(goodRows + 2, reply.at("/errors/0/line").asInt());
+  }
+
+  @Test
+  void skipsBadRowsOnlyUpToTheLimits() {
+    String broken = "{\n".repeat(Input.MAX_BROKEN_LINES);
+    assertEquals(
+        Input.MAX_BROKEN_LINES, skip(broken, "application/x-ndjson").ok().get("rejected").asInt());
+    skip("{\n".repeat(1 << 20), "application/x-ndjson")
+        .refused(400, "at most 100,000 lines of broken JSON");
+    String bad = HEADER + ROW + "x\n".repeat(Input.MAX_SKIPPED_ROWS);
+    skip(bad + "x\n", "text/csv").refused(400, "at most 1,000,000 bad rows");
+    assertEquals(Map.of(), node.service.readings);
+    assertEquals(1, skip(bad, "text/csv").ok().get("accepted").asInt());
+  }
+
+  private TestNode.Reply skip(String body, String type) {
+    return node.send("POST", READINGS + "?on_error=skip", body, "Content-Type", type);
   }
 
   @Test

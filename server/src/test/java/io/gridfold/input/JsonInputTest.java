@@ -78,6 +78,13 @@ class JsonInputTest {
   }
 
   @Test
+  void aFileMaySkipMoreBrokenLinesThanARequest() {
+    byte[] body = Inputs.utf8("{\n".repeat(Input.MAX_BROKEN_LINES + 1) + ROW);
+    Parsed parsed = Input.parse(NDJSON, Inputs.options("on_error=skip"), body, Inputs.NOW);
+    assertEquals(List.of(CLEAN), Inputs.show(parsed.rows()));
+  }
+
+  @Test
   void aBrokenLineSpoilsNoOther() {
     String body =
         "{\"lat\":99,\"x\":\"open\n" + ROW + "\n" + ROW.replace("52.52", "99") + "\n" + ROW;
