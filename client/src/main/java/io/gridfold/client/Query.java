@@ -52,9 +52,14 @@ public record Query(String dataset, Map<String, String> parameters) {
     return new Query(dataset, changed);
   }
 
+  /** The path of the dataset itself. */
+  public String datasetPath() {
+    return "/v1/datasets/" + encode(dataset);
+  }
+
   /** The path and parameters of one of the dataset's resources, such as {@code aggregate}. */
   public String path(String resource) {
-    String path = "/v1/datasets/" + encode(dataset) + "/" + resource;
+    String path = datasetPath() + "/" + resource;
     return parameters.isEmpty()
         ? path
         : parameters.entrySet().stream()

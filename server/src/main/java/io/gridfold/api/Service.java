@@ -47,6 +47,9 @@ public interface Service {
 
   CompletableFuture<Catalog> datasets();
 
+  /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
+  CompletableFuture<Long> create(String dataset);
+
   /** Sets how long a dataset keeps readings, 0 for ever, and gives the cut that did it. */
   CompletableFuture<Long> setRetention(String dataset, long retentionMillis);
 

@@ -8,10 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** The endpoints that change a dataset's settings or a node's state. */
+/** The endpoints that create, change or delete a dataset, or change a node's state. */
 record AdminEndpoints(Service service) {
   private static final int BODY_BYTES = 4096;
   private static final Duration LONGEST_DRILL = Duration.ofHours(1);
+
+  void create(Exchange exchange, Parameters parameters) {
+    replyCut(exchange, service.create(parameters.dataset()));
+  }
 
   void setRetention(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();

@@ -46,6 +46,7 @@ final class Routes {
         new Route(GET, DATASET + "/readings", READ, ExportEndpoints.PARAMETERS, exports::readings),
         new Route(GET, "/v1/datasets", READ, NONE, (e, _) -> status.datasets(e)),
         new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
+        new Route(PUT, DATASET, ADMIN, NONE, admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),

@@ -69,6 +69,11 @@ final class NodeService implements Service {
   }
 
   @Override
+  public CompletableFuture<Long> create(String dataset) {
+    return wish(Wish.Kind.CREATE, dataset, 0);
+  }
+
+  @Override
   public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
     return wish(Wish.Kind.RETAIN, dataset, retentionMillis);
   }

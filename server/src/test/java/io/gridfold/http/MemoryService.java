@@ -191,6 +191,14 @@ final class MemoryService implements Service {
   }
 
   @Override
+  public CompletableFuture<Long> create(String dataset) {
+    return answer(() -> {
+      readings.putIfAbsent(dataset, new LinkedHashSet<>());
+      return ++cut;
+    });
+  }
+
+  @Override
   public CompletableFuture<Long> delete(String dataset) {
     return answer(() -> {
       find(dataset);

@@ -47,6 +47,7 @@ class OpenApiTest {
       healthz||
       readyz||
       deleteDataset||
+      createDataset||
       """;
 
   private record Operation(String method, String path, JsonNode spec) {}

@@ -21,8 +21,8 @@ public final class DeleteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     confirmation.require("This deletes " + dataset + " and all of its readings, for good.");
-    String path = Query.of(dataset).path("").replaceFirst("/$", "");
-    JsonNode reply = cluster.connect().request("DELETE", path, null);
+
+    JsonNode reply = cluster.connect().request("DELETE", Query.of(dataset).datasetPath(), null);
     System.out.printf("Deleted %s at cut %s.%n", dataset, reply.get("cut"));
     return 0;
   }

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     description = "Load a backup into a cluster of any size.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int RETENTION_ATTEMPTS = 5;
+  private static final int ATTEMPTS = 5;
 
   @Parameters(paramLabel = "FILE", description = "What 'gridfold backup' wrote.")
   private Path file;
@@ -65,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
         var packer = new Packer(uploader);
         read(source, page -> packer.add(page.dataset(), page.rows()));
         packer.flush();
-        catalog.datasets().forEach(dataset -> setRetention(uploader.cluster(), dataset));
+        catalog.datasets().forEach(dataset -> recreate(uploader.cluster(), dataset));
         Progress.say("Restored " + progress.summary() + ".");
       } catch (GridfoldException | BadInputException e) {
         throw new IOException(
@@ -114,23 +114,18 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void setRetention(Gridfold client, Backup.Dataset dataset) {
+  /** The writes have created only the datasets that hold readings. */
+  private static void recreate(Gridfold client, Backup.Dataset dataset) {
     String span =
         dataset.retentionMillis() == 0 ? "null" : "\"" + dataset.retentionMillis() + "ms\"";
+    Query query = Query.of(dataset.name());
     for (int attempt = 1; ; attempt++) {
       try {
-        client.request(
-            "PUT", Query.of(dataset.name()).path("retention"), "{\"retention\": " + span + "}");
+        client.request("PUT", query.datasetPath(), null);
+        client.request("PUT", query.path("retention"), "{\"retention\": " + span + "}");
         return;
       } catch (GridfoldException e) {
-        if (e.status() == 404) {
-          Progress.say(
-              dataset.name()
-                  + " holds no readings, so it was not created; its retention was "
-                  + span);
-          return;
-        }
-        if (!e.isTransient() || attempt == RETENTION_ATTEMPTS) {
+        if (!e.isTransient() || attempt == ATTEMPTS) {
           throw e;
         }
       }

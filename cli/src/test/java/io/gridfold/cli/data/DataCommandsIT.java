@@ -91,6 +91,10 @@ class DataCommandsIT {
     cluster.write(0, "kept", Samples.csv(0, 30_000));
     var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
     client.request("PUT", "/v1/datasets/kept/retention", "{\"retention\": \"36500d\"}");
+    client.request("PUT", "/v1/datasets/kept", null);
+    cluster.write(0, "expired", Samples.csv(0, 10));
+    client.request("PUT", "/v1/datasets/expired/retention", "{\"retention\": \"1s\"}");
+    assertEquals(0, cluster.totals(0, "expired").get("count").asLong());
     var written = new AtomicInteger();
     var stop = new AtomicBoolean();
     var writer =
@@ -123,6 +127,8 @@ class DataCommandsIT {
       assertHolds(30_000, single, 0, "kept");
       assertTrue(
           single.json(0, "/v1/datasets").toString().contains("\"retention_ms\":3153600000000"));
+      assertEquals(0, single.totals(0, "expired").get("count").asLong());
+      assertTrue(single.json(0, "/v1/datasets").toString().contains("\"retention_ms\":1000,"));
       long live = single.totals(0, "live").get("count").asLong();
       assertTrue(live >= before && live <= written.get() && live % 100 == 0, "count " + live);
       assertHolds(live, single, 0, "live");
