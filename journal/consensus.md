@@ -29,8 +29,8 @@ change committed, and would wait for a node that was removed.
 **Never four voters.** With four, MicroRaft commits on two and elects with three. By our reading
 (not run), {A, B} can then commit while an uncommitted change to {L, B, C} later elects L with C's
 vote. A replacement therefore goes 3, 2, 3: the learner catches up, the old voter leaves, and the
-learner is promoted one commit later. If one of the two is lost for good in between, the ledger needs
-salvage. A dead voter leaves without waiting for the learner to settle.
+learner is promoted one commit later. If one of the two is lost for good in between, the cluster needs
+`gridfold recover`. A dead voter leaves without waiting for the learner to settle.
 
 **Members keep their names.** MicroRaft refuses a founder as a learner, and ends any node that
 replays its own removal. A new id for each invitation would avoid both, but needs rules for two
@@ -47,18 +47,30 @@ disk, guard included, every 0.9 s. A reserve file would only put that moment off
 what is replayed, so it never goes back.
 
 **Blank is stored.** A member that starts with no log says so until it has caught up. A blank
-majority beside any history waits for `Salvage`. On a first start there is no history until a
+majority beside any history waits for an operator. On a first start there is no history until a
 majority has stopped being blank, so the two cannot be confused.
 
 **The clock stops when the loop does.** A stall counts as two heartbeats at most, so a paused or
 starved member does not blame its peers. A failed candidate goes back to pre-voting, and allows the
 next election up to 16 times longer.
 
+**Lost leaders lengthen the time-out.** On starved machines the fixed 300 ms gave an election every
+2 to 10 s. MicroRaft's time-out cannot be changed while it runs, so its clock is slowed instead: each
+lost leader doubles the time-out, up to 3 s, and each quiet half minute halves it. Heartbeats keep
+their pace, and so does the judgement of who may be reseated. In the simulation, with one member
+stopped for up to 0.9 s of every second, two minutes take 21 terms without this and 3 with it. The
+price is that a second failover within half a minute of the first takes 0.6 s.
+
+**No refounding from one survivor.** An offline step that made one member the only voter was built
+(24f5e66) and removed unused: `gridfold recover` reads the readings themselves into a backup, which
+needs no ledger at all.
+
 ## What MicroRaft does otherwise than we need
 
 | Found by reading | What we do |
 | --- | --- |
 | It swallows exceptions from the store and the machine | hold them back, mute the member, and throw when the task ends |
+| It only logs an exception in its own handlers and timers | call their bodies directly, by reflection, and stop the node |
 | A follower ignores an offer of a snapshot below its commit index, so the leader repeats it for ever | answer it as an empty append |
 | A snapshot that takes over 100 ms is sent again at each offer | send at most one in 0.6 s, and longer for large ones |
 | Its check of the quorum counts learners | count voters |
@@ -105,5 +117,4 @@ The storms miss the last two, so the named tests matter.
   emptied since, and the rest never heard of the change, they can form a rival group unless a present
   member reaches one of them within 2.4 s. Nor can founders that were all replaced, and then all
   emptied at once, tell that from a first start.
-- An exception inside MicroRaft's own code is logged by it, and does not stop the node.
 - Installing a snapshot loops once over every index skipped, so it slows as the ledger ages.

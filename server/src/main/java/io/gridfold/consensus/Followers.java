@@ -79,7 +79,7 @@ final class Followers {
       return;
     }
     if (accept.settled()) {
-      follower.responseReceived(accept.ticket().flow(), loop.millis());
+      follower.responseReceived(accept.ticket().flow(), loop.patientMillis());
     }
     // Any other follower is fed, but it matches only what is committed without it.
     long match = Math.min(accept.index(), state.commitIndex());
@@ -111,7 +111,7 @@ final class Followers {
     if (follower != null && reject.refusedIndex() == follower.nextIndex()) {
       long next = Math.min(reject.refusedIndex() - 1, reject.lastIndex() + 1);
       if (next > follower.matchIndex()) {
-        follower.responseReceived(reject.ticket().flow(), loop.millis());
+        follower.responseReceived(reject.ticket().flow(), loop.patientMillis());
         resume(from, follower, next);
       }
     }
@@ -124,7 +124,7 @@ final class Followers {
       return;
     }
     long now = loop.millis();
-    follower.responseReceived(ask.ticket().flow(), now);
+    follower.responseReceived(ask.ticket().flow(), loop.patientMillis());
     Peer peer = peer(from);
     SnapshotEntry snapshot = state.log().snapshotEntry();
     if (now >= peer.nextSnapshotMillis && follower.matchIndex() < snapshot.getIndex()) {
@@ -152,7 +152,9 @@ final class Followers {
     int answering = 0;
     for (NodeId voter : group.voters()) {
       FollowerState follower = follower(voter);
-      answering += follower == null || recent(follower.responseTimestamp()) ? 1 : 0;
+      long silentMillis =
+          follower == null ? 0 : loop.patientMillis() - follower.responseTimestamp();
+      answering += silentMillis < RaftLoop.TIMEOUT_MILLIS ? 1 : 0;
     }
     return answering >= group.majority();
   }

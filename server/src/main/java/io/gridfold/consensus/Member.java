@@ -60,6 +60,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final Applier applier;
   private final Random random;
   private final Participant owner;
+  private final Patience patience = new Patience();
   private final RaftLoop loop;
   private final RaftNodeImpl raft;
   private final RaftState state;
@@ -80,7 +81,7 @@ final class Member implements RaftLoop.Listener, Transport {
     this.applier = applier;
     this.random = random;
     this.owner = owner;
-    loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), this);
+    loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), patience, this);
     var store = new LogStore(log, loop);
     raft =
         (RaftNodeImpl)
@@ -135,12 +136,16 @@ final class Member implements RaftLoop.Listener, Transport {
     loop.execute(() -> {
       var _ =
           raft.replicate(command)
-              .whenComplete((_, failure) -> loop.callBack(() -> finish(result, failure == null)));
+              .whenComplete((_, failure) -> loop.callBack(() -> finish(result, failure)));
     });
   }
 
-  private void finish(CompletableFuture<Boolean> result, boolean applied) {
-    result.complete(applied);
+  private void finish(CompletableFuture<Boolean> result, @Nullable Throwable failure) {
+    // Its refusals have no cause. An exception of its own is wrapped in one that has.
+    if (failure != null && failure.getCause() != null) {
+      throw new IllegalStateException("MicroRaft failed to append an entry", failure);
+    }
+    result.complete(failure == null);
     while (!proposals.isEmpty() && proposals.element().isDone()) {
       proposals.remove();
     }
@@ -269,8 +274,15 @@ final class Member implements RaftLoop.Listener, Transport {
     if (++ticks % TICKS_PER_REWRITE == 0) {
       log.rewrite();
     }
+    patience.onHeartbeat();
     rollCall.tick();
     loop.after(RaftLoop.HEARTBEAT_MILLIS, this::tick);
+  }
+
+  @Override
+  public boolean isRunning() {
+    return raft.getStatus() != RaftNodeStatus.INITIAL
+        && !RaftNodeStatus.isTerminal(raft.getStatus());
   }
 
   @Override
@@ -281,6 +293,7 @@ final class Member implements RaftLoop.Listener, Transport {
     rollCall.review();
     owner.onStanding(guard.blank());
     NodeId leader = leader();
+    patience.onLeader(leader);
     if (leader != null) {
       lostElections = 0;
     }
@@ -313,9 +326,9 @@ final class Member implements RaftLoop.Listener, Transport {
   @Override
   public void onCandidacy() {
     int term = state.term();
-    long patience = (2 * RaftLoop.HEARTBEAT_MILLIS) << Math.min(lostElections++, 4);
+    long waitMillis = (2 * RaftLoop.HEARTBEAT_MILLIS) << Math.min(lostElections++, 4);
     loop.after(
-        patience + random.nextLong(patience),
+        waitMillis + random.nextLong(waitMillis),
         () -> {
           if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
             raft.toFollower(term);

@@ -4,6 +4,7 @@ import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Loop;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.RaftNodeStatusAwareTask;
 import io.microraft.impl.task.RaftStateSummaryPublishTask;
 import java.time.Clock;
 import java.time.Instant;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The executor and clock of one start of MicroRaft. Owned by the consensus loop.
  *
  * <p>MicroRaft counts heartbeats in whole seconds, so one of its seconds is one heartbeat here. It
- * also swallows exceptions, so ours are held back from it and thrown when its task ends. From such
- * a failure on it reaches neither disk, network nor machine.
+ * also swallows exceptions, so ours and its own are held back and thrown when its task ends. From
+ * such a failure on it reaches neither disk, network nor machine.
  */
 final class RaftLoop implements RaftNodeExecutor {
   static final int HEARTBEATS_PER_TIMEOUT = 6;
@@ -26,6 +27,9 @@ final class RaftLoop implements RaftNodeExecutor {
 
   /** What the loop tells its member. */
   interface Listener {
+    /** Whether MicroRaft has started, and has not terminated. */
+    boolean isRunning();
+
     void afterTask();
 
     /** MicroRaft has stood for election. Left to itself, it would soon raise its term again. */
@@ -37,33 +41,56 @@ final class RaftLoop implements RaftNodeExecutor {
 
   private final Loop loop;
   private final long heartbeatNanos;
+  private final Patience patience;
   private final Listener listener;
   private long readAtNanos;
   private long runningNanos;
+  private long patientNanos;
   private boolean inTask;
   private boolean stopped;
   private @Nullable Throwable failure;
 
-  RaftLoop(Loop loop, long heartbeatNanos, Listener listener) {
+  RaftLoop(Loop loop, long heartbeatNanos, Patience patience, Listener listener) {
     this.loop = loop;
     this.heartbeatNanos = heartbeatNanos;
+    this.patience = patience;
     this.listener = listener;
     readAtNanos = loop.nanoTime();
   }
 
   /**
-   * MicroRaft's time, which starts one time-out after zero. A stall of this loop counts as two
-   * heartbeats at most: after a pause the peers' messages are waiting, and the silence was ours.
+   * The time in MicroRaft's units, which starts one time-out after zero. A stall of this loop
+   * counts as two heartbeats at most: after a pause the peers' messages are waiting, and the
+   * silence was ours.
    */
   long millis() {
+    advance();
+    return toMillis(runningNanos);
+  }
+
+  /**
+   * The time by which MicroRaft judges silence. Its time-out is fixed, so this runs slower the more
+   * {@link Patience} there is. Timers, and so heartbeats, keep their pace.
+   */
+  long patientMillis() {
+    advance();
+    return toMillis(patientNanos);
+  }
+
+  private void advance() {
     long now = loop.nanoTime();
-    runningNanos += Math.min(now - readAtNanos, 2 * heartbeatNanos);
+    long passedNanos = Math.min(now - readAtNanos, 2 * heartbeatNanos);
+    runningNanos += passedNanos;
+    patientNanos += passedNanos / patience.timeouts();
     readAtNanos = now;
-    return TIMEOUT_MILLIS + runningNanos / (heartbeatNanos / HEARTBEAT_MILLIS);
+  }
+
+  private long toMillis(long nanos) {
+    return TIMEOUT_MILLIS + nanos / (heartbeatNanos / HEARTBEAT_MILLIS);
   }
 
   Clock clock() {
-    InstantSource source = () -> Instant.ofEpochMilli(millis());
+    InstantSource source = () -> Instant.ofEpochMilli(patientMillis());
     return source.withZone(ZoneOffset.UTC);
   }
 
@@ -74,11 +101,11 @@ final class RaftLoop implements RaftNodeExecutor {
       return;
     }
     if (inTask) {
-      task.run();
+      callBack(() -> run(task));
       return;
     }
     inTask = true;
-    callBack(task);
+    callBack(() -> run(task));
     callBack(listener::afterTask);
     inTask = false;
     if (failure != null) {
@@ -87,6 +114,14 @@ final class RaftLoop implements RaftNodeExecutor {
         throw new IllegalStateException("the ledger cannot go on: " + failure, failure);
       }
       listener.onDiskFull();
+    }
+  }
+
+  private void run(Runnable task) {
+    if (task instanceof RaftNodeStatusAwareTask quiet && listener.isRunning()) {
+      RaftTasks.run(quiet);
+    } else {
+      task.run();
     }
   }
 
@@ -104,7 +139,7 @@ final class RaftLoop implements RaftNodeExecutor {
     }
   }
 
-  /** Runs a task after a delay in MicroRaft's time. */
+  /** Runs a task after a delay in MicroRaft's units. */
   void after(long millis, Runnable task) {
     loop.schedule(millis * heartbeatNanos / HEARTBEAT_MILLIS, () -> execute(task));
   }

@@ -128,8 +128,8 @@ final class RollCall {
     if (!lost.isEmpty()) {
       LOG.error(
           "Ledger members {}, a majority, have lost their logs, so committed entries may be gone."
-              + " {} will not vote. Put their folders back, or stop the cluster and salvage the"
-              + " ledger from the member that still has one.",
+              + " {} will not vote. Put their folders back, or stop the cluster and salvage its"
+              + " data with `gridfold recover`.",
           lost,
           self);
     } else {

@@ -11,7 +11,6 @@ import io.gridfold.consensus.ConsensusMessage.BootAnswer;
 import io.gridfold.consensus.ConsensusMessage.BootAsk;
 import io.gridfold.consensus.ConsensusMessage.RaftAccept;
 import io.gridfold.consensus.Position;
-import io.gridfold.consensus.Salvage;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
@@ -175,29 +174,6 @@ final class ComingBackTest {
     cluster.hosts.forEach(Host::crash);
     cluster.startAll();
     assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 10 * SECONDS));
-  }
-
-  @Test
-  void aSalvagedSurvivorLeadsAloneAndFencesOffTheOldMajority() {
-    cluster.commit(25);
-    cluster.awaitCaughtUp(cluster.hosts);
-    Host survivor = cluster.others(cluster.leader()).getFirst();
-    cluster.hosts.forEach(Host::losePower);
-    var tape = new Tape(survivor, cluster.history, 64);
-    survivor.start(env -> Salvage.read(env.disk(), tape).refound(survivor.id()));
-    survivor.losePower();
-    assertEquals(25, tape.count);
-    cluster.others(survivor).forEach(cluster::start);
-    assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 5 * SECONDS));
-    cluster.start(survivor);
-    cluster.commit(5);
-    world.runFor(5 * SECONDS);
-    assertEquals(List.of(survivor), cluster.leaders());
-    cluster.hosts.forEach(h -> assertEquals(List.of(survivor.id()), cluster.tape(h).voters));
-    cluster.seat(cluster.hosts);
-    survivor.crash();
-    cluster.commit(1);
-    assertEquals(31, cluster.history.size());
   }
 
   @Test

@@ -4,9 +4,14 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.consensus.ConsensusMessage.RaftSnapshot;
+import io.gridfold.consensus.ConsensusMessage.Ticket;
+import io.gridfold.consensus.Entry;
+import io.gridfold.consensus.Position;
 import io.gridfold.sim.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,10 +71,67 @@ final class ReplicationTest {
     cluster.commit(1);
     cluster.awaitCaughtUp(cluster.hosts);
     cluster.commit(20);
+    return failoverMillis(cluster);
+  }
+
+  private static long failoverMillis(Cluster cluster) {
     cluster.leader().crash();
     long startNanos = cluster.world.nowNanos();
     cluster.commit(1);
     return (cluster.world.nowNanos() - startNanos) / MILLIS;
+  }
+
+  @Test
+  void starvedMembersSettleOnALeaderAndGrowQuickAgainAfterwards() {
+    var cluster = new Cluster(8, 3, 3).startAll();
+    cluster.commit(1);
+    starve(cluster, 120);
+    assertTrue(cluster.history.terms() <= 10, cluster.history.terms() + " terms");
+    cluster.world.runFor(120 * SECONDS);
+    long millis = failoverMillis(cluster);
+    assertTrue(millis < 450, millis + " ms");
+  }
+
+  @Test
+  void aDeadLeaderIsReplacedWithinARequestsTimeAfterAnyNumberOfElections() {
+    var cluster = new Cluster(9, 3, 3).startAll();
+    for (int i = 0; i < 8; i++) {
+      Host leader = cluster.leader();
+      cluster.world.network().isolate(List.of(leader));
+      cluster.world.runFor(4 * SECONDS);
+      cluster.world.network().heal();
+      cluster.commit(1);
+      cluster.awaitCaughtUp(cluster.hosts);
+    }
+    long millis = failoverMillis(cluster);
+    assertTrue(millis > 2_000 && millis < 3_500, millis + " ms");
+  }
+
+  /** Once a second, stops one member for up to 0.9 s. */
+  private static void starve(Cluster cluster, int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      Host host = cluster.world.pick(cluster.hosts);
+      long stallNanos = cluster.world.random().nextLong(900 * MILLIS);
+      host.pause();
+      cluster.world.runFor(stallNanos);
+      host.resume();
+      cluster.world.runFor(SECONDS - stallNanos);
+    }
+  }
+
+  @Test
+  void anExceptionInsideMicroRaftStopsTheNode() {
+    var cluster = new Cluster(10, 3, 3).startAll();
+    cluster.commit(1);
+    Host leader = cluster.leader();
+    Host follower = cluster.others(leader).getFirst();
+    cluster.awaitCaughtUp(cluster.hosts);
+    // The log ends at entry 2, and MicroRaft throws at an entry that would leave a gap.
+    List<Entry> gap = List.of(new Entry(1, 9, new byte[8], null));
+    var impossible = new RaftAppend(1, new Position(1, 2), gap, 2, new Ticket(0, 0));
+    cluster.tape(follower).consensus.receive(leader.id(), impossible);
+    var stop = assertThrows(AssertionError.class, () -> cluster.world.runFor(SECONDS));
+    assertTrue(stop.getMessage().contains("AppendEntriesRequestHandler failed"), stop.getMessage());
   }
 
   @Test
