@@ -22,13 +22,13 @@ final class Balancer {
   private static final double MARGIN = 1.6;
   private static final int TILES_TRIED = 4;
 
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final Replicas.Plan plan;
   private final Placement placement;
   private final Measure measure;
 
-  Balancer(Reports reports, Replicas.Plan plan, Measure measure) {
-    this.reports = reports;
+  Balancer(LastHeartbeats heartbeats, Replicas.Plan plan, Measure measure) {
+    this.heartbeats = heartbeats;
     this.plan = plan;
     this.placement = plan.placement;
     this.measure = measure;
@@ -38,7 +38,7 @@ final class Balancer {
     ClusterMap map = plan.draft.map;
     var nodes =
         map.nodes().stream()
-            .filter(node -> node.isUp() && !node.draining())
+            .filter(NodeInfo::takesWork)
             .map(NodeInfo::id)
             .sorted(Comparator.comparingDouble(node -> -placement.load(node, measure)))
             .toList();
@@ -54,7 +54,7 @@ final class Balancer {
       if (tile.isPlanned()
           || !tile.incoming().isEmpty()
           || plan.draft.changes(tile)
-          || !tile.replicas().stream().allMatch(node -> reports.serves(node, tile))) {
+          || !tile.replicas().stream().allMatch(node -> heartbeats.serves(node, tile))) {
         busy.addAll(tile.replicas());
       } else if (plan.measure(tile) == measure && tile.replicas().size() == Placement.COPIES) {
         tile.replicas()

@@ -22,7 +22,7 @@ final class Controller {
   /** The slow policies look at every tile, so on a large map they skip some ticks. */
   private static final int TILES_PER_TICK = 2_000;
 
-  final Reports reports;
+  final LastHeartbeats heartbeats;
 
   private final Context context;
   private final Traffic traffic;
@@ -37,20 +37,20 @@ final class Controller {
 
   Controller(Context context, Consensus consensus, Supplier<List<NodeId>> voters) {
     this.context = context;
-    reports = new Reports(context);
+    heartbeats = new LastHeartbeats(context);
     traffic = new Traffic(context);
-    membership = new Membership(context, reports, voters);
-    wishes = new WishGranter(context, reports);
-    prefixes = new Prefixes(context, reports, traffic);
-    quick = List.of(membership, new LayerSwitch(context, reports));
+    membership = new Membership(context, heartbeats, voters);
+    wishes = new WishGranter(context, heartbeats);
+    prefixes = new Prefixes(context, heartbeats, traffic);
+    quick = List.of(membership, new LayerSwitch(context, heartbeats));
     slow =
         List.of(
             prefixes,
-            new Seating(context, reports, consensus, voters),
-            new Retiler(context, reports, traffic),
-            new Replicas(context, reports),
-            new Trimmer(context, reports),
-            new Retention(context, reports));
+            new Seating(context, heartbeats, consensus, voters),
+            new Retiler(context, heartbeats, traffic),
+            new Replicas(context, heartbeats),
+            new Trimmer(context, heartbeats),
+            new Retention(context, heartbeats));
     due.add(membership);
   }
 
@@ -65,7 +65,7 @@ final class Controller {
   }
 
   void onHeartbeat(Heartbeat beat) {
-    if (reports.take(beat)) {
+    if (heartbeats.take(beat)) {
       traffic.take(beat.samples());
     }
   }
@@ -74,7 +74,7 @@ final class Controller {
    * Two of the slow policies take their turn at each tick, so that none stalls the loop for long.
    */
   void tick() {
-    reports.advance(TICK_NANOS);
+    heartbeats.advance(TICK_NANOS);
     traffic.expire();
     due.addAll(quick);
     if (ticks++ % (1 + context.map().tiles().size() / TILES_PER_TICK) == 0) {

@@ -51,8 +51,7 @@ public final class Heart {
     beater =
         new Pacer(context.loop(), () -> behind ? QUICK_NANOS : periodNanos(context), this::beat);
     passer = new Pacer(context.loop(), () -> 2 * QUICK_NANOS, this::passOn);
-    freeGauge =
-        context.env().meters().gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
+    freeGauge = context.gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
   }
 
   static long periodNanos(Context context) {
@@ -113,7 +112,7 @@ public final class Heart {
             sampler.take());
     NodeId to = relays.isLeaf() ? relays.parent() : context.view().leader();
     if (to != null) {
-      context.peers().send(to, new Heartbeats(List.of(beat), relays.isLeaf()));
+      context.send(to, new Heartbeats(List.of(beat), relays.isLeaf()));
     }
     beater.later();
   }
@@ -121,7 +120,7 @@ public final class Heart {
   private void passOn() {
     NodeId leader = context.view().leader();
     if (leader != null) {
-      context.peers().send(leader, new Heartbeats(List.copyOf(toPassOn.values()), false));
+      context.send(leader, new Heartbeats(List.copyOf(toPassOn.values()), false));
     }
     toPassOn.clear();
   }

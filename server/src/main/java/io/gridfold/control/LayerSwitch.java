@@ -21,20 +21,17 @@ import java.util.stream.Collectors;
  */
 final class LayerSwitch implements Policy {
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final LongConsumer splitsCounter;
   private final Map<Integer, Long> seenAtNanos = new HashMap<>();
 
-  LayerSwitch(Context context, Reports reports) {
+  LayerSwitch(Context context, LastHeartbeats heartbeats) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     splitsCounter =
-        context
-            .env()
-            .meters()
-            .counter(
-                "gridfold_tile_splits_total",
-                "New layers of tiles that this node has proposed to put into service.");
+        context.counter(
+            "gridfold_tile_splits_total",
+            "New layers of tiles that this node has proposed to put into service.");
   }
 
   @Override
@@ -60,10 +57,10 @@ final class LayerSwitch implements Policy {
 
   /** At first it waits for every replica that is up, so that no query has to. */
   private boolean isReady(Tile tile, boolean overdue) {
-    return hasMajority(tile, node -> reports.holds(node, tile))
+    return hasMajority(tile, node -> heartbeats.holds(node, tile))
         && (overdue
             || tile.replicas().stream()
-                .allMatch(node -> !context.map().isUp(node) || reports.serves(node, tile)));
+                .allMatch(node -> !context.map().isUp(node) || heartbeats.serves(node, tile)));
   }
 
   private boolean hasMajority(Tile tile, Predicate<NodeId> test) {

@@ -10,6 +10,7 @@ import io.gridfold.ledger.Seats;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -27,14 +28,14 @@ final class Membership implements Policy {
   private static final int FORGET_GIVE_UPS = 10;
 
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final Supplier<List<NodeId>> voters;
   private final Map<NodeId, Join> joins = new LinkedHashMap<>();
   private long invitedAtNanos;
 
-  Membership(Context context, Reports reports, Supplier<List<NodeId>> voters) {
+  Membership(Context context, LastHeartbeats heartbeats, Supplier<List<NodeId>> voters) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     this.voters = voters;
     invitedAtNanos = context.nowNanos();
   }
@@ -71,9 +72,9 @@ final class Membership implements Policy {
             node.id(),
             health == Health.GIVEN_UP
                 ? "given up; its data will be copied to other nodes, if there are any"
-                : health.name().toLowerCase(java.util.Locale.ROOT));
+                : health.name().toLowerCase(Locale.ROOT));
         draft.nodes.add(node.with(node.incarnation(), health, node.draining()));
-      } else if (reports.silentNanos(node.id())
+      } else if (heartbeats.silentNanos(node.id())
           > FORGET_GIVE_UPS * context.tuning().giveUpNanos()) {
         onDuty = onDuty != null ? onDuty : onDuty(draft.map, voters.get());
         if (!onDuty.contains(node.id())) {
@@ -92,7 +93,7 @@ final class Membership implements Policy {
       invitedAtNanos = context.nowNanos();
       map.nodes().stream()
           .filter(node -> !node.isUp())
-          .forEach(node -> context.ledger().feed().invite(node.id()));
+          .forEach(node -> context.feed().invite(node.id()));
     }
   }
 
@@ -116,7 +117,7 @@ final class Membership implements Policy {
       return false;
     }
     draft.nodes.add(node.with(draft.cut, Health.UP, before != null && before.draining()));
-    reports.heard(node.id());
+    heartbeats.heard(node.id());
     // What it synced for these in its last life may be gone, so no more of it may be committed.
     draft.map.streams().stream()
         .filter(stream -> stream.open() && stream.replicas().contains(node.id()))
@@ -125,13 +126,13 @@ final class Membership implements Policy {
   }
 
   private Health health(NodeInfo node) {
-    long silent = reports.silentNanos(node.id());
+    long silent = heartbeats.silentNanos(node.id());
     if (silent > context.tuning().giveUpNanos()) {
       return Health.GIVEN_UP;
     }
     if (silent > context.tuning().downNanos()) {
       return node.isUp() ? Health.DOWN : node.health();
     }
-    return reports.last(node.id()) != null ? Health.UP : node.health();
+    return heartbeats.last(node.id()) != null ? Health.UP : node.health();
   }
 }

@@ -39,20 +39,20 @@ final class Placement {
   }
 
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
 
   private final Map<NodeId, Load> loads = new HashMap<>();
-  private final Map<Integer, Reports.Activity> activities = new HashMap<>();
+  private final Map<Integer, LastHeartbeats.Activity> activities = new HashMap<>();
 
   /** Thousands of tiles share a few replica sets. */
   private final Map<List<NodeId>, Integer> spreads = new HashMap<>();
 
-  Placement(Context context, Reports reports) {
+  Placement(Context context, LastHeartbeats heartbeats) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     ClusterMap map = context.map();
 
-    map.streams().stream().filter(StreamInfo::open).forEach(this::addStream);
+    map.openStreams().forEach(this::addStream);
     if (map.nodes().size() > 2 * COPIES) {
       for (NodeId seat : map.header().seats().current()) {
         loadOf(seat).streams += 4;
@@ -62,8 +62,8 @@ final class Placement {
   }
 
   /** Also counts the tiles, without which only {@link Measure#STREAMS} means anything. */
-  static Placement withTiles(Context context, Reports reports) {
-    var placement = new Placement(context, reports);
+  static Placement withTiles(Context context, LastHeartbeats heartbeats) {
+    var placement = new Placement(context, heartbeats);
     for (Tile tile : context.map().tiles()) {
       tile.holders()
           .forEach(node -> placement.addTile(node, placement.heat(tile), placement.rows(tile)));
@@ -78,7 +78,7 @@ final class Placement {
 
   /** The cores that one replica of the tile takes. */
   double heat(Tile tile) {
-    Reports.Activity activity = activity(tile);
+    LastHeartbeats.Activity activity = activity(tile);
     return activity.rowsPerSecond() / context.tuning().tileRowsPerSecond() * CORES_PER_TILE
         + activity.queryCores() / tile.replicas().size();
   }
@@ -87,8 +87,8 @@ final class Placement {
     return activity(tile).load().rows();
   }
 
-  Reports.Activity activity(Tile tile) {
-    return activities.computeIfAbsent(tile.id(), _ -> reports.activity(tile));
+  LastHeartbeats.Activity activity(Tile tile) {
+    return activities.computeIfAbsent(tile.id(), _ -> heartbeats.activity(tile));
   }
 
   double load(NodeId node, Measure measure) {
@@ -112,11 +112,11 @@ final class Placement {
   }
 
   boolean isFit(NodeInfo node) {
-    return node.isUp() && !node.draining() && !isFull(node.id());
+    return node.takesWork() && !isFull(node.id());
   }
 
   boolean isFull(NodeId node) {
-    return reports.last(node) instanceof Heartbeat beat
+    return heartbeats.last(node) instanceof Heartbeat beat
         && beat.freeBytes() < context.tuning().reserveBytes();
   }
 

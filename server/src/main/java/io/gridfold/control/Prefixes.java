@@ -2,6 +2,7 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,20 +15,19 @@ import java.util.stream.Stream;
  */
 final class Prefixes implements Policy {
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final Traffic traffic;
 
-  Prefixes(Context context, Reports reports, Traffic traffic) {
+  Prefixes(Context context, LastHeartbeats heartbeats, Traffic traffic) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     this.traffic = traffic;
   }
 
   @Override
   public void plan(Draft draft) {
-    var placement = new Placement(context, reports);
-    long writers =
-        draft.map.nodes().stream().filter(node -> node.isUp() && !node.draining()).count();
+    var placement = new Placement(context, heartbeats);
+    long writers = draft.map.nodes().stream().filter(NodeInfo::takesWork).count();
     long wanted =
         Math.min(
             writers,

@@ -28,19 +28,16 @@ final class Replicas implements Policy {
   private static final double KEEP_READER_CORES = 0.2;
 
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final LongConsumer movesCounter;
 
-  Replicas(Context context, Reports reports) {
+  Replicas(Context context, LastHeartbeats heartbeats) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     movesCounter =
-        context
-            .env()
-            .meters()
-            .counter(
-                "gridfold_tile_moves_total",
-                "Incoming replicas that this node has proposed to put into service.");
+        context.counter(
+            "gridfold_tile_moves_total",
+            "Incoming replicas that this node has proposed to put into service.");
   }
 
   @Override
@@ -53,14 +50,14 @@ final class Replicas implements Policy {
       }
     }
     for (Measure measure : List.of(Measure.HEAT, Measure.ROWS)) {
-      new Balancer(reports, plan, measure).plan();
+      new Balancer(heartbeats, plan, measure).plan();
     }
   }
 
   /** One pass over the tiles. */
   final class Plan {
     final Draft draft;
-    final Placement placement = Placement.withTiles(context, reports);
+    final Placement placement = Placement.withTiles(context, heartbeats);
     private final int copies;
     private final int bestSpread;
     private final Map<NodeId, Integer> incoming = new HashMap<>();
@@ -108,7 +105,7 @@ final class Replicas implements Policy {
         NodeId node = tile.incoming().getFirst();
         if (!placement.isFit(placement.info(node))) {
           draft.place(tile, tile.replicas(), List.of());
-        } else if (reports.serves(node, tile)) {
+        } else if (heartbeats.serves(node, tile)) {
           draft.place(tile, with(tile.replicas(), node), List.of());
           movesCounter.accept(1);
         }
@@ -149,7 +146,7 @@ final class Replicas implements Policy {
                   .thenComparing(node -> !placement.isFit(placement.info(node)))
                   .thenComparingDouble(node -> placement.load(node, measure)));
       List<NodeId> rest = without(tile.replicas(), worst);
-      List<NodeId> serving = rest.stream().filter(node -> reports.serves(node, tile)).toList();
+      List<NodeId> serving = rest.stream().filter(node -> heartbeats.serves(node, tile)).toList();
       if (serving.size() >= copies && draft.map.isSpread(serving)) {
         draft.place(tile, rest, List.of());
         placement.addTile(worst, -placement.heat(tile), -placement.rows(tile));

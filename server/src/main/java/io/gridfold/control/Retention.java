@@ -11,23 +11,23 @@ import java.util.Objects;
 /** Moves datasets' horizons forward, and removes the tiles that lie wholly before them. */
 final class Retention implements Policy {
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
 
-  Retention(Context context, Reports reports) {
+  Retention(Context context, LastHeartbeats heartbeats) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
   }
 
   /**
    * The earliest time that any seat's clock shows, so that one clock that jumps ahead drops
    * nothing. It is 0 until a majority has been heard.
    */
-  static long nowMillis(Context context, Reports reports) {
+  static long nowMillis(Context context, LastHeartbeats heartbeats) {
     List<NodeId> seats = context.map().header().seats().current();
     long[] clocks =
         seats.stream()
             .filter(context.map()::isUp)
-            .map(reports::last)
+            .map(heartbeats::last)
             .filter(Objects::nonNull)
             .mapToLong(Heartbeat::wallMillis)
             .sorted()
@@ -50,7 +50,7 @@ final class Retention implements Policy {
 
   @Override
   public void plan(Draft draft) {
-    long nowMillis = nowMillis(context, reports);
+    long nowMillis = nowMillis(context, heartbeats);
     for (Dataset dataset : draft.map.datasets()) {
       long stepMillis = Math.clamp(dataset.retentionMillis() / 100, 1_000, 600_000);
       if (dataset.retentionMillis() > 0

@@ -33,14 +33,14 @@ final class Retiler implements Policy {
   private static final int PATIENT_LOOKS = 60;
 
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final Traffic traffic;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
   private final Map<Integer, Integer> looksTooFine = new HashMap<>();
 
-  Retiler(Context context, Reports reports, Traffic traffic) {
+  Retiler(Context context, LastHeartbeats heartbeats, Traffic traffic) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     this.traffic = traffic;
   }
 
@@ -83,7 +83,9 @@ final class Retiler implements Policy {
             .map(this::tile)
             .toList();
     var rows =
-        layer.stream().mapToLong(tile -> reports.activity(tile).load().rows()).summaryStatistics();
+        layer.stream()
+            .mapToLong(tile -> heartbeats.activity(tile).load().rows())
+            .summaryStatistics();
     int count =
         Math.min(
             most, wantedTiles(byTile.values().stream().mapToDouble(LayerDrawing::weight).sum()));
@@ -122,7 +124,7 @@ final class Retiler implements Policy {
           Objects.requireNonNull(draft.map.dataset(dataset)).name(),
           from,
           layer.size());
-      var placement = Placement.withTiles(context, reports);
+      var placement = Placement.withTiles(context, heartbeats);
       draft.addLayer(
           dataset,
           Tile.Stage.PLANNED,
@@ -184,7 +186,8 @@ final class Retiler implements Policy {
             / context.tuning().tileRowsPerSecond()
             * Placement.CORES_PER_TILE
             * Placement.COPIES;
-    double factor = 1 + Math.min(0.5, reports.activity(tile(shape)).queryCores() / writeCores / 8);
+    double factor =
+        1 + Math.min(0.5, heartbeats.activity(tile(shape)).queryCores() / writeCores / 8);
     return points.stream()
         .map(point ->
             new Point(point.lonE7(), point.latE7(), point.timeMillis(), point.weight() * factor))

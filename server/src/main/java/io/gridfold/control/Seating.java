@@ -20,14 +20,18 @@ import java.util.stream.Collectors;
  */
 final class Seating implements Policy {
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final Consensus consensus;
   private final Supplier<List<NodeId>> voters;
   private List<NodeId> target = List.of();
 
-  Seating(Context context, Reports reports, Consensus consensus, Supplier<List<NodeId>> voters) {
+  Seating(
+      Context context,
+      LastHeartbeats heartbeats,
+      Consensus consensus,
+      Supplier<List<NodeId>> voters) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     this.consensus = consensus;
     this.voters = voters;
   }
@@ -38,7 +42,7 @@ final class Seating implements Policy {
     var known = now.stream().filter(node -> draft.map.node(node) != null).toList();
     Seats seats = draft.seats;
     if (!seats.next().isEmpty()) {
-      if (context.ledger().freshness().confirmedCut() >= seats.changedAt()) {
+      if (context.freshness().confirmedCut() >= seats.changedAt()) {
         draft.seats = new Seats(seats.next(), List.of(), draft.cut);
       }
     } else if (now.size() <= Placement.COPIES
@@ -55,7 +59,7 @@ final class Seating implements Policy {
   }
 
   private void choose(List<NodeId> now) {
-    var placement = new Placement(context, reports);
+    var placement = new Placement(context, heartbeats);
     boolean underWay =
         !target.isEmpty()
             && !same(target, now)

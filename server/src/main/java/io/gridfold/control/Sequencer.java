@@ -14,7 +14,6 @@ import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Entry;
 import io.gridfold.ledger.LeaderMessage;
-import io.gridfold.ledger.StreamInfo;
 import io.gridfold.peer.Peers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,13 +92,11 @@ public final class Sequencer {
 
   public void onAskStatus(NodeId from, AskStatus ask) {
     if (controller != null) {
-      context
-          .peers()
-          .send(
-              from,
-              new TellStatus(
-                  ask.call(),
-                  new StatusPage(context, controller.reports, voters).build(from, true)));
+      context.send(
+          from,
+          new TellStatus(
+              ask.call(),
+              new StatusPage(context, controller.heartbeats, voters).build(from, true)));
     }
   }
 
@@ -118,7 +115,7 @@ public final class Sequencer {
                 then.accept(
                     reply != null
                         ? reply.status()
-                        : new StatusPage(context, new Reports(context), voters)
+                        : new StatusPage(context, new LastHeartbeats(context), voters)
                             .build(context.self(), false)));
   }
 
@@ -140,7 +137,7 @@ public final class Sequencer {
     if (controller == null || proposing || voters.isEmpty()) {
       return;
     }
-    List<ChunkRef> chunks = controller.reports.isOverrun() ? List.of() : nextChunks();
+    List<ChunkRef> chunks = controller.heartbeats.isOverrun() ? List.of() : nextChunks();
     Change change = controller.plan();
     if (chunks.isEmpty() && change == null && context.self().equals(context.view().leader())) {
       return;
@@ -167,9 +164,7 @@ public final class Sequencer {
         .entrySet()
         .removeIf(entry -> {
           entry.getValue().headMap(context.cuts().progress(entry.getKey()).length()).clear();
-          return entry.getValue().isEmpty()
-              || !(context.map().stream(entry.getKey()) instanceof StreamInfo stream
-                  && stream.open());
+          return entry.getValue().isEmpty() || !context.map().isOpen(entry.getKey());
         });
     var next = new ArrayList<ChunkKey>();
     reported

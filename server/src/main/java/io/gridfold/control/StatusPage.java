@@ -26,13 +26,13 @@ final class StatusPage {
 
   private final Context context;
   private final ClusterMap map;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final List<NodeId> voters;
 
-  StatusPage(Context context, Reports reports, List<NodeId> voters) {
+  StatusPage(Context context, LastHeartbeats heartbeats, List<NodeId> voters) {
     this.context = context;
     this.map = context.map();
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     this.voters = voters;
   }
 
@@ -72,7 +72,7 @@ final class StatusPage {
   }
 
   private NodeStatus node(NodeInfo node, boolean onDuty) {
-    Heartbeat beat = reports.last(node.id());
+    Heartbeat beat = heartbeats.last(node.id());
     String health =
         node.draining() && !onDuty
             ? "drained"
@@ -88,7 +88,7 @@ final class StatusPage {
         node.id().equals(context.view().leader())
             ? "leader"
             : map.header().seats().contains(node.id()) ? "member" : "none";
-    var loads = reports.activity(node.id()).stream().map(Reports.Activity::load).toList();
+    var loads = heartbeats.activity(node.id()).stream().map(LastHeartbeats.Activity::load).toList();
     return new NodeStatus(
         node.id().name(),
         node.url(),
@@ -113,21 +113,21 @@ final class StatusPage {
             box.latFromE7() / 1e7,
             (box.lonUntilE7() - 1) / 1e7,
             (box.latUntilE7() - 1) / 1e7);
-    String dataset = Objects.requireNonNull(map.dataset(tile.shape().dataset())).name();
+    String dataset = map.datasetOf(tile).name();
     return new TileStatus(
         tile.id(),
         dataset,
         bbox,
         box.fromMillis(),
         box.untilMillis() == Box.FOREVER ? null : box.untilMillis(),
-        reports.activity(tile).load().rows(),
+        heartbeats.activity(tile).load().rows(),
         names(tile.replicas()),
         names(healthy(tile)),
         names(tile.incoming()));
   }
 
   private List<NodeId> healthy(Tile tile) {
-    return tile.replicas().stream().filter(node -> reports.holds(node, tile)).toList();
+    return tile.replicas().stream().filter(node -> heartbeats.holds(node, tile)).toList();
   }
 
   private static List<String> names(List<NodeId> nodes) {
@@ -158,7 +158,7 @@ final class StatusPage {
     var sets =
         Stream.of(
                 Stream.of(map.header().seats().current()),
-                map.streams().stream().filter(StreamInfo::open).map(StreamInfo::replicas),
+                map.openStreams().map(StreamInfo::replicas),
                 tiles.stream().map(Tile::replicas))
             .flatMap(Function.identity());
     if (sets.anyMatch(

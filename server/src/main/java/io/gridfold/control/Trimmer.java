@@ -1,11 +1,9 @@
 package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.Buffers;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
 import java.util.Comparator;
 import java.util.List;
@@ -18,21 +16,18 @@ import java.util.function.LongConsumer;
  */
 final class Trimmer implements Policy {
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final LongConsumer trimsCounter;
   private long trimmedAtNanos;
 
-  Trimmer(Context context, Reports reports) {
+  Trimmer(Context context, LastHeartbeats heartbeats) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
     trimmedAtNanos = context.nowNanos();
     trimsCounter =
-        context
-            .env()
-            .meters()
-            .counter(
-                "gridfold_buffer_trims_total",
-                "Trims of the intake buffer that this node has proposed.");
+        context.counter(
+            "gridfold_buffer_trims_total",
+            "Trims of the intake buffer that this node has proposed.");
   }
 
   @Override
@@ -41,7 +36,7 @@ final class Trimmer implements Policy {
         draft.map.tiles().stream()
             .filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim)
             .toList();
-    long limitBytes = Buffers.limitBytes(draft.map, context.tuning());
+    long limitBytes = context.bufferLimitBytes();
     draft.pressure = pressure(touched, limitBytes);
     List<CutLog.Cut> retained = context.cuts().after(draft.trim);
     if (retained.isEmpty()
@@ -75,7 +70,7 @@ final class Trimmer implements Policy {
     }
     List<NodeId> held =
         tile.replicas().stream()
-            .filter(node -> reports.holds(node, tile))
+            .filter(node -> heartbeats.holds(node, tile))
             .sorted(Comparator.comparingLong(node -> -durableThrough(node, tile)))
             .toList();
     for (int best = Math.min(2, tile.replicas().size()); best <= held.size(); best++) {
@@ -87,7 +82,7 @@ final class Trimmer implements Policy {
   }
 
   private long durableThrough(NodeId node, Tile tile) {
-    return reports.last(node) instanceof Heartbeat beat
+    return heartbeats.last(node) instanceof Heartbeat beat
         ? Math.max(beat.holdings().durableThrough(), tile.bornAt() - 1)
         : 0;
   }
@@ -98,13 +93,11 @@ final class Trimmer implements Policy {
     }
     var writtenTo = new TreeSet<NodeId>();
     touched.forEach(tile -> writtenTo.addAll(tile.replicas()));
-    context.map().streams().stream()
-        .filter(StreamInfo::open)
-        .forEach(stream -> writtenTo.addAll(stream.replicas()));
+    context.map().openStreams().forEach(stream -> writtenTo.addAll(stream.replicas()));
     // With every disk full no stream is open, and there may be no tile yet.
     for (NodeId node : writtenTo.isEmpty() ? context.map().header().seats().current() : writtenTo) {
       if (context.map().isUp(node)
-          && reports.last(node) instanceof Heartbeat beat
+          && heartbeats.last(node) instanceof Heartbeat beat
           && beat.freeBytes() < context.tuning().reserveBytes()) {
         return "the disk of node "
             + node

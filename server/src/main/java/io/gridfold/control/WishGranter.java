@@ -16,12 +16,12 @@ import java.util.Objects;
 /** Grants clients' wishes: creating, retaining and deleting datasets, and draining nodes. */
 final class WishGranter implements Policy {
   private final Context context;
-  private final Reports reports;
+  private final LastHeartbeats heartbeats;
   private final Map<String, Wish> wishes = new LinkedHashMap<>();
 
-  WishGranter(Context context, Reports reports) {
+  WishGranter(Context context, LastHeartbeats heartbeats) {
     this.context = context;
-    this.reports = reports;
+    this.heartbeats = heartbeats;
   }
 
   void onWish(Wish wish) {
@@ -39,7 +39,7 @@ final class WishGranter implements Policy {
     if (wishes.isEmpty()) {
       return;
     }
-    var placement = Placement.withTiles(context, reports);
+    var placement = Placement.withTiles(context, heartbeats);
     for (Wish wish : wishes.values()) {
       Dataset dataset = draft.map.dataset(wish.name());
       switch (wish.kind()) {
@@ -54,7 +54,7 @@ final class WishGranter implements Policy {
                 draft,
                 Objects.requireNonNull(dataset),
                 wish.retentionMillis(),
-                Retention.nowMillis(context, reports));
+                Retention.nowMillis(context, heartbeats));
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);

@@ -1,6 +1,7 @@
 package io.gridfold.env;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
@@ -20,8 +21,7 @@ public final class Wire {
 
   public static byte[] encode(Object value) {
     var bytes =
-        new tools.jackson.core.util.ByteArrayBuilder(
-            value instanceof Message message ? message.bulkBytes() + 512 : 512);
+        new ByteArrayBuilder(value instanceof Message message ? message.bulkBytes() + 512 : 512);
     bytes.append(FORMAT_VERSION);
     MAPPER.writeValue(bytes, value);
     return bytes.toByteArray();

@@ -71,7 +71,6 @@ final class Dispatcher {
         committedAtNanos = context.nowNanos();
       }
       context
-          .ledger()
           .feed()
           .await(appended.cut(), writer, () -> onCommitted.accept(flight.batch, appended.cut()));
     } else if (flight.stream != null && flight.stream.id() == appended.stream()) {
@@ -80,7 +79,7 @@ final class Dispatcher {
   }
 
   private void send(long id, Flight flight) {
-    var open = context.map().streams().stream().filter(StreamInfo::open).toList();
+    var open = context.map().openStreams().toList();
     var quick =
         open.stream()
             .filter(stream ->
@@ -95,7 +94,7 @@ final class Dispatcher {
       StreamInfo stream = choices.get(context.env().random().nextInt(choices.size()));
       flight.stream = stream;
       flight.sentAtNanos = context.nowNanos();
-      context.peers().send(stream.writer(), flight.batch.append(id, stream.id()));
+      context.send(stream.writer(), flight.batch.append(id, stream.id()));
     }
   }
 
@@ -129,15 +128,14 @@ final class Dispatcher {
       if (first && now - committedAtNanos > PROBE_NANOS) {
         // No prefix is getting through, so another would only add to the load. The batch may have
         // been lost on its way, and its writer ignores it if not.
-        context.peers().send(stream.writer(), flight.batch.append(id, stream.id()));
+        context.send(stream.writer(), flight.batch.append(id, stream.id()));
         return false;
       }
       slowUntilNanos.put(stream.id(), now + PATIENCE_NANOS);
       return true;
     }
     context.peers().probe(stream.writer());
-    boolean closed =
-        !(context.map().stream(stream.id()) instanceof StreamInfo current && current.open());
+    boolean closed = !context.map().isOpen(stream.id());
     return closed
         || context.peers().silentNanos(stream.writer()) > 2 * Tuning.HEDGE_NANOS + slowness / 4;
   }

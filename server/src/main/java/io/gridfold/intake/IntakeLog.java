@@ -50,11 +50,7 @@ public final class IntakeLog {
     this.context = context;
     this.disk = context.env().disk();
     this.memoryLimit = context.tuning().memoryBytes() / 64;
-    syncTimer =
-        context
-            .env()
-            .meters()
-            .timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
+    syncTimer = context.timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
   }
 
   /** Reads what earlier starts left. Nothing else may be called until it is done. */

@@ -13,6 +13,7 @@ import io.gridfold.peer.Peers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 
 /**
  * This node as a replica of streams: it stores their chunks, fetches the committed ones that it
@@ -70,9 +71,7 @@ public final class IntakeReplica {
         onArrival.accept(store.key(), store.chunk());
       }
       log.append(
-          store.key(),
-          store.chunk(),
-          () -> context.peers().send(writer, new ChunkStored(store.key())));
+          store.key(), store.chunk(), () -> context.send(writer, new ChunkStored(store.key())));
     }
   }
 
@@ -82,15 +81,13 @@ public final class IntakeReplica {
         .env()
         .heavy()
         .execute(() ->
-            context
-                .peers()
-                .send(
-                    from,
-                    new FetchedChunks(
-                        fetch.call(),
-                        reader.get().entrySet().stream()
-                            .map(found -> new StoreChunk(found.getKey(), found.getValue()))
-                            .toList())));
+            context.send(
+                from,
+                new FetchedChunks(
+                    fetch.call(),
+                    reader.get().entrySet().stream()
+                        .map(found -> new StoreChunk(found.getKey(), found.getValue()))
+                        .toList())));
   }
 
   /** Whether a chunk is in the buffer, or may yet be. */
@@ -135,7 +132,7 @@ public final class IntakeReplica {
       check.heldBelow++;
     }
     var lacking =
-        java.util.stream.LongStream.range(check.heldBelow, check.dueBelow)
+        LongStream.range(check.heldBelow, check.dueBelow)
             .mapToObj(index -> new ChunkKey(stream.id(), index))
             .filter(key -> !log.has(key))
             .limit(FETCH_CHUNKS)

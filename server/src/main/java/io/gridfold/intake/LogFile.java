@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class LogFile {
 
   /** Starts a file. Its name is durable once this returns. */
   LogFile(Disk disk, long number) {
-    path = String.format(java.util.Locale.ROOT, "%s/%016d.log", FOLDER, number);
+    path = String.format(Locale.ROOT, "%s/%016d.log", FOLDER, number);
     output = disk.create(path);
     disk.syncFolder(FOLDER);
   }

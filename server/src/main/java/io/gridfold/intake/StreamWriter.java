@@ -111,7 +111,7 @@ final class StreamWriter {
   }
 
   private void answer(Sender sender, long cut) {
-    context.peers().send(sender.gateway, new Appended(sender.batch, stream.id(), cut));
+    context.send(sender.gateway, new Appended(sender.batch, stream.id(), cut));
   }
 
   private void makeChunk() {
@@ -160,7 +160,7 @@ final class StreamWriter {
             .toList();
     for (NodeId replica : replicas) {
       chunk.sentAtNanos = context.nowNanos();
-      context.peers().send(replica, new StoreChunk(chunk.ref.key(), chunk.chunk));
+      context.send(replica, new StoreChunk(chunk.ref.key(), chunk.chunk));
     }
   }
 
@@ -183,7 +183,7 @@ final class StreamWriter {
     }
     NodeId leader = context.view().leader();
     if (!refs.isEmpty() && leader != null) {
-      context.peers().send(leader, new Report(refs));
+      context.send(leader, new Report(refs));
     }
   }
 

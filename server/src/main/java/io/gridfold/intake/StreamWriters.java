@@ -38,7 +38,7 @@ public final class StreamWriters {
           .computeIfAbsent(stream.id(), _ -> new StreamWriter(context, stream))
           .append(gateway, append);
     } else {
-      context.peers().send(gateway, new Appended(append.batch(), append.stream(), 0));
+      context.send(gateway, new Appended(append.batch(), append.stream(), 0));
     }
   }
 
@@ -74,8 +74,7 @@ public final class StreamWriters {
     writers
         .entrySet()
         .removeIf(entry -> {
-          boolean open =
-              context.map().stream(entry.getKey()) instanceof StreamInfo stream && stream.open();
+          boolean open = context.map().isOpen(entry.getKey());
           if (!open) {
             entry.getValue().close();
           }

@@ -9,6 +9,7 @@ import io.gridfold.intake.IntakeMessage.Appended;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.ledger.Wishes;
 import io.gridfold.reading.Rows;
@@ -44,22 +45,20 @@ public final class WriteGateway {
   private long admittedBytes;
 
   public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler, BackfillPace pace) {
-    this.pace = pace;
+
     this.context = context;
     this.wishes = wishes;
     this.sampler = sampler;
+    this.pace = pace;
     dispatcher =
         new Dispatcher(
             context,
-            (batch, cut) ->
-                context.ledger().freshness().confirm(cut, () -> acknowledge(batch, cut)));
+            (batch, cut) -> context.freshness().confirm(cut, () -> acknowledge(batch, cut)));
     batcher = new Pacer(context.loop(), () -> context.view().cutGapNanos() / 3, this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
     rowsCounter =
-        context
-            .env()
-            .meters()
-            .counter("gridfold_rows_acknowledged_total", "Rows that this node has acknowledged.");
+        context.counter(
+            "gridfold_rows_acknowledged_total", "Rows that this node has acknowledged.");
   }
 
   public void write(String dataset, Rows rows, CompletableFuture<Long> done) {
@@ -75,18 +74,13 @@ public final class WriteGateway {
   }
 
   private void refuse(Write write, String why) {
-    write
-        .done()
-        .completeExceptionally(
-            context.ledger().freshness().isInTouch()
-                ? new Refusal(Reason.OVERLOADED, why)
-                : Wishes.noMajority());
+    write.done().completeExceptionally(Refusals.unlessCutOff(context, Reason.OVERLOADED, why));
   }
 
   private void admit(Write write) {
     forgetAnswered();
     String pressure = context.map().header().pressure();
-    if (!pressure.isEmpty() && context.ledger().freshness().isInTouch()) {
+    if (!pressure.isEmpty() && context.freshness().isInTouch()) {
       refuse(write, pressure);
     } else if (!admitted.isEmpty()
         && admittedBytes + write.bytes() > context.tuning().memoryBytes() / 10) {
@@ -195,10 +189,10 @@ public final class WriteGateway {
       write
           .done()
           .completeExceptionally(
-              context.ledger().freshness().isInTouch()
-                  ? new Refusal(
-                      Reason.UNAVAILABLE, "the write was not confirmed in time; send it again")
-                  : Wishes.noMajority());
+              Refusals.unlessCutOff(
+                  context,
+                  Reason.UNAVAILABLE,
+                  "the write was not confirmed in time; send it again"));
     }
     forgetAnswered();
   }

@@ -79,6 +79,14 @@ public final class ClusterMap {
     return Collections.unmodifiableCollection(streams.values());
   }
 
+  public Stream<StreamInfo> openStreams() {
+    return streams.values().stream().filter(StreamInfo::open);
+  }
+
+  public boolean isOpen(int stream) {
+    return streams.get(stream) instanceof StreamInfo info && info.open();
+  }
+
   public @Nullable StreamInfo stream(int id) {
     return streams.get(id);
   }
@@ -93,6 +101,11 @@ public final class ClusterMap {
 
   public @Nullable Dataset dataset(String name) {
     return datasetsByName.get(name);
+  }
+
+  /** The dataset of a tile that is in this map. */
+  public Dataset datasetOf(Tile tile) {
+    return Objects.requireNonNull(datasets.get(tile.shape().dataset()));
   }
 
   /** Oldest first. */

@@ -2,14 +2,17 @@ package io.gridfold.ledger;
 
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
+import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.peer.Peers;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 
-/** What every role of a node is built from. */
-public record Context(Env env, Tuning tuning, Peers peers, Ledger ledger) {
+/** What every role of a node is built from. The peers and the ledger belong to the main loop. */
+public record Context(
+    Env env, Tuning tuning, Peers peers, LedgerView view, EntryFeed feed, Freshness freshness) {
   public NodeId self() {
     return peers.self();
   }
@@ -22,16 +25,36 @@ public record Context(Env env, Tuning tuning, Peers peers, Ledger ledger) {
     return env.loop().nanoTime();
   }
 
-  public LedgerView view() {
-    return ledger.view();
-  }
-
   public ClusterMap map() {
-    return ledger.map();
+    return view.map();
   }
 
   public CutLog cuts() {
-    return ledger.cuts();
+    return view.cuts();
+  }
+
+  /** Any thread may send. */
+  public void send(NodeId to, Message message) {
+    peers.send(to, message);
+  }
+
+  public LongConsumer counter(String name, String help) {
+    return env.meters().counter(name, help);
+  }
+
+  public LongConsumer timer(String name, String help) {
+    return env.meters().timer(name, help);
+  }
+
+  public LongConsumer gauge(String name, String help) {
+    return env.meters().gauge(name, help);
+  }
+
+  /**
+   * The limit for one copy of the buffer, whose three copies are spread over the streams' nodes.
+   */
+  public long bufferLimitBytes() {
+    return tuning.bufferBytes() * Math.max(1, map().openStreams().count() / 3);
   }
 
   /**

@@ -31,7 +31,7 @@ public final class Freshness {
   private final Loop loop;
   private final Peers peers;
   private final LedgerView view;
-  private final Feed feed;
+  private final EntryFeed feed;
   private final Relays relays;
   private final Pacer starter;
   private final Pacer widener;
@@ -47,7 +47,7 @@ public final class Freshness {
   private long confirmedCut;
   private long confirmedAtNanos;
 
-  public Freshness(Env env, Peers peers, LedgerView view, Feed feed, Relays relays) {
+  public Freshness(Env env, Peers peers, LedgerView view, EntryFeed feed, Relays relays) {
     this.loop = env.loop();
     this.peers = peers;
     this.view = view;

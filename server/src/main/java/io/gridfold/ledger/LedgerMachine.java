@@ -22,14 +22,16 @@ public final class LedgerMachine implements Consensus.Machine {
   private final Loop mainLoop;
   private final LedgerView view;
   private final GroupListener listener;
-  private LedgerState state = new LedgerState();
-  private volatile long appliedCut;
 
   private final LongConsumer snapshotsCounter;
   private final LongConsumer snapshotGauge;
+  private LedgerState state = new LedgerState();
+  private volatile long appliedCut;
 
   public LedgerMachine(Env env, LedgerView view, GroupListener listener) {
     this.mainLoop = env.loop();
+    this.view = view;
+    this.listener = listener;
     snapshotsCounter =
         env.meters()
             .counter(
@@ -37,8 +39,6 @@ public final class LedgerMachine implements Consensus.Machine {
                 "Snapshots of the ledger that this node has taken.");
     snapshotGauge =
         env.meters().gauge("gridfold_ledger_snapshot_bytes", "The size of the last one.");
-    this.view = view;
-    this.listener = listener;
   }
 
   /** How far this node's own Raft log has been applied. Any thread may ask. */

@@ -32,6 +32,11 @@ public record NodeInfo(
     return health == Health.UP;
   }
 
+  /** Whether it may be given more to hold. */
+  public boolean takesWork() {
+    return isUp() && !draining;
+  }
+
   /** Whether what it holds should go elsewhere. */
   public boolean isLeaving() {
     return draining || health == Health.GIVEN_UP;

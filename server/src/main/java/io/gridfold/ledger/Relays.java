@@ -6,6 +6,7 @@ import io.gridfold.peer.Peers;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +89,6 @@ public final class Relays {
 
   /** An order that hardly changes when nodes come and go, and differs for each salt. */
   private static Comparator<NodeId> byHash(int salt) {
-    return Comparator.comparingInt(
-        node -> org.agrona.collections.Hashing.hash(((long) salt << 32) + node.hashCode()));
+    return Comparator.comparingInt(node -> Hashing.hash(((long) salt << 32) + node.hashCode()));
   }
 }

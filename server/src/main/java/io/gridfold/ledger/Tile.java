@@ -42,6 +42,10 @@ public record Tile(
     return stage == Stage.PLANNED;
   }
 
+  public boolean isHeldBy(NodeId node) {
+    return replicas.contains(node) || incoming.contains(node);
+  }
+
   /** Every node that follows this tile's cuts. */
   public List<NodeId> holders() {
     return incoming.isEmpty()

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,7 @@ public final class Tiling {
     byLayer.values().forEach(members -> layers.add(new Layer(shapes, members)));
     timeEdges =
         layers.stream()
-            .flatMapToLong(
-                layer -> java.util.stream.LongStream.of(layer.fromMillis, layer.untilMillis))
+            .flatMapToLong(layer -> LongStream.of(layer.fromMillis, layer.untilMillis))
             .sorted()
             .distinct()
             .toArray();

@@ -2,12 +2,10 @@ package io.gridfold.ledger;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
-import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LeaderMessage.Wish;
-import io.gridfold.peer.Peers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,18 +20,14 @@ public final class Wishes {
   /** {@code datasetId} is the dataset that had the name when the wish was made, or 0. */
   private record Pending(Wish wish, int datasetId, CompletableFuture<Long> done) {}
 
-  private final Loop loop;
-  private final Peers peers;
-  private final Ledger ledger;
+  private final Context context;
   private final List<Pending> pending = new ArrayList<>();
   private final Pacer sender;
 
-  public Wishes(Loop loop, Peers peers, Ledger ledger) {
-    this.loop = loop;
-    this.peers = peers;
-    this.ledger = ledger;
-    sender = new Pacer(loop, () -> REPEAT_NANOS, this::repeat);
-    ledger.view().onAdvance(() -> pending.removeIf(this::settle));
+  public Wishes(Context context) {
+    this.context = context;
+    sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
+    context.view().onAdvance(() -> pending.removeIf(this::settle));
   }
 
   /** Why the map cannot grant a wish, or null if it can. */
@@ -47,18 +41,10 @@ public final class Wishes {
                       + Dataset.MAX_COUNT
                       + " datasets, which is its limit")
               : null;
-      case RETAIN, DELETE -> map.dataset(wish.name()) == null ? noDataset(wish.name()) : null;
+      case RETAIN, DELETE ->
+          map.dataset(wish.name()) == null ? Refusals.noDataset(wish.name()) : null;
       case DRAIN -> drainObstacle(new NodeId(wish.name()), map);
     };
-  }
-
-  public static Refusal noDataset(String name) {
-    return new Refusal(Reason.NOT_FOUND, "there is no dataset named " + name);
-  }
-
-  public static Refusal noMajority() {
-    return new Refusal(
-        Reason.UNAVAILABLE, "this node cannot reach a majority of the ledger's members");
   }
 
   private static @Nullable Refusal drainObstacle(NodeId id, ClusterMap map) {
@@ -81,12 +67,14 @@ public final class Wishes {
   /** Ends the future with the confirmed cut at which the map first showed the change. */
   public void wish(
       Wish.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
-    loop.schedule(Tuning.REQUEST_NANOS, () -> done.completeExceptionally(noMajority()));
-    ledger
+    context
+        .loop()
+        .schedule(Tuning.REQUEST_NANOS, () -> done.completeExceptionally(Refusals.noMajority()));
+    context
         .freshness()
         .fresh(_ -> {
           var wish = new Wish(kind, name, retentionMillis, 0);
-          Dataset dataset = ledger.map().dataset(name);
+          Dataset dataset = context.map().dataset(name);
           var made = new Pending(wish, dataset == null ? 0 : dataset.id(), done);
           if (!settle(made)) {
             pending.add(made);
@@ -97,12 +85,12 @@ public final class Wishes {
   }
 
   private boolean settle(Pending made) {
-    long cut = ledger.view().cut();
+    long cut = context.view().cut();
     if (made.done.isDone()) {
       return true;
     }
     if (isGranted(made)) {
-      if (made.wish.kind() == Wish.Kind.DELETE && ledger.map().dataset(made.wish.name()) != null) {
+      if (made.wish.kind() == Wish.Kind.DELETE && context.map().dataset(made.wish.name()) != null) {
         // A snapshot skipped both the deletion and a write after it, so its cut is not known.
         made.done.completeExceptionally(
             new Refusal(
@@ -112,18 +100,18 @@ public final class Wishes {
                     + " was deleted, and a write has since created it anew"));
         return true;
       }
-      ledger.freshness().confirm(cut, () -> made.done.complete(cut));
+      context.freshness().confirm(cut, () -> made.done.complete(cut));
       return true;
     }
-    Refusal refusal = obstacle(made.wish, ledger.map());
+    Refusal refusal = obstacle(made.wish, context.map());
     if (refusal != null) {
-      ledger.freshness().confirm(cut, () -> made.done.completeExceptionally(refusal));
+      context.freshness().confirm(cut, () -> made.done.completeExceptionally(refusal));
     }
     return refusal != null;
   }
 
   private boolean isGranted(Pending made) {
-    ClusterMap map = ledger.map();
+    ClusterMap map = context.map();
     Dataset dataset = map.dataset(made.wish.name());
     return switch (made.wish.kind()) {
       case CREATE -> dataset != null;
@@ -143,10 +131,10 @@ public final class Wishes {
   }
 
   private void send(Wish wish) {
-    NodeId leader = ledger.view().leader();
+    NodeId leader = context.view().leader();
     if (leader != null) {
-      peers.send(
-          leader, new Wish(wish.kind(), wish.name(), wish.retentionMillis(), ledger.view().cut()));
+      context.send(
+          leader, new Wish(wish.kind(), wish.name(), wish.retentionMillis(), context.view().cut()));
     }
   }
 }

@@ -37,15 +37,12 @@ public final class MergeWorker {
   private long ownTilesAt;
 
   public MergeWorker(Context context, IntakeLog log) {
-    this.log = log;
     this.context = context;
+    this.log = log;
     pausedUntilNanos = context.nowNanos();
     chunksCounter =
-        context
-            .env()
-            .meters()
-            .counter(
-                "gridfold_chunks_sliced_total", "Chunks that this node's merge worker has sliced.");
+        context.counter(
+            "gridfold_chunks_sliced_total", "Chunks that this node's merge worker has sliced.");
   }
 
   public void pause(long nanos) {
@@ -113,7 +110,7 @@ public final class MergeWorker {
         }
       }
     });
-    byNode.forEach((node, slices) -> context.peers().send(node, new Slices(mapCut, slices)));
+    byNode.forEach((node, slices) -> context.send(node, new Slices(mapCut, slices)));
   }
 
   private Set<Integer> ownTiles() {
@@ -121,7 +118,7 @@ public final class MergeWorker {
       ownTilesAt = context.map().changedAt();
       ownTiles =
           context.map().tiles().stream()
-              .filter(tile -> tile.holders().contains(context.self()))
+              .filter(tile -> tile.isHeldBy(context.self()))
               .map(Tile::id)
               .collect(Collectors.toUnmodifiableSet());
     }

@@ -38,7 +38,7 @@ public final class SliceServer {
     // A puller that has lost patience asks again, which must not make a busy node busier.
     var job = new Job(from, pull.chunks().getFirst(), pull.shapes());
     if (!running.add(job)) {
-      context.peers().send(from, new Pulled(pull.call(), 0));
+      context.send(from, new Pulled(pull.call(), 0));
       return;
     }
     var reader = log.reader(pull.chunks());
@@ -61,9 +61,9 @@ public final class SliceServer {
           });
           if (!slices.isEmpty()) {
             // The boxes are the puller's own, so it needs no newer map to use them.
-            context.peers().send(from, new Slices(0, slices));
+            context.send(from, new Slices(0, slices));
           }
-          context.peers().send(from, new Pulled(pull.call(), chunks.size()));
+          context.send(from, new Pulled(pull.call(), chunks.size()));
           running.remove(job);
         });
   }

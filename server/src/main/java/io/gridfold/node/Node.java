@@ -24,12 +24,12 @@ import java.util.stream.Stream;
  */
 public final class Node {
   private final Env env;
-  private final Supplier<Parts> maker;
+  private final Supplier<RunningNode> maker;
   private final NodeService service;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this.env = env;
-    maker = () -> new Parts(env, config, tuning, settings);
+    maker = () -> new RunningNode(env, config, tuning, settings);
     service = new NodeService(env);
   }
 
@@ -57,9 +57,9 @@ public final class Node {
   public void start() {
     env.loop()
         .execute(() -> {
-          Parts parts = maker.get();
-          parts.start();
-          service.open(parts);
+          RunningNode running = maker.get();
+          running.start();
+          service.open(running);
         });
   }
 

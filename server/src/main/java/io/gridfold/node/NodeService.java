@@ -23,15 +23,15 @@ final class NodeService implements Service {
   private static final long READY_CHECK_NANOS = 100 * Tuning.MILLIS;
 
   private final Env env;
-  private @Nullable Parts parts;
+  private @Nullable RunningNode running;
   private volatile boolean ready;
 
   NodeService(Env env) {
     this.env = env;
   }
 
-  void open(Parts started) {
-    parts = started;
+  void open(RunningNode started) {
+    running = started;
     LongConsumer readyGauge =
         env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
     env.loop()
@@ -113,15 +113,15 @@ final class NodeService implements Service {
     return onLoop((node, done) -> node.roles.wishes.wish(kind, name, retentionMillis, done));
   }
 
-  private <T> CompletableFuture<T> onLoop(BiConsumer<Parts, CompletableFuture<T>> call) {
+  private <T> CompletableFuture<T> onLoop(BiConsumer<RunningNode, CompletableFuture<T>> call) {
     var done = new CompletableFuture<T>();
     env.loop()
         .execute(() -> {
-          if (parts == null) {
+          if (running == null) {
             done.completeExceptionally(
                 new Refusal(Refusal.Reason.UNAVAILABLE, "this node is starting"));
           } else {
-            call.accept(parts, done);
+            call.accept(running, done);
           }
         });
     return done;

@@ -88,7 +88,7 @@ final class Registrar {
               context.view().bootNonce(),
               NodeInfo.Health.UP,
               false);
-      context.peers().send(leader, new Join(node, context.view().cut()));
+      context.send(leader, new Join(node, context.view().cut()));
     }
     if (++tries % TRIES_PER_WARNING == 0) {
       LOG.warn(

@@ -61,7 +61,7 @@ final class Roles {
     intake = new IntakeReplica(context, log, worker::onChunk);
     writers = new StreamWriters(context);
     slices = new SliceServer(context, log);
-    wishes = new Wishes(context.loop(), context.peers(), context.ledger());
+    wishes = new Wishes(context);
 
     tiles = new Tiles(context, Stores.of(context.env(), settings), worker, this::export);
     reads = new ReadServer(context, tiles);

@@ -8,7 +8,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Wishes;
+import io.gridfold.ledger.Refusals;
 import io.gridfold.peer.Peers;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -31,14 +31,14 @@ public final class QueryGateway {
   private static final int MAX_READS = 4_096;
   private static final long RESTART_NANOS = 10 * Tuning.MILLIS;
 
-  private static final class Reading {
+  private static final class Admitted {
     final Question question;
     final long deadlineNanos;
     final long bytes;
     @Nullable Scatter scatter;
     int restarts;
 
-    Reading(Question question, long deadlineNanos) {
+    Admitted(Question question, long deadlineNanos) {
       this.question = question;
       this.deadlineNanos = deadlineNanos;
       long buckets = 0;
@@ -51,8 +51,8 @@ public final class QueryGateway {
 
   private final Context context;
   private final ReplicaChooser chooser;
-  private final Set<Reading> readings = new LinkedHashSet<>();
-  private final Map<Long, Reading> byScatter = new HashMap<>();
+  private final Set<Admitted> reads = new LinkedHashSet<>();
+  private final Map<Long, Admitted> byScatter = new HashMap<>();
   private final Pacer sweeper;
   private final LongConsumer restartsCounter;
   private long admittedBytes;
@@ -62,10 +62,8 @@ public final class QueryGateway {
     chooser = new ReplicaChooser(context, tiles);
     sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 3, this::sweep);
     restartsCounter =
-        context
-            .env()
-            .meters()
-            .counter("gridfold_query_restarts_total", "Reads that started again at a newer cut.");
+        context.counter(
+            "gridfold_query_restarts_total", "Reads that started again at a newer cut.");
   }
 
   public void aggregate(
@@ -101,107 +99,99 @@ public final class QueryGateway {
   }
 
   public void onResults(NodeId from, Results results) {
-    Reading reading = byScatter.get(results.read());
-    if (reading != null && reading.scatter != null) {
-      reading.scatter.onResults(from, results.results());
-      check(reading);
+    Admitted read = byScatter.get(results.read());
+    if (read != null && read.scatter != null) {
+      read.scatter.onResults(from, results.results());
+      check(read);
     }
   }
 
   private void admit(Question question) {
-    var reading = new Reading(question, context.nowNanos() + Tuning.REQUEST_NANOS);
+    var read = new Admitted(question, context.nowNanos() + Tuning.REQUEST_NANOS);
     boolean full =
-        readings.size() >= MAX_READS
-            || admittedBytes + reading.bytes > context.tuning().memoryBytes() / 16;
+        reads.size() >= MAX_READS
+            || admittedBytes + read.bytes > context.tuning().memoryBytes() / 16;
     // Opening a scan is cheap, and hand-overs must go on under overload.
-    if (full && !readings.isEmpty() && !question.parts().isEmpty()) {
+    if (full && !reads.isEmpty() && !question.parts().isEmpty()) {
       question
           .future()
           .completeExceptionally(
-              inTouch()
-                  ? new Refusal(Reason.OVERLOADED, "this node has too many queries in hand")
-                  : Wishes.noMajority());
+              Refusals.unlessCutOff(
+                  context, Reason.OVERLOADED, "this node has too many queries in hand"));
       return;
     }
-    readings.add(reading);
-    admittedBytes += reading.bytes;
+    reads.add(read);
+    admittedBytes += read.bytes;
     sweeper.later();
-    begin(reading);
+    begin(read);
   }
 
-  private boolean inTouch() {
-    return context.ledger().freshness().isInTouch();
-  }
-
-  private void begin(Reading reading) {
+  private void begin(Admitted read) {
     context
-        .ledger()
         .freshness()
         .fresh(cut -> {
-          if (!readings.contains(reading)) {
+          if (!reads.contains(read)) {
             return;
           }
           // Any tiling serves any cut, since replicas refuse what they lack. The datasets must be
           // the cut's.
           if (context.map().header().catalogCut() > cut) {
-            begin(reading);
+            begin(read);
             return;
           }
           try {
-            var scatter = new Scatter(context, chooser, reading.question, cut);
-            reading.scatter = scatter;
-            byScatter.put(scatter.id, reading);
+            var scatter = new Scatter(context, chooser, read.question, cut);
+            read.scatter = scatter;
+            byScatter.put(scatter.id, read);
           } catch (Refusal refusal) {
-            reading.question.future().completeExceptionally(refusal);
+            read.question.future().completeExceptionally(refusal);
           }
-          check(reading);
+          check(read);
         });
   }
 
-  private void check(Reading reading) {
-    Scatter scatter = reading.scatter;
-    if (reading.question.future().isDone()) {
-      forget(reading, Set.of());
+  private void check(Admitted read) {
+    Scatter scatter = read.scatter;
+    if (read.question.future().isDone()) {
+      forget(read, Set.of());
     } else if (scatter != null && scatter.state() == Scatter.State.DONE) {
-      forget(reading, reading.question.finish(scatter.id));
+      forget(read, read.question.finish(scatter.id));
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);
-      endScatter(reading, Set.of());
-      context
-          .loop()
-          .schedule(Math.min(reading.restarts++, 10) * RESTART_NANOS, () -> begin(reading));
+      endScatter(read, Set.of());
+      context.loop().schedule(Math.min(read.restarts++, 10) * RESTART_NANOS, () -> begin(read));
     }
   }
 
-  private void forget(Reading reading, Set<NodeId> keeping) {
-    readings.remove(reading);
-    admittedBytes -= reading.bytes;
-    endScatter(reading, keeping);
+  private void forget(Admitted read, Set<NodeId> keeping) {
+    reads.remove(read);
+    admittedBytes -= read.bytes;
+    endScatter(read, keeping);
   }
 
-  private void endScatter(Reading reading, Set<NodeId> keeping) {
-    if (reading.scatter != null) {
-      byScatter.remove(reading.scatter.id);
-      reading.scatter.end(keeping);
-      reading.scatter = null;
+  private void endScatter(Admitted read, Set<NodeId> keeping) {
+    if (read.scatter != null) {
+      byScatter.remove(read.scatter.id);
+      read.scatter.end(keeping);
+      read.scatter = null;
     }
   }
 
   private void sweep() {
-    for (Reading reading : List.copyOf(readings)) {
-      if (context.nowNanos() - reading.deadlineNanos > 0) {
-        boolean hadCut = reading.scatter != null || reading.restarts > 0;
-        reading
-            .question
+    for (Admitted read : List.copyOf(reads)) {
+      if (context.nowNanos() - read.deadlineNanos > 0) {
+        boolean hadCut = read.scatter != null || read.restarts > 0;
+        read.question
             .future()
             .completeExceptionally(
-                hadCut && inTouch()
-                    ? new Refusal(Reason.UNAVAILABLE, "no replica of some tile answered in time")
-                    : Wishes.noMajority());
-      } else if (reading.scatter != null) {
-        reading.scatter.hedge();
+                hadCut
+                    ? Refusals.unlessCutOff(
+                        context, Reason.UNAVAILABLE, "no replica of some tile answered in time")
+                    : Refusals.noMajority());
+      } else if (read.scatter != null) {
+        read.scatter.hedge();
       }
-      check(reading);
+      check(read);
       sweeper.later();
     }
   }

@@ -3,8 +3,8 @@ package io.gridfold.query;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.Shape;
-import io.gridfold.ledger.Wishes;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.tile.TileMessage.Share;
@@ -45,7 +45,7 @@ interface Question {
   static Dataset dataset(ClusterMap map, String name) {
     Dataset dataset = map.dataset(name);
     if (dataset == null) {
-      throw Wishes.noDataset(name);
+      throw Refusals.noDataset(name);
     }
     return dataset;
   }

@@ -10,6 +10,7 @@ import io.gridfold.tile.Tiles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the replica to ask for a share. Owned by the main loop. */
@@ -47,7 +48,7 @@ final class ReplicaChooser {
       return null;
     }
     List<NodeId> replicas = tile.replicas();
-    int first = org.agrona.collections.Hashing.hash(share.clip().lonFromE7() + share.tile()) >>> 1;
+    int first = Hashing.hash(share.clip().lonFromE7() + share.tile()) >>> 1;
     NodeId best = null;
     int bestRank = Integer.MAX_VALUE;
     for (int i = 0; i < replicas.size(); i++) {

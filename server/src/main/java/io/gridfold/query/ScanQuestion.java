@@ -20,7 +20,7 @@ import java.util.function.Function;
 /** Opens a scan of every tile of an export, all at one cut, before any row is read. */
 final class ScanQuestion implements Question {
   private final Context context;
-  private final Function<ClusterMap, List<Dataset>> chooser;
+  private final Function<ClusterMap, List<Dataset>> datasetsOf;
   private final List<Box> boxes;
   private final CompletableFuture<Export> future;
   private final List<TileExport.Scan> scans = new ArrayList<>();
@@ -29,16 +29,16 @@ final class ScanQuestion implements Question {
 
   ScanQuestion(
       Context context,
-      Function<ClusterMap, List<Dataset>> chooser,
+      Function<ClusterMap, List<Dataset>> datasetsOf,
       List<Box> boxes,
       CompletableFuture<Export> future) {
     this.context = context;
-    this.chooser = chooser;
+    this.datasetsOf = datasetsOf;
     this.boxes = boxes;
     this.future = future;
   }
 
-  static Service.Catalog catalog(long cut, Collection<Dataset> datasets) {
+  private static Service.Catalog catalog(long cut, Collection<Dataset> datasets) {
     return new Service.Catalog(
         cut,
         datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList());
@@ -53,7 +53,7 @@ final class ScanQuestion implements Question {
   public List<Share> plan(long freshCut, ClusterMap map) {
     cut = freshCut;
     scans.clear();
-    datasets = chooser.apply(map);
+    datasets = datasetsOf.apply(map);
     var shares = new ArrayList<Share>();
     for (int part = 0; part < datasets.size(); part++) {
       for (Box box : boxes) {

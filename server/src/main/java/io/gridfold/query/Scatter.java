@@ -128,7 +128,7 @@ final class Scatter {
     if (hedged || unanswered > 0 || question.parts().isEmpty()) {
       nodes.stream()
           .filter(node -> !keeping.contains(node))
-          .forEach(node -> context.peers().send(node, new EndRead(id)));
+          .forEach(node -> context.send(node, new EndRead(id)));
     }
   }
 
@@ -158,7 +158,6 @@ final class Scatter {
       }
     }
     nodes.addAll(byNode.keySet());
-    byNode.forEach(
-        (node, its) -> context.peers().send(node, new Read(id, cut, its, question.parts())));
+    byNode.forEach((node, its) -> context.send(node, new Read(id, cut, its, question.parts())));
   }
 }

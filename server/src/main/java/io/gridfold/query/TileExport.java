@@ -61,7 +61,7 @@ final class TileExport implements Export {
               if (context.nowNanos() - usedAtNanos > IDLE_NANOS) {
                 end();
               } else if (!closed) {
-                keepOpen().forEach(node -> context.peers().send(node, new KeepRead(read)));
+                keepOpen().forEach(node -> context.send(node, new KeepRead(read)));
               }
             });
     return nodes;
@@ -135,7 +135,7 @@ final class TileExport implements Export {
   private void end() {
     if (!closed) {
       closed = true;
-      nodes.forEach(node -> context.peers().send(node, new EndRead(read)));
+      nodes.forEach(node -> context.send(node, new EndRead(read)));
     }
   }
 }

@@ -53,10 +53,8 @@ final class Acquirer {
     pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
     retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
     copiesCounter =
-        context
-            .env()
-            .meters()
-            .counter("gridfold_tile_copies_total", "Tile replicas that were copied from a peer.");
+        context.counter(
+            "gridfold_tile_copies_total", "Tile replicas that were copied from a peer.");
   }
 
   void wake() {

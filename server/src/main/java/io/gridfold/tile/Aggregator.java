@@ -43,16 +43,11 @@ final class Aggregator {
     this.tiles = tiles;
     queue = new QueryQueue(context.env());
     timer =
-        context
-            .env()
-            .meters()
-            .timer("gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
+        context.timer(
+            "gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
     turnedAwayCounter =
-        context
-            .env()
-            .meters()
-            .counter(
-                "gridfold_queries_turned_away_total", "Queries that waited too long for a core.");
+        context.counter(
+            "gridfold_queries_turned_away_total", "Queries that waited too long for a core.");
   }
 
   /** Called on the main loop. */
@@ -119,7 +114,7 @@ final class Aggregator {
 
     private void reply(List<Result> results) {
       if (!results.isEmpty()) {
-        context.peers().send(from, new Results(read.read(), results));
+        context.send(from, new Results(read.read(), results));
       }
       if (!hasMore()) {
         jobs.remove(read.read(), this);

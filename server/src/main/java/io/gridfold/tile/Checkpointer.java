@@ -3,7 +3,6 @@ package io.gridfold.tile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Tuning;
-import io.gridfold.ledger.Buffers;
 import io.gridfold.ledger.Context;
 import io.gridfold.store.TileStore;
 import java.util.ArrayList;
@@ -37,16 +36,9 @@ final class Checkpointer {
     this.context = context;
     this.tiles = tiles;
     retryAtNanos = context.nowNanos();
-    timer =
-        context
-            .env()
-            .meters()
-            .timer("gridfold_checkpoint_seconds", "Time that a tile's checkpoint takes.");
+    timer = context.timer("gridfold_checkpoint_seconds", "Time that a tile's checkpoint takes.");
     memoryGauge =
-        context
-            .env()
-            .meters()
-            .gauge("gridfold_unsealed_bytes", "Memory held by rows that are not yet in files.");
+        context.gauge("gridfold_unsealed_bytes", "Memory held by rows that are not yet in files.");
   }
 
   boolean hasRoom() {
@@ -89,7 +81,7 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent =
-        context.cuts().bufferBytes() > Buffers.limitBytes(context.map(), tuning) / 4
+        context.cuts().bufferBytes() > context.bufferLimitBytes() / 4
             || !context.map().header().pressure().isEmpty();
     Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::nanos));
     // Tiles that are born together drift apart, because each falls due at an age of its own.

@@ -14,10 +14,7 @@ final class CopyPace {
     this.context = context;
     freeAtNanos = context.nowNanos();
     bytesCounter =
-        context
-            .env()
-            .meters()
-            .counter("gridfold_copied_bytes_total", "Bytes of tiles asked from peers.");
+        context.counter("gridfold_copied_bytes_total", "Bytes of tiles asked from peers.");
   }
 
   /** Runs the task when it is the turn of this many bytes. */

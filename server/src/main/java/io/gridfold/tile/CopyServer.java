@@ -31,7 +31,7 @@ public final class CopyServer {
     Checkpoint checkpoint =
         tiles.follower(ask.tile()) instanceof Follower follower ? follower.store.durable() : null;
     if (checkpoint == null || checkpoint.cut() < context.cuts().trimmedTouch(ask.tile())) {
-      context.peers().send(from, new CopyOffer(ask.call(), 0, 0, new byte[0], List.of()));
+      context.send(from, new CopyOffer(ask.call(), 0, 0, new byte[0], List.of()));
       return;
     }
     offers.put(from, ask.call(), checkpoint);
@@ -39,16 +39,10 @@ public final class CopyServer {
         checkpoint.files().stream()
             .map(file -> new FileSize(file.name(), file.contents().byteSize()))
             .toList();
-    context
-        .peers()
-        .send(
-            from,
-            new CopyOffer(
-                ask.call(),
-                checkpoint.cut(),
-                context.map().changedAt(),
-                checkpoint.manifest(),
-                files));
+    context.send(
+        from,
+        new CopyOffer(
+            ask.call(), checkpoint.cut(), context.map().changedAt(), checkpoint.manifest(), files));
   }
 
   public void onAskBytes(NodeId from, AskBytes ask) {
@@ -66,7 +60,7 @@ public final class CopyServer {
                       .contents()
                       .asSlice(ask.offset(), ask.length())
                       .toArray(ValueLayout.JAVA_BYTE);
-          context.peers().send(from, new FileBytes(ask.call(), bytes));
+          context.send(from, new FileBytes(ask.call(), bytes));
         });
   }
 }

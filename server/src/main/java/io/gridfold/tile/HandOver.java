@@ -9,7 +9,6 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Rows;
 import io.gridfold.store.TileStore;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Fills a planned tile with the rows that already lie in its box, as of one cut, from the tiles
@@ -26,7 +25,7 @@ final class HandOver {
 
   void start(RowSource source) {
     Tile tile = attempt.replica.tile;
-    String dataset = Objects.requireNonNull(context.map().dataset(tile.shape().dataset())).name();
+    String dataset = context.map().datasetOf(tile).name();
     attempt.create(store ->
         context
             .loop()

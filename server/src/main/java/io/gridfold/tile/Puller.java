@@ -41,14 +41,13 @@ final class Puller {
   private final Tiles tiles;
   private final MergeWorker worker;
   private final Pacer pacer;
+  private final Pacer hurrier;
   private final LongConsumer pulledCounter;
   private final Set<Lane> pulling = new HashSet<>();
   private final Map<Integer, Integer> failures = new HashMap<>();
 
   /** Streams from which no push has come since the last pull. Their chunks get no grace. */
   private final Set<Integer> unpushed = new HashSet<>();
-
-  private final Pacer hurrier;
 
   Puller(Context context, Tiles tiles, MergeWorker worker) {
     this.context = context;
@@ -57,12 +56,9 @@ final class Puller {
     pacer = new Pacer(context.loop(), () -> GRACE_NANOS / 2, this::pull);
     hurrier = new Pacer(context.loop(), () -> GRACE_NANOS / 16, this::pull);
     pulledCounter =
-        context
-            .env()
-            .meters()
-            .counter(
-                "gridfold_chunks_pulled_total",
-                "Chunks whose slices were read from the buffer because no push brought them.");
+        context.counter(
+            "gridfold_chunks_pulled_total",
+            "Chunks whose slices were read from the buffer because no push brought them.");
   }
 
   void wake() {
@@ -103,8 +99,7 @@ final class Puller {
       }
     }
     failures.keySet().removeIf(stream -> context.map().stream(stream) == null);
-    unpushed.removeIf(
-        id -> !(context.map().stream(id) instanceof StreamInfo stream && stream.open()));
+    unpushed.removeIf(id -> !context.map().isOpen(id));
     wanted.forEach(this::send);
   }
 

@@ -65,7 +65,7 @@ public final class ReadServer {
       var one = new Waiting(from, read, context.nowNanos());
       waiting.add(one);
       waitingByRead.put(read.read(), one);
-      context.ledger().feed().await(read.cut(), from, releaser::soon);
+      context.feed().await(read.cut(), from, releaser::soon);
       sweeper.later();
     }
   }
@@ -106,15 +106,13 @@ public final class ReadServer {
       sweeper.later();
       if (!one.saidBehind && context.nowNanos() - one.sinceNanos > Peers.PATIENCE_NANOS) {
         one.saidBehind = true;
-        context
-            .peers()
-            .send(
-                one.from,
-                new Results(
-                    one.read.read(),
-                    one.read.shares().stream()
-                        .map(share -> Result.of(share, Outcome.BEHIND))
-                        .toList()));
+        context.send(
+            one.from,
+            new Results(
+                one.read.read(),
+                one.read.shares().stream()
+                    .map(share -> Result.of(share, Outcome.BEHIND))
+                    .toList()));
       }
     }
   }
@@ -153,7 +151,7 @@ public final class ReadServer {
       aggregator.start(from, read, pinned);
     }
     if (!results.isEmpty()) {
-      context.peers().send(from, new Results(read.read(), results));
+      context.send(from, new Results(read.read(), results));
     }
     return true;
   }

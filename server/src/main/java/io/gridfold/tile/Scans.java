@@ -59,7 +59,7 @@ final class Scans {
     Map<Integer, Scan> scans = reads.renew(from, ask.read());
     Scan scan = scans == null ? null : scans.get(ask.share());
     if (scan == null) {
-      context.peers().send(from, new ScanPage(ask.call(), false, new byte[0]));
+      context.send(from, new ScanPage(ask.call(), false, new byte[0]));
     } else if (ask.page() == scan.page) {
       scan.lastCall = Math.max(scan.lastCall, ask.call());
       reply(from, scan);
@@ -82,12 +82,10 @@ final class Scans {
 
   private void reply(NodeId to, Scan scan) {
     if (!scan.reading) {
-      context
-          .peers()
-          .send(
-              to,
-              new ScanPage(
-                  scan.lastCall, scan.rows != null, scan.rows == null ? new byte[0] : scan.rows));
+      context.send(
+          to,
+          new ScanPage(
+              scan.lastCall, scan.rows != null, scan.rows == null ? new byte[0] : scan.rows));
     }
   }
 

@@ -17,7 +17,6 @@ import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -146,7 +145,6 @@ public final class Tiles {
       return;
     }
     context
-        .ledger()
         .feed()
         .await(
             message.mapCut(),
@@ -282,8 +280,7 @@ public final class Tiles {
   }
 
   private boolean isMine(@Nullable Tile tile) {
-    return tile != null
-        && (tile.replicas().contains(context.self()) || tile.incoming().contains(context.self()));
+    return tile != null && tile.isHeldBy(context.self());
   }
 
   private void reconcile() {
@@ -308,8 +305,7 @@ public final class Tiles {
   private void update(Replica replica, Tile tile) {
     Box before = replica.kept;
     replica.tile = tile;
-    replica.kept =
-        Objects.requireNonNull(context.map().dataset(tile.shape().dataset())).retained(tile.box());
+    replica.kept = context.map().datasetOf(tile).retained(tile.box());
     Follower follower = replica.follower;
     if (follower == null) {
       return;

@@ -9,10 +9,9 @@ import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Feed;
+import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
 import io.gridfold.ledger.LeaderMessage;
-import io.gridfold.ledger.Ledger;
 import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
@@ -33,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * A started node. At first it only follows the ledger, and takes part in Raft if it is a member.
  * Its other roles begin once it has read its disk and registered. Owned by the main loop.
  */
-final class Parts {
-  private static final Logger LOG = LoggerFactory.getLogger(Parts.class);
+final class RunningNode {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
   final Context context;
   final Roles roles;
@@ -49,7 +48,7 @@ final class Parts {
   private List<TileFolders.Found> folders = List.of();
   private boolean serving;
 
-  Parts(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
+  RunningNode(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this.config = config;
     var peers = new Peers(config.self(), env);
     var view = new LedgerView(config.self(), env.random().nextLong() | 1, tuning);
@@ -59,13 +58,9 @@ final class Parts {
             view,
             tuning.fanOut(),
             Stream.concat(config.founders().stream(), config.seeds().stream()).toList());
-    var feed = new Feed(env, peers, view, relays);
+    var feed = new EntryFeed(env, peers, view, relays);
     context =
-        new Context(
-            env,
-            tuning,
-            peers,
-            new Ledger(view, feed, new Freshness(env, peers, view, feed, relays)));
+        new Context(env, tuning, peers, view, feed, new Freshness(env, peers, view, feed, relays));
     view.onAdvance(this::advance);
     machine = new LedgerMachine(env, view, this::onGroup);
     consensus =
@@ -87,16 +82,16 @@ final class Parts {
             () ->
                 !view.map().header().seats().contains(config.self())
                     || (consensus.hasLog() && machine.appliedCut() >= view.incarnation()));
-    cutGauge = env.meters().gauge("gridfold_cut", "The newest cut that this node knows.");
+    cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
-        env.meters().gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
+        context.gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
   }
 
   void start() {
     Env env = context.env();
     env.network().listen(this::receive);
-    context.ledger().freshness().start();
-    context.ledger().feed().start();
+    context.freshness().start();
+    context.feed().start();
     roles.log.load(() ->
         env.loop()
             .offload(
@@ -116,7 +111,7 @@ final class Parts {
   }
 
   boolean isReady() {
-    return serving && roles.heart.hasCaughtUp() && context.ledger().freshness().isInTouch();
+    return serving && roles.heart.hasCaughtUp() && context.freshness().isInTouch();
   }
 
   private void onGroup(@Nullable NodeId leader, List<NodeId> voters) {
@@ -132,7 +127,7 @@ final class Parts {
       LOG.info("joined the cluster at cut {}", context.view().incarnation());
       serving = true;
       roles.start(folders);
-      context.ledger().freshness().fresh(_ -> {});
+      context.freshness().fresh(_ -> {});
     }
     if (registrar != null) {
       registrar.wake();
@@ -141,19 +136,19 @@ final class Parts {
 
   private void receive(NodeId from, Message message) {
     context.peers().heard(from);
-    Ledger ledger = context.ledger();
+
     boolean amongMembers = context.view().isRegistered() && context.map().node(from) != null;
     switch (message) {
       case ConsensusMessage raft -> consensus.receive(from, raft);
       case LedgerMessage.AskCut ask -> {
         if (amongMembers) {
-          ledger.freshness().onAsk(from, ask);
+          context.freshness().onAsk(from, ask);
         }
       }
-      case LedgerMessage.TellCut tell -> ledger.freshness().onTell(from, tell);
-      case LedgerMessage.Entries entries -> ledger.feed().onEntries(from, entries);
-      case LedgerMessage.Follow follow -> ledger.feed().onFollow(from, follow);
-      case LedgerMessage.LedgerImage image -> ledger.feed().onImage(image);
+      case LedgerMessage.TellCut tell -> context.freshness().onTell(from, tell);
+      case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
+      case LedgerMessage.Follow follow -> context.feed().onFollow(from, follow);
+      case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
       case PeerMessage peer -> context.peers().receive(from, peer);
       case Reply reply -> context.peers().receive(reply);
       case LeaderMessage forLeader -> {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the view current. Seats learn entries through Raft, other nodes subscribe to a parent, and
  * anyone who needs a cut sooner fetches it from the node that spoke of it. Owned by the main loop.
  */
-public final class Feed {
+public final class EntryFeed {
   private static final long RENEW_NANOS = 500 * Tuning.MILLIS;
   private static final long LEASE_NANOS = 3 * RENEW_NANOS;
 
@@ -46,7 +46,7 @@ public final class Feed {
   private long fetchedAtNanos;
   private long addressesLearnedAt;
 
-  public Feed(Env env, Peers peers, LedgerView view, Relays relays) {
+  public EntryFeed(Env env, Peers peers, LedgerView view, Relays relays) {
     this.env = env;
     this.peers = peers;
     this.view = view;

@@ -17,7 +17,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from each node during its term. Owned by the main loop. */
-final class Reports {
+final class LastHeartbeats {
   /** A replica's size, and its smoothed rates. */
   record Activity(Holdings.Load load, double rowsPerSecond, double queryCores) {}
 
@@ -37,7 +37,7 @@ final class Reports {
   /** A clock that stands still while this node does, so that its own pause blames nobody. */
   private long watchedNanos;
 
-  Reports(Context context) {
+  LastHeartbeats(Context context) {
     this.context = context;
   }
 

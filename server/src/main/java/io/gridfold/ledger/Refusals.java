@@ -1,0 +1,23 @@
+package io.gridfold.ledger;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Refusal.Reason;
+
+/** The refusals that several roles give. */
+public final class Refusals {
+  private Refusals() {}
+
+  public static Refusal noDataset(String name) {
+    return new Refusal(Reason.NOT_FOUND, "there is no dataset named " + name);
+  }
+
+  public static Refusal noMajority() {
+    return new Refusal(
+        Reason.UNAVAILABLE, "this node cannot reach a majority of the ledger's members");
+  }
+
+  /** The given refusal, unless the node is cut off, which is then the truer cause. */
+  public static Refusal unlessCutOff(Context context, Reason reason, String why) {
+    return context.freshness().isInTouch() ? new Refusal(reason, why) : noMajority();
+  }
+}
