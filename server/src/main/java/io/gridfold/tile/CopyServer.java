@@ -34,7 +34,8 @@ public final class CopyServer {
       context.send(from, new CopyOffer(ask.call(), 0, 0, new byte[0], List.of()));
       return;
     }
-    offers.put(from, ask.call(), checkpoint);
+    // A repeated request must be offered the files that the first one was.
+    checkpoint = offers.put(from, ask.call(), checkpoint);
     var files =
         checkpoint.files().stream()
             .map(file -> new FileSize(file.name(), file.contents().byteSize()))
