@@ -66,7 +66,10 @@ public final class ClusterMap {
         || machines(holders.stream().map(nodes::get).filter(Objects::nonNull)) > 1;
   }
 
-  /** Whether the nodes that have joined and are not being drained span three machines. */
+  /**
+   * Whether the nodes that are not being drained span three machines. A founder that has yet to
+   * join counts as one.
+   */
   public boolean isOnThreeMachines() {
     return onThreeMachines;
   }
@@ -136,9 +139,7 @@ public final class ClusterMap {
       nodesChangedAt = changedAt;
       change.nodes().forEach(node -> nodes.put(node.id(), node));
       change.removedNodes().forEach(nodes::remove);
-      onThreeMachines =
-          machines(nodes().stream().filter(node -> node.incarnation() > 0 && !node.draining()))
-              == 3;
+      onThreeMachines = machines(nodes().stream().filter(node -> !node.draining())) == 3;
     }
     change.streams().forEach(stream -> streams.put(stream.id(), stream));
     for (int id : change.removedDatasets()) {
