@@ -73,7 +73,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   static Thread daemon(Runnable task) {
-    var thread = new Thread(task, "gridfold-writer");
+    var thread = new Thread(task, "gridfold-client");
     thread.setDaemon(true);
     return thread;
   }

@@ -160,10 +160,7 @@ final class Round {
   private static void abandon(Attempt attempt) {
     attempt.reply().cancel(true);
     if (attempt.reply().isDone() && !attempt.reply().isCompletedExceptionally()) {
-      Download unread = attempt.reply().join().body().download();
-      if (unread != null) {
-        unread.close();
-      }
+      attempt.reply().join().body().discard();
     }
   }
 }

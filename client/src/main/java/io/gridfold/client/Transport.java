@@ -1,11 +1,16 @@
 package io.gridfold.client;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one request to one node. Thread-safe. */
@@ -23,9 +28,42 @@ record Transport(HttpClient http, @Nullable String token) {
   }
 
   /** A reply's body: whole, or still arriving. */
-  record Body(byte[] bytes, @Nullable Download download) {}
+  record Body(byte[] bytes, @Nullable Download download) {
+    /** Frees the connection of a body that nobody will read. */
+    void discard() {
+      if (download != null) {
+        download.close();
+      }
+    }
+  }
 
+  /**
+   * The JDK's {@code sendAsync} delivers replies on the common pool, so callers that fill that pool
+   * would wait for ever. Each attempt therefore blocks a thread of these.
+   */
+  private static final ExecutorService THREADS = Executors.newCachedThreadPool(Pipeline::daemon);
+
+  /** Cancelling the future ends the attempt. */
+  @SuppressWarnings("FutureReturnValueIgnored") // cancelling does not fail
   CompletableFuture<HttpResponse<Body>> send(URI node, Request request) {
+    HttpRequest built = build(node, request);
+    var reply = new CompletableFuture<HttpResponse<Body>>();
+    Future<?> running =
+        THREADS.submit(() -> {
+          try {
+            HttpResponse<Body> response = http.send(built, head -> subscriber(request, head));
+            if (!reply.complete(response)) {
+              response.body().discard();
+            }
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            reply.completeExceptionally(e);
+          }
+        });
+    reply.whenComplete((response, failure) -> running.cancel(reply.isCancelled()));
+    return reply;
+  }
+
+  private HttpRequest build(URI node, Request request) {
     var built = HttpRequest.newBuilder(URI.create(node + request.path()));
     if (request.contentType().isEmpty()) {
       built.method(request.method(), HttpRequest.BodyPublishers.noBody());
@@ -36,14 +74,14 @@ record Transport(HttpClient http, @Nullable String token) {
     if (token != null) {
       built.header("Authorization", "Bearer " + token);
     }
-    return http.sendAsync(
-        built.build(),
-        head ->
-            request.streamed() && head.statusCode() == 200
-                ? BodySubscribers.mapping(
-                    new Download(head.headers()).new Feeder(), rest -> new Body(new byte[0], rest))
-                : BodySubscribers.mapping(
-                    BodySubscribers.ofByteArray(), bytes -> new Body(bytes, null)));
+    return built.build();
+  }
+
+  private static BodySubscriber<Body> subscriber(Request request, HttpResponse.ResponseInfo head) {
+    return request.streamed() && head.statusCode() == 200
+        ? BodySubscribers.mapping(
+            new Download(head.headers()).new Feeder(), rest -> new Body(new byte[0], rest))
+        : BodySubscribers.mapping(BodySubscribers.ofByteArray(), bytes -> new Body(bytes, null));
   }
 
   /** Leaves the token out. */

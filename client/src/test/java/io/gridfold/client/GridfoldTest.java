@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +145,28 @@ class GridfoldTest {
         nodes.get(0).seen.stream()
             .mapToInt(seen -> seen.body().split("sensor", -1).length - 1)
             .sum());
+  }
+
+  /** A parallel stream that calls the client takes every thread of that pool. */
+  @Test
+  void callsGoOnWhileTheCommonPoolIsBusy() throws IOException, InterruptedException {
+    Gridfold client = cluster(ACCEPT).retryWritesFor(Duration.ZERO).build();
+    int threads = ForkJoinPool.getCommonPoolParallelism();
+    var taken = new Semaphore(0);
+    var released = new Semaphore(0);
+    for (int i = 0; i < threads; i++) {
+      ForkJoinPool.commonPool()
+          .execute(() -> {
+            taken.release();
+            released.acquireUninterruptibly();
+          });
+    }
+    try {
+      taken.acquire(threads);
+      assertEquals(7, client.write("speed", List.of(READING)).cut());
+    } finally {
+      released.release(threads);
+    }
   }
 
   @Test
