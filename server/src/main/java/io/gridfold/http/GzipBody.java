@@ -1,25 +1,22 @@
 package io.gridfold.http;
 
+import io.gridfold.input.WholeGzip;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 
 /** A gzip body's text, which may not expand past the limit of a body. One thread reads it. */
-final class GzipBody extends GZIPInputStream {
+final class GzipBody extends WholeGzip {
   /** The text is longer than a body may be. */
   static final class TooLong extends IOException {}
 
   private static final int BUFFER_BYTES = 16 << 10;
 
-  private final long lastMemberBytes;
   private long textBytes;
 
   GzipBody(byte[] bytes, int length) throws IOException {
     super(new ByteArrayInputStream(bytes, 0, length), BUFFER_BYTES);
-    lastMemberBytes = declaredBytes(bytes, length);
   }
 
   /** The size that ends a gzip file, which is that of its last member. */
@@ -33,10 +30,6 @@ final class GzipBody extends GZIPInputStream {
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
     int count = super.read(into, offset, length);
-    // The JDK passes over a broken later member in silence, and its rows would be lost.
-    if (count < 0 && inf.getBytesWritten() != lastMemberBytes) {
-      throw new ZipException("other bytes follow its end");
-    }
     textBytes += Math.max(count, 0);
     if (textBytes > HttpLimits.BODY_BYTES) {
       throw new TooLong();

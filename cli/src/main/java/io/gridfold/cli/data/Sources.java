@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.input.InputFormat;
+import io.gridfold.input.WholeGzip;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
@@ -10,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.GZIPInputStream;
 
 /** A command's input files, plain or gzipped, and how much of them has been read. Thread-safe. */
 final class Sources {
@@ -50,7 +50,7 @@ final class Sources {
     var in = new BufferedInputStream(new Counted(raw), BUFFER_BYTES);
     byte[] head = peek(in, 2);
     return head.length == 2 && head[0] == 0x1f && head[1] == (byte) 0x8b
-        ? new BufferedInputStream(new GZIPInputStream(in, BUFFER_BYTES), BUFFER_BYTES)
+        ? new BufferedInputStream(new WholeGzip(in, BUFFER_BYTES), BUFFER_BYTES)
         : in;
   }
 
