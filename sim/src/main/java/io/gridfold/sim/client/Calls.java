@@ -66,7 +66,7 @@ final class Calls {
     private final Consumer<Refusal> onRefusal;
     private final long process;
     private final long pausesEnded;
-    private final long cutOffUntilHeal;
+    private final long cutOffAtOpening;
     private boolean ended;
 
     Call(
@@ -82,7 +82,7 @@ final class Calls {
       process = host.starts();
       pausesEnded = host.pauses() - (host.isPaused() ? 1 : 0);
       boolean cutOff = needsMajority && world.network().isMuted(host);
-      cutOffUntilHeal = cutOff ? world.network().heals() : -1;
+      cutOffAtOpening = cutOff ? world.network().openings() : -1;
     }
 
     private boolean isProcessAlive() {
@@ -99,7 +99,7 @@ final class Calls {
       } else if (thrown != null) {
         world.fail(
             new AssertionError(Invariant.ENDS_IN_TIME + ": " + name + " threw " + cause, cause));
-      } else if (cutOffUntilHeal == world.network().heals()) {
+      } else if (cutOffAtOpening == world.network().openings()) {
         world.fail(Invariant.P4_CUT_OFF_REFUSES.broken(name + " succeeded"));
       } else {
         ended = true;

@@ -36,7 +36,7 @@ public final class SimNetwork {
   private Weather weather = Weather.CALM;
   private Filter filter = (_, _, _) -> true;
   private boolean encodes;
-  private long heals;
+  private long openings;
 
   SimNetwork(World world) {
     this.world = world;
@@ -46,6 +46,7 @@ public final class SimNetwork {
     byName.put(host.id().name(), host);
     byAddress.put(host.address(), host);
     blocked.add(new BitSet());
+    openings++;
   }
 
   Port open(SimProcess process) {
@@ -85,12 +86,12 @@ public final class SimNetwork {
   public void heal() {
     world.trace(() -> "HEAL");
     blocked.forEach(BitSet::clear);
-    heals++;
+    openings++;
   }
 
-  /** How many times partitions have been ended. */
-  public long heals() {
-    return heals;
+  /** How many times a way has opened: partitions have ended, or a host has been added. */
+  public long openings() {
+    return openings;
   }
 
   /** Whether there are other hosts, and none gets what this one sends. */
