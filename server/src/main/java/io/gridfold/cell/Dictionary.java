@@ -20,6 +20,12 @@ record Dictionary(Image image, int size, int directoryOffset) {
     return codeBits(size);
   }
 
+  /** The size of all the pages. It is read unchecked, so it serves only for estimates. */
+  long pageBytes() {
+    int first = Math.clamp(Pairs.high(image.unchecked(directoryOffset)), 0, directoryOffset);
+    return (long) Long.BYTES * (directoryOffset - first);
+  }
+
   /** Writes the pages, then the directory, whose offset it returns. */
   static int write(Sensors sensors, Image.Writer out) {
     long[] directory = new long[Math.ceilDiv(sensors.size(), PAGE_SENSORS)];

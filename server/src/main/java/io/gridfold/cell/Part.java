@@ -11,6 +11,17 @@ public sealed interface Part permits Run, Tail {
   /** No fewer than the distinct sensors. */
   int sensorCount();
 
+  /** About how long the text of those sensors is. */
+  long sensorBytes();
+
+  /**
+   * What merging it takes in memory, counted in usual rows. Sensors that are long and never repeat
+   * weigh several times as much.
+   */
+  default long weight() {
+    return Math.max(rows(), (10L * rows() + sensorBytes()) / 14);
+  }
+
   /** The smallest box that holds the rows. */
   Box bounds();
 

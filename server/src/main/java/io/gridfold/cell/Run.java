@@ -26,6 +26,7 @@ public final class Run implements Part {
   private final Image image;
   private final Cells slabs;
   private final Dictionary sensors;
+  private final long sensorBytes;
   private final int rows;
   private final Box bounds;
   private volatile @Nullable Filter filter;
@@ -46,6 +47,7 @@ public final class Run implements Part {
     int slabCount = Pairs.low(trailer[1]);
     slabs = new Cells(slabCount).read(image, Pairs.high(trailer[1]), slabCount);
     sensors = new Dictionary(image, Pairs.low(trailer[2]), Pairs.high(trailer[2]));
+    sensorBytes = sensors.pageBytes();
     Summary all = Summary.of(slabs);
     rows = all.count;
     bounds = all.bounds();
@@ -79,6 +81,11 @@ public final class Run implements Part {
   @Override
   public int sensorCount() {
     return sensors.size();
+  }
+
+  @Override
+  public long sensorBytes() {
+    return sensorBytes;
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.util.List;
  */
 final class Sensors {
   private static final int BATCH = 64;
-  private static final int USUAL_BYTES = 18;
 
   private final boolean distinct;
   private final HashIndex index = new HashIndex();
@@ -101,7 +100,9 @@ final class Sensors {
   /** Makes room for what some parts will probably add. */
   void expect(List<? extends Part> parts) {
     var counts = parts.stream().mapToInt(Part::sensorCount);
-    int count = distinct ? counts.max().orElse(0) : counts.sum();
-    makeRoom(count, count * USUAL_BYTES);
+    var texts = parts.stream().mapToLong(Part::sensorBytes);
+    makeRoom(
+        distinct ? counts.max().orElse(0) : counts.sum(),
+        Math.toIntExact(distinct ? texts.max().orElse(0) : texts.sum()));
   }
 }

@@ -33,6 +33,11 @@ public final class Tail implements Part {
   }
 
   @Override
+  public long sensorBytes() {
+    return rows.sensorOffsets()[rows.size()];
+  }
+
+  @Override
   public Box bounds() {
     return bounds;
   }

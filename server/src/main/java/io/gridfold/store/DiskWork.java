@@ -129,7 +129,7 @@ final class DiskWork {
     List<Run> all = version.segments().stream().map(Segment::run).toList();
     // A segment copied from a larger node may be too big to unpack here.
     List<Run> workable =
-        all.stream().filter(run -> run.rows() <= node.settings.segmentRows()).toList();
+        all.stream().filter(run -> run.weight() <= 3L * node.settings.segmentRows() / 2).toList();
     if (!kept.equals(trimmedTo)) {
       List<Run> outside = all.stream().filter(run -> !run.bounds().overlaps(kept)).toList();
       if (!outside.isEmpty()) {

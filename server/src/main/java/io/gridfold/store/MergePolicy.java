@@ -36,16 +36,19 @@ record MergePolicy(StoreSettings settings) {
   private List<Run> choose(List<Run> runs, int count, boolean sealed) {
     for (int from = 0; from < runs.size(); from++) {
       long rows = runs.get(from).rows();
+      long weight = runs.get(from).weight();
       long largest = rows;
       int best = from;
       for (int until = from + 2; until <= runs.size(); until++) {
-        rows += runs.get(until - 1).rows();
-        largest = Math.max(largest, runs.get(until - 1).rows());
-        if (rows > (sealed ? settings.segmentRows() : mostRowsInMemory())) {
+        Run last = runs.get(until - 1);
+        rows += last.rows();
+        weight += last.weight();
+        largest = Math.max(largest, last.rows());
+        if (weight > settings.segmentRows() || (!sealed && rows > mostRowsInMemory())) {
           break;
         }
         boolean full =
-            until < runs.size() && rows + runs.get(until).rows() > settings.segmentRows();
+            until < runs.size() && weight + runs.get(until).weight() > settings.segmentRows();
         boolean small = rows <= 8L * settings.leafRows();
         if ((until - from >= count && largest * (count - 1) <= rows)
             || (sealed && (small || (full && 3 * largest <= 2 * rows)))) {
@@ -69,16 +72,16 @@ record MergePolicy(StoreSettings settings) {
     return groups(parts, settings.segmentRows());
   }
 
-  private static List<List<Part>> groups(List<? extends Part> parts, int mostRows) {
+  private static List<List<Part>> groups(List<? extends Part> parts, int mostWeight) {
     var groups = new ArrayList<List<Part>>();
-    long rows = mostRows;
+    long weight = mostWeight;
     for (Part part : parts) {
-      if (rows + part.rows() > mostRows) {
+      if (weight + part.weight() > mostWeight) {
         groups.add(new ArrayList<>());
-        rows = 0;
+        weight = 0;
       }
       groups.getLast().add(part);
-      rows += part.rows();
+      weight += part.weight();
     }
     return groups;
   }

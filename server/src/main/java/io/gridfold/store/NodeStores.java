@@ -34,7 +34,7 @@ final class NodeStores implements Stores {
   private final LongConsumer cellSplits;
   private final Disk disk;
 
-  /** Counts the rows that merges have unpacked, which take much memory. */
+  /** Counts the weight of the rows that merges have unpacked, which take much memory. */
   private final Gate merging;
 
   /** The folding jobs that found folding paused. */
@@ -120,8 +120,8 @@ final class NodeStores implements Stores {
    * now. If not, the job is woken when it may have.
    */
   boolean withRoomFor(List<? extends Part> parts, Job job, Runnable task) {
-    long rows = parts.stream().mapToLong(Part::rows).sum();
-    return merging.within(Math.min(rows, settings.segmentRows()), job, task);
+    long weight = parts.stream().mapToLong(Part::weight).sum();
+    return merging.within(Math.min(weight, settings.segmentRows()), job, task);
   }
 
   /** Whether folding may go on. If not, the job is woken when it may. */

@@ -14,6 +14,7 @@ import net.jqwik.api.Property;
 
 /** A store answers as brute force does, whatever its rows and however they are arranged. */
 class StoreTest {
+  private static final Box EAST = new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER);
   private static final StoreSettings MEDIUM =
       new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 14);
 
@@ -90,6 +91,43 @@ class StoreTest {
   }
 
   @Example
+  void aRepeatedBoxIsRememberedAndStillCountsLateRows() {
+    var rig = new Rig(MEDIUM, Feed.Kind.TRAFFIC, 1);
+    rig.add(5_000);
+    rig.checkpoint();
+    assertTrue(ask(rig, EAST).rowsScanned() > 0);
+    ask(rig, EAST);
+    assertEquals(0, ask(rig, EAST).rowsScanned());
+    Reading first = rig.held.iterator().next();
+    rig.add(List.of(new Reading("late", first.time(), first.lat(), 1, 7)));
+    long expected = rig.held.stream().filter(reading -> reading.in(EAST)).count();
+    assertEquals(expected, ask(rig, EAST).count(0));
+    rig.checkpoint();
+    assertEquals(expected, ask(rig, EAST).count(0));
+  }
+
+  @Example
+  void oldSegmentsAreCompactedIntoThickSlabs() {
+    var rig = new Rig(new StoreSettings(16, 16, 3, 500, 9000, 60_000, 0), Feed.Kind.TRAFFIC, 1);
+    rig.add(10_000);
+    rig.checkpoint();
+    long scannedWhileRecent = ask(rig, EAST).rowsScanned();
+    rig.add(
+        rig.held.stream()
+            .map(old -> new Reading("west", old.time() + 3_600_000, old.lat(), -1, old.value()))
+            .toList());
+    rig.checkpoint();
+    assertTrue(ask(rig, EAST).rowsScanned() < scannedWhileRecent / 2);
+    rig.verify();
+  }
+
+  private static Totals ask(Rig rig, Box box) {
+    var totals = new Totals(1);
+    rig.store.current().aggregate(Box.ALL, Buckets.of(box), totals);
+    return totals;
+  }
+
+  @Example
   void warmingUpWritesSegmentsAndLeavesNothingBehind() {
     var disk = new MemoryDisk();
     Stores.warmUp(disk, "warm", StoreSettings.standard(0));
@@ -113,9 +151,7 @@ class StoreTest {
     var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(40_000);
     rig.checkpoint();
-    var totals = new Totals(1);
-    var east = new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER);
-    rig.store.current().aggregate(Box.ALL, Buckets.of(east), totals);
+    Totals totals = ask(rig, EAST);
     assertTrue(totals.rowsScanned() < totals.count(0) / 10, totals.rowsScanned() + " scanned");
   }
 }
