@@ -41,7 +41,7 @@ final class Probe {
       } else if (inside > 0) {
         scratch.leaf.open(run, cells, cell);
         for (int i = 0; i < inside; i++) {
-          if (holds(scratch.leaf, chosen[i])) {
+          if (holds(scratch.leaf, chosen[i], cells.hashMin(cell), cells.hashMax(cell))) {
             arrivals.setHeld(chosen[i]);
           }
         }
@@ -62,7 +62,7 @@ final class Probe {
     return ((number - min) | (max - number)) >= 0;
   }
 
-  private boolean holds(Leaf leaf, int row) {
+  private boolean holds(Leaf leaf, int row, int leastHash, int mostHash) {
     long[] mask = scratch.masks[0];
     int from = leaf.rowsBefore(rows.timeMillis()[row]);
     int until = leaf.rowsBefore(rows.timeMillis()[row] + 1);
@@ -80,15 +80,19 @@ final class Probe {
         scratch.leafRows[count++] = 64 * strip + Long.numberOfTrailingZeros(rest);
       }
     }
-    return hasSensor(leaf, row, 0, count);
+    return hasSensor(leaf, row, 0, count, leastHash, mostHash);
   }
 
-  /** Searches leaf rows that differ only in their sensors, and so are in order of hash. */
-  private boolean hasSensor(Leaf leaf, int row, int from, int until) {
+  /**
+   * Searches leaf rows that differ only in their sensors, and so are in order of hash. Hashes are
+   * spread evenly, so it interpolates, and reads about three sensors of a thousand.
+   */
+  private boolean hasSensor(Leaf leaf, int row, int from, int until, long least, long most) {
     if (from == until) {
       return false;
     }
-    int middle = (from + until) >>> 1;
+    int wanted = arrivals.hashes()[row];
+    int middle = from + (int) ((wanted - least) * (until - from) / (most - least + 1));
     Dictionary.Reader sensor = scratch.sensor;
     sensor.seek(run.sensors(), leaf.sensorCode(scratch.leafRows[middle]));
     int[] offsets = rows.sensorOffsets();
@@ -98,8 +102,7 @@ final class Probe {
       return true;
     }
     int found = Hashes.reading(sensor.hash(), rows, row);
-    int wanted = arrivals.hashes()[row];
-    return (wanted <= found && hasSensor(leaf, row, from, middle))
-        || (wanted >= found && hasSensor(leaf, row, middle + 1, until));
+    return (wanted <= found && hasSensor(leaf, row, from, middle, least, found))
+        || (wanted >= found && hasSensor(leaf, row, middle + 1, until, found, most));
   }
 }
