@@ -38,8 +38,8 @@ makes large runs at once and skips the merge in memory.
 
 ## What a build cost
 
-The first store (4b3a919) took 1,360 ns a row in the background. The present one takes about 540, on a
-machine that was saturated both times.
+The first store (4b3a919) took 1,360 ns a row in the background. The present one takes 360 to 550
+from run to run, on a machine that was saturated throughout.
 
 | found | change |
 | --- | --- |

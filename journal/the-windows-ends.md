@@ -55,6 +55,11 @@ one slab.
 The mean is flat from 512 up. Larger leaves shorten the tail and cost new boxes, and finding a repeat
 reads a whole leaf.
 
+## Where it stands
+
+The goal was a mean of 150 µs. On all 12 tiles the
+mean is 423, and it is missed. New boxes are 59% of that, and series 38%.
+
 ## Not built
 
 - **Values kept again in time order in mid-sized cells.** By arithmetic it would cut an end's cost about
