@@ -21,7 +21,8 @@ Each batch has one beacon row on a reserved point. Exports of that point, eight 
 batches at their cuts, and the read-back settles those that never arrived. The search then only sees
 batches that arrived between two such exports.
 
-Runs with no collapse left 0 or 1 of 10,000 to 18,000 answers undecided. The weak case is a cluster
+Runs on loopback left 0 to 14 of 10,000 to 18,000 answers undecided, and a run at the full rate 83 of
+616,061. The weak case is a cluster
 so overloaded that the beacon exports fail too: one such run left 63 of 2,649 undecided, and failed
 for proving too little.
 
@@ -35,7 +36,8 @@ On a synthetic record of 120 million readings and 600,000 answers:
 | probes sorted by box, one walk for each box that wholly spans a tree's time (c36bf1b) | 13 minutes |
 
 Over a third of the rest was building trees out of lists of objects, so they are now partitioned in
-place in one array of longs.
+place in one array of longs. A real record of that size is then checked in about a minute on eight
+cores.
 
 ## A wrong guess
 
