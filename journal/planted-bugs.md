@@ -1,0 +1,21 @@
+# Planted bugs
+
+A simulation that passes proves little until it has been seen to fail. Each bug below is a patch in `experiments/planted-bugs/`, and `experiments/planted-bugs/run 1..200` plants them one at a time. On commit 2ae1e62, where the same seeds pass unpatched, all eight were caught:
+
+| bug | seeds that failed, of 200 | first check to fail |
+| --- | --- | --- |
+| acknowledge after one copy | 52 | `P1_SYNCED_TWICE` 52 |
+| skip the buffer's fsync | 200 | `P1_SYNCED_TWICE` 200 |
+| skip the fresh-cut round | 139 | `CUTS_NEVER_GO_BACK` 76, `P2_READS_SEE_WRITES` 36, `P4_CUT_OFF_REFUSES` 27 |
+| trim early: once applied, before it is in files | 23 | `HEALS` 23 |
+| apply a slice twice, with repeats kept | 198 | `P3_EXACT` 198 |
+| vote after a rollback | 19 | an exception on a node 10, `P2_READS_SEE_WRITES` 3, `CUTS_NEVER_GO_BACK` 3, `P3_EXACT` 2, `ATOMIC_REQUESTS` 1 |
+| skip the fsync of segments | 93 | `HEALS` 93 |
+| skip the fsync of the ledger | 100 | `HEALS` 57, an exception on a node 40, `P2_READS_SEE_WRITES` 2, `CUTS_NEVER_GO_BACK` 1 |
+
+What this taught:
+
+- **Lost rows show as `HEALS`, not as a wrong answer.** A tile that lacks rows refuses to answer, so trimming early and unsynced segments leave a cluster that never gets ready. Checking answers alone would have missed both.
+- **Acknowledging after one copy passes three seeds in four**, even though the check looks at the disks at each acknowledgement: the second copy is usually synced while the cut commits. Waiting for an actual loss would be rarer still, which is why the simulated disks report what each sync makes durable.
+- **The first vote patch was a bad one.** It let a member vote before it had heard from the others at all, and 177 of 200 seeds failed with `HEALS`. That proves nothing about rollbacks. The patch now keeps the wait and drops only the refusal to vote in an old term or for a shorter log, and it produces stale and wrong answers.
+- The double slice is caught so often because keeping repeats also miscounts the readings that clients repeat. The double slice alone changes nothing, by design.
