@@ -6,21 +6,17 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.input.Times;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads the times and durations of a query, as milliseconds. */
 final class QueryTimes {
-  private static final long DAY_MILLIS = 86_400_000;
 
   /** Years 0 to 9999, which RFC 3339 can print. */
   private static final long FIRST_MILLIS = -62_167_219_200_000L;
 
   private static final long LAST_MILLIS = 253_402_300_799_999L;
-  private static final Map<String, Long> UNIT_MILLIS =
-      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", DAY_MILLIS);
   private static final Pattern DURATION = Pattern.compile("([0-9]{1,18})(ms|s|m|h|d)");
 
   private static final Pattern EPOCH_MILLIS = Pattern.compile("-?[0-9]{1,18}(\\.[0-9]{1,18})?");
@@ -32,7 +28,9 @@ final class QueryTimes {
   static long instant(String name, String text, long nowMillis) {
     int slash = text.length() - 2;
     Long unit =
-        slash > 0 && text.charAt(slash) == '/' ? UNIT_MILLIS.get(text.substring(slash + 1)) : null;
+        slash > 0 && text.charAt(slash) == '/'
+            ? Times.UNIT_MILLIS.get(text.substring(slash + 1))
+            : null;
     String time = unit == null ? text : text.substring(0, slash);
     long millis;
     if (time.equals("now")) {
@@ -83,7 +81,7 @@ final class QueryTimes {
               + quote(text));
     }
     long count = Long.parseLong(parts.group(1));
-    long unit = Objects.requireNonNull(UNIT_MILLIS.get(parts.group(2)));
+    long unit = Objects.requireNonNull(Times.UNIT_MILLIS.get(parts.group(2)));
     if (count > LAST_MILLIS / unit) {
       throw HttpError.badRequest(name + " is longer than 8,000 years: " + quote(text));
     }

@@ -7,6 +7,7 @@ import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * written out because {@code java.time}'s parser costs several times the rest of a row.
  */
 public final class Times {
+  /** The units of a duration such as {@code 10m}. */
+  public static final Map<String, Long> UNIT_MILLIS =
+      Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", Times.DAY_MILLIS);
+
   static final long NOT_A_TIME = Long.MIN_VALUE;
   static final long NO_ZONE = Long.MIN_VALUE + 1;
   static final int MAX_CHARS = 30;

@@ -2,6 +2,7 @@ package io.gridfold.cli.admin;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.ClusterStatus.NodeStatus;
+import io.gridfold.cli.data.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,8 +22,7 @@ final class StatusText {
   }
 
   static String of(ClusterStatus status) {
-    var rows = new ArrayList<List<String>>();
-    rows.add(
+    var header =
         List.of(
             "node",
             "health",
@@ -33,8 +33,9 @@ final class StatusText {
             "sealed",
             "free",
             "lag ms",
-            "url"));
-    status.nodes().forEach(node -> rows.add(row(node)));
+            "url");
+    var table = new Table(header, header.size());
+    status.nodes().forEach(node -> table.add(row(node)));
     var lines = new ArrayList<String>();
     lines.add(
         "Cut %d, %d tiles, %s in the buffer, merge lag %d ms."
@@ -44,7 +45,7 @@ final class StatusText {
       lines.add("This may be stale: " + status.node() + " cannot reach the ledger's leader.");
     }
     lines.add("");
-    lines.addAll(align(rows));
+    table.take().lines().map(String::strip).forEach(lines::add);
     status.warnings().forEach(warning -> lines.add("Warning: " + warning));
     return String.join("\n", lines.stream().map(line -> line.replaceAll("\\p{Cc}", " ")).toList());
   }
@@ -69,15 +70,5 @@ final class StatusText {
         ? bytes + " B"
         : String.format(
             Locale.ROOT, "%.1f %ciB", bytes / Math.pow(1024, power), "KMGTPE".charAt(power - 1));
-  }
-
-  private static List<String> align(List<List<String>> rows) {
-    var pattern = new StringBuilder();
-    for (int column = 0; column < rows.getFirst().size(); column++) {
-      int at = column;
-      int width = rows.stream().mapToInt(row -> row.get(at).length()).max().orElseThrow();
-      pattern.append("%-").append(width + 2).append('s');
-    }
-    return rows.stream().map(row -> pattern.toString().formatted(row.toArray()).strip()).toList();
   }
 }

@@ -73,7 +73,7 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private static void table(Download in, OutputStream out) throws IOException {
-    var table = new Table(out, List.of("sensor", "time", "lat", "lon", "value"), 2);
+    var table = new Table(List.of("sensor", "time", "lat", "lon", "value"), 2);
     pages(
         in,
         rows -> {
@@ -81,7 +81,7 @@ public final class ExportCommand implements Callable<Integer> {
             table.add(cells(rows, row));
           }
           try {
-            table.print();
+            table.print(out);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

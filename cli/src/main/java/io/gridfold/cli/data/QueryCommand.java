@@ -64,9 +64,9 @@ public final class QueryCommand implements Callable<Integer> {
         System.out.print(text);
       }
       case TABLE -> {
-        var table = new Table(System.out, header, grid ? 0 : 2);
+        var table = new Table(header, grid ? 0 : 2);
         lines.forEach(line -> table.add(cells(line, header, "-")));
-        table.print();
+        table.print(System.out);
         System.out.println("at cut " + answer.path("cut"));
       }
     }

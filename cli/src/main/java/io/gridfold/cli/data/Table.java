@@ -7,32 +7,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** Prints rows in aligned columns, a page at a time. Columns only widen. One thread uses it. */
-final class Table {
+/** Lays rows out in aligned columns, a page at a time. Columns only widen. One thread uses it. */
+public final class Table {
   /** A sensor's name must not break a line or steer the terminal. */
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 
-  private final OutputStream out;
   private final int textColumns;
   private final int[] widths;
   private final List<List<String>> waiting = new ArrayList<>();
 
   /** The first {@code textColumns} are aligned left, and the others, numbers, right. */
-  Table(OutputStream out, List<String> header, int textColumns) {
-    this.out = out;
+  public Table(List<String> header, int textColumns) {
+
     this.textColumns = textColumns;
     widths = new int[header.size()];
     add(header);
   }
 
-  void add(List<String> row) {
+  public void add(List<String> row) {
     waiting.add(row);
     for (int column = 0; column < widths.length; column++) {
       widths[column] = Math.max(widths[column], row.get(column).length());
     }
   }
 
-  void print() throws IOException {
+  void print(OutputStream out) throws IOException {
+    out.write(take().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** The lines of the rows added since the last call. */
+  public String take() {
     var text = new StringBuilder();
     for (List<String> row : waiting) {
       for (int column = 0; column < widths.length; column++) {
@@ -48,6 +52,6 @@ final class Table {
       text.append('\n');
     }
     waiting.clear();
-    out.write(text.toString().getBytes(StandardCharsets.UTF_8));
+    return text.toString();
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.cli.node;
 
+import io.gridfold.input.Times;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -31,7 +32,7 @@ enum Units {
     return switch (this) {
       case COUNT -> Map.of("", 1L);
       case BYTES -> Map.of("", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);
-      case MILLIS -> Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+      case MILLIS -> Times.UNIT_MILLIS;
     };
   }
 }
