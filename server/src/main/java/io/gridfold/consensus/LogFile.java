@@ -1,5 +1,6 @@
 package io.gridfold.consensus;
 
+import io.gridfold.env.Checksums;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
@@ -8,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +66,7 @@ final class LogFile {
       }
       var body = new byte[length];
       bytes.get(body);
-      if (checksum(body) != checksum) {
+      if (Checksums.crc32c(body) != checksum) {
         break;
       }
       frames.add(Wire.decode(body, Frame.class));
@@ -103,7 +103,7 @@ final class LogFile {
     Disk.Output file = Objects.requireNonNull(output);
     byte[] body = Wire.encode(change);
     var frame = ByteBuffer.allocate(HEADER_BYTES + body.length);
-    file.append(frame.putInt(body.length).putInt(checksum(body)).put(body).flip());
+    file.append(frame.putInt(body.length).putInt(Checksums.crc32c(body)).put(body).flip());
     file.sync();
     appendedBytes += frame.limit();
   }
@@ -118,11 +118,5 @@ final class LogFile {
       output.close();
       output = null;
     }
-  }
-
-  private static int checksum(byte[] body) {
-    var crc = new CRC32C();
-    crc.update(body);
-    return (int) crc.getValue();
   }
 }

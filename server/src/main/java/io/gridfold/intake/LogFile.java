@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Wire;
@@ -10,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +76,8 @@ public final class LogFile {
               .putInt(bytes.length)
               .putInt(key.stream())
               .putLong(key.index())
-              .putInt(crc(bytes, 0, bytes.length));
-      write(record.putInt(crc(record.array(), 0, HEADER_BYTES - 4)).put(bytes).flip());
+              .putInt(Checksums.crc32c(bytes));
+      write(record.putInt(Checksums.crc32c(record.array(), 0, HEADER_BYTES - 4)).put(bytes).flip());
     });
     output.sync();
     return places;
@@ -109,7 +109,7 @@ public final class LogFile {
     for (long offset = Long.BYTES; offset + HEADER_BYTES <= size; ) {
       byte[] bytes = disk.read(path, offset, HEADER_BYTES);
       var header = ByteBuffer.wrap(bytes);
-      if (header.getInt(HEADER_BYTES - 4) != crc(bytes, 0, HEADER_BYTES - 4)) {
+      if (header.getInt(HEADER_BYTES - 4) != Checksums.crc32c(bytes, 0, HEADER_BYTES - 4)) {
         break;
       }
       var place =
@@ -136,17 +136,12 @@ public final class LogFile {
       byte[] record = disk.read(place.path, place.offset, HEADER_BYTES + place.length);
       var header = ByteBuffer.wrap(record);
       boolean whole =
-          header.getInt(HEADER_BYTES - 4) == crc(record, 0, HEADER_BYTES - 4)
-              && header.getInt(HEADER_BYTES - 8) == crc(record, HEADER_BYTES, place.length);
+          header.getInt(HEADER_BYTES - 4) == Checksums.crc32c(record, 0, HEADER_BYTES - 4)
+              && header.getInt(HEADER_BYTES - 8)
+                  == Checksums.crc32c(record, HEADER_BYTES, place.length);
       return whole ? record : null;
     } catch (DamagedFileException _) {
       return null;
     }
-  }
-
-  private static int crc(byte[] bytes, int offset, int length) {
-    var crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
   }
 }

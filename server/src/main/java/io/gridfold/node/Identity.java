@@ -1,5 +1,6 @@
 package io.gridfold.node;
 
+import io.gridfold.env.Checksums;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Wire;
@@ -7,7 +8,6 @@ import io.gridfold.ledger.Dataset;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,6 @@ record Identity(long clusterId, long cut, int nextDataset, List<Dataset> dataset
   }
 
   private static long checksum(byte[] bytes) {
-    var crc = new CRC32C();
-    crc.update(bytes);
-    return crc.getValue();
+    return Integer.toUnsignedLong(Checksums.crc32c(bytes));
   }
 }

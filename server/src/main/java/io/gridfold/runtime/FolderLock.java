@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.gridfold.env.Checksums;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /**
  * Keeps other processes out of a folder until it is closed or this process ends. Its file, {@code
@@ -48,9 +48,8 @@ public final class FolderLock implements Closeable {
   }
 
   private static String line(String owner) {
-    var crc = new CRC32C();
-    crc.update(owner.getBytes(UTF_8));
-    return "%d %08x %s\n".formatted(FORMAT_VERSION, crc.getValue(), owner);
+
+    return "%d %08x %s\n".formatted(FORMAT_VERSION, Checksums.crc32c(owner.getBytes(UTF_8)), owner);
   }
 
   @Override
