@@ -23,11 +23,11 @@ final class Balancer {
   private static final int TILES_TRIED = 4;
 
   private final LastHeartbeats heartbeats;
-  private final Replicas.Plan plan;
+  private final MovePlan plan;
   private final Placement placement;
   private final Measure measure;
 
-  Balancer(LastHeartbeats heartbeats, Replicas.Plan plan, Measure measure) {
+  Balancer(LastHeartbeats heartbeats, MovePlan plan, Measure measure) {
     this.heartbeats = heartbeats;
     this.plan = plan;
     this.placement = plan.placement;
@@ -80,12 +80,12 @@ final class Balancer {
             .limit(TILES_TRIED)
             .toList();
     for (Tile tile : choices) {
-      List<NodeId> rest = Replicas.without(tile.replicas(), node);
+      List<NodeId> rest = NodeLists.without(tile.replicas(), node);
       NodeId to = plan.draft.changes(tile) ? null : plan.candidate(tile, rest);
       if (to != null
           && placement.load(node, measure) - placement.load(to, measure)
               > MARGIN * Math.max(size(tile, node), size(tile, to))
-          && placement.spread(Replicas.with(rest, to)) >= placement.spread(tile.replicas())) {
+          && placement.spread(NodeLists.with(rest, to)) >= placement.spread(tile.replicas())) {
         plan.addIncoming(tile, to);
         busy.addAll(tile.replicas());
         return;

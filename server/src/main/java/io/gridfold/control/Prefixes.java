@@ -7,7 +7,6 @@ import io.gridfold.ledger.StreamInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps as many streams open as the write load needs, on the best nodes, and gives the chunks of a
@@ -83,10 +82,7 @@ final class Prefixes implements Policy {
     if (added != null) {
       draft.streams.put(
           stream.id(),
-          new StreamInfo(
-              stream.id(),
-              Stream.concat(stream.replicas().stream(), Stream.of(added)).toList(),
-              false));
+          new StreamInfo(stream.id(), NodeLists.with(stream.replicas(), added), false));
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.gridfold.control;
 
-import static io.gridfold.control.Replicas.with;
+import static io.gridfold.control.NodeLists.with;
 
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.NodeId;

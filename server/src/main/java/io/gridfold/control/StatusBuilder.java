@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Puts the map and the heartbeats into words and figures for an operator. */
-final class StatusPage {
+final class StatusBuilder {
   private static final int MAX_TILES = 2_000;
 
   private final Context context;
@@ -29,7 +29,7 @@ final class StatusPage {
   private final LastHeartbeats heartbeats;
   private final List<NodeId> voters;
 
-  StatusPage(Context context, LastHeartbeats heartbeats, List<NodeId> voters) {
+  StatusBuilder(Context context, LastHeartbeats heartbeats, List<NodeId> voters) {
     this.context = context;
     this.map = context.map();
     this.heartbeats = heartbeats;

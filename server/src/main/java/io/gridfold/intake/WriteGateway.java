@@ -1,6 +1,5 @@
 package io.gridfold.intake;
 
-import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
@@ -8,7 +7,6 @@ import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Appended;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
-import io.gridfold.ledger.LeaderMessage.Wish;
 import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.ledger.Wishes;
@@ -17,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +26,7 @@ import java.util.function.LongConsumer;
  */
 public final class WriteGateway {
   private final Context context;
-  private final Wishes wishes;
+  private final DatasetCreator creator;
   private final Dispatcher dispatcher;
   private final TrafficSampler sampler;
   private final BackfillPace pace;
@@ -38,7 +35,7 @@ public final class WriteGateway {
   private final ArrayDeque<Write> admitted = new ArrayDeque<>();
 
   private final ArrayDeque<Write> queued = new ArrayDeque<>();
-  private final Map<String, List<Write>> awaitingDataset = new HashMap<>();
+
   private final Pacer batcher;
   private final Pacer sweeper;
   private final LongConsumer rowsCounter;
@@ -47,9 +44,10 @@ public final class WriteGateway {
   public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler, BackfillPace pace) {
 
     this.context = context;
-    this.wishes = wishes;
+
     this.sampler = sampler;
     this.pace = pace;
+    creator = new DatasetCreator(context.loop(), wishes, this::enqueue);
     dispatcher =
         new Dispatcher(
             context,
@@ -111,7 +109,7 @@ public final class WriteGateway {
         Dataset dataset =
             context.view().isRegistered() ? context.map().dataset(write.dataset()) : null;
         if (dataset == null) {
-          create(write);
+          creator.createFor(write);
         } else {
           writes.computeIfAbsent(dataset.id(), _ -> new ArrayList<>()).add(write);
           tilings.put(dataset.id(), context.map().tiling(dataset.id()));
@@ -128,32 +126,6 @@ public final class WriteGateway {
                 () -> Batch.of(writes, tilings, nextTile),
                 dispatcher::dispatch);
       }
-    }
-  }
-
-  private void create(Write write) {
-    String name = write.dataset();
-    List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
-    waiting.add(write);
-    if (waiting.size() == 1) {
-      var created = new CompletableFuture<Long>();
-      Runnable retry =
-          () -> {
-            awaitingDataset.remove(name);
-            waiting.stream().filter(other -> !other.done().isDone()).forEach(this::enqueue);
-          };
-      context
-          .loop()
-          .after(
-              created,
-              _ -> retry.run(),
-              failure -> {
-                if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
-                  waiting.forEach(other -> other.done().completeExceptionally(refusal));
-                }
-                retry.run();
-              });
-      wishes.wish(Wish.Kind.CREATE, name, 0, created);
     }
   }
 

@@ -90,7 +90,7 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return onLoop((node, done) -> node.sequencer.status(done::complete));
+    return onLoop((node, done) -> node.statusDesk.status(done::complete));
   }
 
   @Override
@@ -104,7 +104,7 @@ final class NodeService implements Service {
         onLoop((node, _) -> {
           switch (stage) {
             case SLICE -> node.roles.worker.pause(duration.toNanos());
-            case FOLD -> node.roles.tiles.pauseFolding(duration.toNanos());
+            case FOLD -> node.roles.tiles.strain().pauseFolding(duration.toNanos());
           }
         });
   }

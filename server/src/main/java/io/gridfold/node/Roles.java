@@ -1,13 +1,9 @@
 package io.gridfold.node;
 
 import io.gridfold.api.Export;
-import io.gridfold.control.ControlMessage.Heartbeats;
 import io.gridfold.control.Heart;
-import io.gridfold.env.Message;
-import io.gridfold.env.NodeId;
 import io.gridfold.intake.BackfillPace;
 import io.gridfold.intake.IntakeLog;
-import io.gridfold.intake.IntakeMessage;
 import io.gridfold.intake.IntakeReplica;
 import io.gridfold.intake.StreamWriters;
 import io.gridfold.intake.TrafficSampler;
@@ -15,7 +11,6 @@ import io.gridfold.intake.WriteGateway;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Relays;
 import io.gridfold.ledger.Wishes;
-import io.gridfold.merge.MergeMessage;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.SliceServer;
 import io.gridfold.query.QueryGateway;
@@ -25,15 +20,12 @@ import io.gridfold.store.Stores;
 import io.gridfold.tile.CopyServer;
 import io.gridfold.tile.ReadServer;
 import io.gridfold.tile.TileFolders;
-import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.Tiles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/**
- * The roles that handle readings, and the way of each message to its own. Owned by the main loop.
- */
+/** The roles that handle readings. Owned by the main loop. */
 final class Roles {
   final IntakeLog log;
   final Tiles tiles;
@@ -43,12 +35,12 @@ final class Roles {
   final QueryGateway queries;
   final Heart heart;
 
-  private final IntakeReplica intake;
-  private final StreamWriters writers;
-  private final SliceServer slices;
+  final IntakeReplica intake;
+  final StreamWriters writers;
+  final SliceServer slices;
 
-  private final ReadServer reads;
-  private final CopyServer copies;
+  final ReadServer reads;
+  final CopyServer copies;
 
   /**
    * {@code ledgerCaughtUp} says whether this node's Raft log, if it should have one, is current.
@@ -96,27 +88,5 @@ final class Roles {
     var future = new CompletableFuture<Export>();
     queries.export(dataset, boxes, future);
     return future;
-  }
-
-  void receive(NodeId from, Message message) {
-    switch (message) {
-      case TileMessage.Read read -> reads.onRead(from, read);
-      case TileMessage.Results results -> queries.onResults(from, results);
-      case MergeMessage.Slices pushed -> tiles.onSlices(from, pushed);
-      case IntakeMessage.Append append -> writers.onAppend(from, append);
-      case IntakeMessage.Appended appended -> writes.onAppended(from, appended);
-      case IntakeMessage.StoreChunk store -> intake.onStore(from, store);
-      case IntakeMessage.ChunkStored stored -> writers.onStored(from, stored);
-      case IntakeMessage.FetchChunks fetch -> intake.onFetch(from, fetch);
-      case MergeMessage.Pull pull -> slices.onPull(from, pull);
-      case TileMessage.EndRead end -> reads.onEnd(from, end.read());
-      case TileMessage.KeepRead keep -> reads.onKeep(from, keep.read());
-      case TileMessage.NextPage ask -> reads.onNextPage(from, ask);
-      case TileMessage.AskCopy ask -> copies.onAskCopy(from, ask);
-      case TileMessage.AskBytes ask -> copies.onAskBytes(from, ask);
-      case Heartbeats beats -> heart.onLeafBeats(beats.beats());
-      default ->
-          throw new IllegalStateException("no role takes " + message.getClass().getSimpleName());
-    }
   }
 }

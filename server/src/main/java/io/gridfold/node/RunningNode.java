@@ -1,24 +1,18 @@
 package io.gridfold.node;
 
 import io.gridfold.consensus.Consensus;
-import io.gridfold.consensus.ConsensusMessage;
-import io.gridfold.control.ControlMessage;
 import io.gridfold.control.Sequencer;
+import io.gridfold.control.StatusDesk;
 import io.gridfold.env.Env;
-import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
-import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMachine;
-import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Relays;
-import io.gridfold.peer.PeerMessage;
 import io.gridfold.peer.Peers;
-import io.gridfold.peer.Reply;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileFolders;
 import java.util.List;
@@ -35,9 +29,11 @@ import org.slf4j.LoggerFactory;
 final class RunningNode {
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
-  final Context context;
   final Roles roles;
-  final Sequencer sequencer;
+  final StatusDesk statusDesk;
+
+  private final Context context;
+  private final Sequencer sequencer;
 
   private final NodeConfig config;
   private final LedgerMachine machine;
@@ -74,6 +70,7 @@ final class RunningNode {
                 config.absent()),
             machine);
     sequencer = new Sequencer(context, consensus);
+    statusDesk = new StatusDesk(context, sequencer);
     roles =
         new Roles(
             context,
@@ -88,26 +85,34 @@ final class RunningNode {
   }
 
   void start() {
-    Env env = context.env();
-    env.network().listen(this::receive);
+    context.env().network().listen(new Router(context, consensus, sequencer, statusDesk, roles));
     context.freshness().start();
     context.feed().start();
-    roles.log.load(() ->
-        env.loop()
-            .offload(
-                env.io(),
-                () -> TileFolders.list(env.disk()),
-                found -> {
-                  folders = found;
-                  env.loop()
-                      .<@Nullable Identity>offload(
-                          env.io(),
-                          () -> Identity.read(env.disk()),
-                          identity -> {
-                            registrar = new Registrar(context, config, identity);
-                            registrar.wake();
-                          });
-                }));
+    roles.log.load(this::listFolders);
+  }
+
+  private void listFolders() {
+    Env env = context.env();
+    env.loop()
+        .offload(
+            env.io(),
+            () -> TileFolders.list(env.disk()),
+            found -> {
+              folders = found;
+              register();
+            });
+  }
+
+  private void register() {
+    Env env = context.env();
+    env.loop()
+        .<@Nullable Identity>offload(
+            env.io(),
+            () -> Identity.read(env.disk()),
+            identity -> {
+              registrar = new Registrar(context, config, identity);
+              registrar.wake();
+            });
   }
 
   boolean isReady() {
@@ -131,39 +136,6 @@ final class RunningNode {
     }
     if (registrar != null) {
       registrar.wake();
-    }
-  }
-
-  private void receive(NodeId from, Message message) {
-    context.peers().heard(from);
-
-    boolean amongMembers = context.view().isRegistered() && context.map().node(from) != null;
-    switch (message) {
-      case ConsensusMessage raft -> consensus.receive(from, raft);
-      case LedgerMessage.AskCut ask -> {
-        if (amongMembers) {
-          context.freshness().onAsk(from, ask);
-        }
-      }
-      case LedgerMessage.TellCut tell -> context.freshness().onTell(from, tell);
-      case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
-      case LedgerMessage.Follow follow -> context.feed().onFollow(from, follow);
-      case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
-      case PeerMessage peer -> context.peers().receive(from, peer);
-      case Reply reply -> context.peers().receive(reply);
-      case LeaderMessage forLeader -> {
-        if (forLeader instanceof LeaderMessage.Join || context.map().node(from) != null) {
-          sequencer.receive(forLeader);
-        }
-      }
-      case ControlMessage.AskStatus ask -> sequencer.onAskStatus(from, ask);
-      case ControlMessage.Heartbeats beats when !beats.passOn() ->
-          sequencer.onHeartbeats(beats.beats());
-      default -> {
-        if (amongMembers) {
-          roles.receive(from, message);
-        }
-      }
     }
   }
 }

@@ -10,6 +10,7 @@ import io.gridfold.store.TileStore;
 import io.gridfold.store.TileVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +26,20 @@ final class Follower {
 
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
 
-  /** What a follower needs from the node's set of tiles. */
-  interface Host {
-    /** False while unsealed rows take too much memory. */
-    boolean mayApply();
-
-    Bundler bundler();
-
-    void onApplied();
-
-    LongConsumer lagTimer();
+  /**
+   * What a follower needs from the node's set of tiles.
+   *
+   * @param hasRoom false while unsealed rows take too much memory
+   */
+  record Host(BooleanSupplier hasRoom, Bundler bundler, Runnable progress, LongConsumer lagTimer) {
+    void onApplied() {
+      progress.run();
+    }
   }
 
   private record Applied(Backlog.Step step, int rows, TileVersion version) {}
+
+  private record Result(List<Applied> applied, @Nullable DamagedFileException damage) {}
 
   final TileStore store;
   final Backlog backlog = new Backlog();
@@ -168,7 +170,7 @@ final class Follower {
   }
 
   void apply() {
-    if (applying != null || onStopped != null || !host.mayApply()) {
+    if (applying != null || onStopped != null || !host.hasRoom.getAsBoolean()) {
       return;
     }
     List<Backlog.Step> steps = backlog.takeWhole(context.tuning().pageBytes() / 4);
@@ -212,8 +214,6 @@ final class Follower {
       return new Result(List.of(), damage);
     }
   }
-
-  private record Result(List<Applied> applied, @Nullable DamagedFileException damage) {}
 
   private void onWritten(Result result) {
     applying = null;

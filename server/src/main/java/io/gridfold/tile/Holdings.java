@@ -57,7 +57,8 @@ public record Holdings(
         lagNanos = Math.max(lagNanos, follower == null ? 0 : follower.mergeLagNanos());
       }
     }
-    return new Holdings(durableThrough, lacking, behind, caughtUp, tiles.wantsRelief(), lagNanos);
+    return new Holdings(
+        durableThrough, lacking, behind, caughtUp, tiles.strain().wantsRelief(), lagNanos);
   }
 
   public static List<Load> loads(Tiles tiles) {

@@ -75,7 +75,7 @@ public final class ReadServer {
     if (!queue.isInUse()) {
       return BackfillPace.Queries.NONE;
     }
-    return queue.isCrowded() || tiles.isLagging()
+    return queue.isCrowded() || tiles.strain().isLagging()
         ? BackfillPace.Queries.CROWDED
         : BackfillPace.Queries.EASY;
   }

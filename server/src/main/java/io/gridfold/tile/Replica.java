@@ -1,7 +1,9 @@
 package io.gridfold.tile;
 
+import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,14 @@ final class Replica {
     this.tile = tile;
     this.kept = tile.box();
     this.retryAtNanos = nowNanos;
+  }
+
+  /** A folder that the map does not give this node, as a replica that is already retired. */
+  static Replica stray(TileFolders.Found found) {
+    var shape = new Shape(found.tile(), found.dataset(), 0, Box.ALL);
+    var stray = new Replica(new Tile(shape, Tile.Stage.PLANNED, 0, 0, List.of(), List.of()), 0);
+    stray.retired = true;
+    return stray;
   }
 
   int id() {

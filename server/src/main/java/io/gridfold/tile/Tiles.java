@@ -1,22 +1,18 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.Meters;
-import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
-import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
-import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.merge.MergeWorker;
-import io.gridfold.merge.Slice;
 import io.gridfold.reading.Box;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -25,14 +21,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The replicas that the map gives this node. It hands each the cuts that touch it and the slices
- * that arrive, and lets go of those that are moved away, damaged or left behind by a trim. Owned by
- * the main loop, and started only once the node is registered.
+ * The replicas that the map gives this node. It hands each the cuts that touch it, and lets go of
+ * those that are moved away, damaged or left behind by a trim. Owned by the main loop, and started
+ * only once the node is registered.
  */
 public final class Tiles {
   private static final Logger LOG = LoggerFactory.getLogger(Tiles.class);
-  private static final long STRAINED_NANOS = 500 * Tuning.MILLIS;
-  private static final long LAGGING_NANOS = 600 * Tuning.MILLIS;
   private static final long TICK_NANOS = 100 * Tuning.MILLIS;
 
   private final Context context;
@@ -43,49 +37,34 @@ public final class Tiles {
   private final Acquirer acquirer;
   private final Follower.Host host;
   private final LongConsumer damageCounter;
-  private final Stores stores;
-  private boolean lagging;
-  private boolean strained;
-  private boolean foldingPaused;
+  private final SliceInbox inbox;
+  private final Strain strain;
   private long seenCut;
   private long seenMapCut;
-  private long heldSliceBytes;
 
   public Tiles(Context context, Stores stores, MergeWorker worker, RowSource rowSource) {
     this.context = context;
-    this.stores = stores;
+
     puller = new Puller(context, this, worker);
     checkpointer = new Checkpointer(context, this);
     acquirer = new Acquirer(context, this, stores, rowSource);
-    Meters meters = context.env().meters();
+    inbox = new SliceInbox(context, this, puller);
+    strain = new Strain(context, stores);
     damageCounter =
-        meters.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
+        context.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
     LongConsumer lagTimer =
-        meters.timer("gridfold_merge_lag_seconds", "Time from a cut until its rows are in cells.");
-    var bundler = new Bundler(context.env());
+        context.timer("gridfold_merge_lag_seconds", "Time from a cut until its rows are in cells.");
     host =
-        new Follower.Host() {
-          @Override
-          public Bundler bundler() {
-            return bundler;
-          }
+        new Follower.Host(
+            checkpointer::hasRoom, new Bundler(context.env()), this::onApplied, lagTimer);
+  }
 
-          @Override
-          public boolean mayApply() {
-            return checkpointer.hasRoom();
-          }
+  public SliceInbox inbox() {
+    return inbox;
+  }
 
-          @Override
-          public void onApplied() {
-            puller.wake();
-            progressListeners.forEach(Runnable::run);
-          }
-
-          @Override
-          public LongConsumer lagTimer() {
-            return lagTimer;
-          }
-        };
+  public Strain strain() {
+    return strain;
   }
 
   /** Takes the folders that were on the disk at the start. */
@@ -93,17 +72,7 @@ public final class Tiles {
     for (TileFolders.Found found : folders) {
       if (!isMine(context.map().tile(found.tile()))) {
         // Done as a replica, so that nothing else uses the folder until it is gone.
-        var stray =
-            new Replica(
-                new Tile(
-                    new Shape(found.tile(), found.dataset(), 0, Box.ALL),
-                    Tile.Stage.PLANNED,
-                    0,
-                    0,
-                    List.of(),
-                    List.of()),
-                0);
-        stray.retired = true;
+        var stray = Replica.stray(found);
         replicas.put(found.tile(), stray);
         settle(stray);
       }
@@ -139,61 +108,9 @@ public final class Tiles {
     }
   }
 
-  public void onSlices(NodeId from, Slices message) {
-    boolean pushed = message.mapCut() > 0;
-    if (pushed && heldSliceBytes > context.tuning().memoryBytes() / 16) {
-      return;
-    }
-    context
-        .feed()
-        .await(
-            message.mapCut(),
-            from,
-            () -> {
-              for (Slice slice : message.slices()) {
-                if (follower(slice.tile()) instanceof Follower follower) {
-                  boolean committed =
-                      slice.chunk().index()
-                          < context.cuts().progress(slice.chunk().stream()).length();
-                  follower.backlog.offer(slice, committed, context.nowNanos());
-                  if (pushed) {
-                    puller.onPushed(slice.chunk().stream());
-                  }
-                  heldSliceBytes += slice.bytes();
-                }
-              }
-              for (Slice slice : message.slices()) {
-                if (follower(slice.tile()) instanceof Follower follower) {
-                  follower.apply();
-                }
-              }
-            });
-  }
-
   /** Whether this node holds the tile and would answer for a fresh cut at once. */
   public boolean isCurrent(int tile) {
     return follower(tile) instanceof Follower follower && follower.isCurrent();
-  }
-
-  /** Whether merging has begun to fall behind, which comes well before {@link #wantsRelief}. */
-  boolean isLagging() {
-    return lagging;
-  }
-
-  /** Whether merging on this node cannot keep up. A drill's backlog does not count. */
-  boolean wantsRelief() {
-    return strained && !foldingPaused;
-  }
-
-  /** For drills: new rows stay in the tails for a while. */
-  public void pauseFolding(long nanos) {
-    setFoldingPaused(true);
-    context.loop().schedule(nanos, () -> setFoldingPaused(false));
-  }
-
-  private void setFoldingPaused(boolean paused) {
-    foldingPaused = paused;
-    stores.pauseFolding(paused);
   }
 
   void onProgress(Runnable listener) {
@@ -321,20 +238,20 @@ public final class Tiles {
     }
   }
 
+  private void onApplied() {
+    puller.wake();
+    progressListeners.forEach(Runnable::run);
+  }
+
   private void tick() {
-    heldSliceBytes = 0;
     checkpointer.tick();
-    strained = checkpointer.isBehind();
-    lagging = strained;
-    for (Replica replica : replicas.values()) {
-      if (replica.follower != null) {
-        replica.follower.tick();
-        strained |=
-            replica.follower.hasCaughtUp() && replica.follower.behindNanos() > STRAINED_NANOS;
-        lagging |=
-            replica.follower.hasCaughtUp() && replica.follower.mergeLagNanos() > LAGGING_NANOS;
-        heldSliceBytes += replica.follower.backlog.heldBytes();
-      }
-    }
+    List<Follower> followers =
+        replicas.values().stream()
+            .map(replica -> replica.follower)
+            .filter(Objects::nonNull)
+            .toList();
+    followers.forEach(Follower::tick);
+    strain.review(checkpointer.isBehind(), followers);
+    inbox.recount(followers);
   }
 }

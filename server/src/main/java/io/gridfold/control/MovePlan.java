@@ -1,0 +1,65 @@
+package io.gridfold.control;
+
+import static io.gridfold.control.NodeLists.with;
+
+import io.gridfold.control.Placement.Measure;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Tile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over the tiles: the copies that it starts, and the load that they will bring. */
+final class MovePlan {
+  /** Below this many cores, a tile is placed by its size. */
+  private static final double WARM_CORES = Placement.CORES_PER_TILE / 5;
+
+  private static final int INCOMING_PER_NODE = 6;
+
+  final Draft draft;
+  final Placement placement;
+  final int copies;
+  final int bestSpread;
+  private final Map<NodeId, Integer> incoming = new HashMap<>();
+
+  MovePlan(Draft draft, Placement placement) {
+    this.draft = draft;
+    this.placement = placement;
+    copies = Placement.copies(draft.map);
+    bestSpread =
+        placement.spread(
+            draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList());
+    draft
+        .map
+        .tiles()
+        .forEach(tile -> tile.incoming().forEach(node -> incoming.merge(node, 1, Integer::sum)));
+  }
+
+  Measure measure(Tile tile) {
+    return placement.heat(tile) > WARM_CORES ? Measure.HEAT : Measure.ROWS;
+  }
+
+  /** The best node to stand beside these replicas of the tile, if it can take a copy now. */
+  @Nullable NodeId candidate(Tile tile, List<NodeId> beside) {
+    NodeId node =
+        placement.next(
+            beside,
+            other ->
+                !tile.replicas().contains(other)
+                    && incoming.getOrDefault(other, 0) < INCOMING_PER_NODE,
+            measure(tile));
+    return node == null
+            || placement.spread(with(beside, node))
+                < Math.min(bestSpread / 10, placement.machines(beside) + 1) * 10
+        ? null
+        : node;
+  }
+
+  void addIncoming(Tile tile, NodeId node) {
+    draft.place(tile, tile.replicas(), List.of(node));
+    incoming.merge(node, 1, Integer::sum);
+    placement.addTile(node, placement.heat(tile), placement.rows(tile));
+  }
+}

@@ -1,0 +1,68 @@
+package io.gridfold.control;
+
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.Context;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The chunks that streams' writers have reported, and no cut has taken yet. Owned by the main loop.
+ */
+final class PendingReports {
+  private final Context context;
+  private final Map<Integer, TreeMap<Long, ChunkRef>> reported = new TreeMap<>();
+
+  PendingReports(Context context) {
+    this.context = context;
+  }
+
+  void add(ChunkRef chunk) {
+    reported
+        .computeIfAbsent(chunk.key().stream(), _ -> new TreeMap<>())
+        .put(chunk.key().index(), chunk);
+  }
+
+  boolean isEmpty() {
+    return reported.isEmpty();
+  }
+
+  void clear() {
+    reported.clear();
+  }
+
+  /**
+   * The reported chunks that come next in open streams, from each stream in turn. A tile applies a
+   * cut all at once, so a cut's size is bounded.
+   */
+  List<ChunkRef> nextChunks() {
+    reported
+        .entrySet()
+        .removeIf(entry -> {
+          entry.getValue().headMap(context.cuts().progress(entry.getKey()).length()).clear();
+          return entry.getValue().isEmpty() || !context.map().isOpen(entry.getKey());
+        });
+    var next = new ArrayList<ChunkKey>();
+    reported
+        .keySet()
+        .forEach(
+            stream -> next.add(new ChunkKey(stream, context.cuts().progress(stream).length())));
+    Collections.rotate(next, (int) (context.view().cut() % Math.max(1, next.size())));
+    var chunks = new ArrayList<ChunkRef>();
+    long room = Math.ceilDiv(next.size(), Placement.COPIES) * 8L * context.tuning().pageBytes();
+    for (int i = 0; i < next.size() && room > 0; i++) {
+      ChunkKey key = next.get(i);
+      if (Objects.requireNonNull(reported.get(key.stream())).get(key.index())
+          instanceof ChunkRef chunk) {
+        chunks.add(chunk);
+        room -= chunk.bytes();
+        next.add(new ChunkKey(key.stream(), key.index() + 1));
+      }
+    }
+    return chunks;
+  }
+}

@@ -1,0 +1,51 @@
+package io.gridfold.control;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.control.ControlMessage.AskStatus;
+import io.gridfold.control.ControlMessage.TellStatus;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.peer.Peers;
+import java.util.function.Consumer;
+
+/**
+ * Asks the leader for the cluster's status, and as the leader, answers. Called on the main loop.
+ */
+public final class StatusDesk {
+  private final Context context;
+  private final Sequencer sequencer;
+
+  public StatusDesk(Context context, Sequencer sequencer) {
+    this.context = context;
+    this.sequencer = sequencer;
+  }
+
+  /** Gives the leader's account of the cluster, or failing that, this node's map alone. */
+  public void status(Consumer<ClusterStatus> then) {
+    NodeId leader = context.view().leader();
+    context
+        .peers()
+        .call(
+            leader == null ? context.self() : leader,
+            AskStatus::new,
+            TellStatus.class,
+            Tuning.SECONDS,
+            Peers.GiveUp.AT_TIMEOUT,
+            reply ->
+                then.accept(
+                    reply != null
+                        ? reply.status()
+                        : builder(new LastHeartbeats(context)).build(context.self(), false)));
+  }
+
+  public void onAsk(NodeId from, AskStatus ask) {
+    if (sequencer.controller() instanceof Controller leading) {
+      context.send(from, new TellStatus(ask.call(), builder(leading.heartbeats).build(from, true)));
+    }
+  }
+
+  private StatusBuilder builder(LastHeartbeats heartbeats) {
+    return new StatusBuilder(context, heartbeats, sequencer.voters());
+  }
+}

@@ -1,0 +1,53 @@
+package io.gridfold.intake;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Refusal.Reason;
+import io.gridfold.env.Loop;
+import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.ledger.Wishes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Holds the writes to a dataset that does not exist, while it is created. Owned by the main loop.
+ */
+final class DatasetCreator {
+  private final Loop loop;
+  private final Wishes wishes;
+  private final Consumer<Write> tryAgain;
+  private final Map<String, List<Write>> awaitingDataset = new HashMap<>();
+
+  DatasetCreator(Loop loop, Wishes wishes, Consumer<Write> tryAgain) {
+    this.loop = loop;
+    this.wishes = wishes;
+    this.tryAgain = tryAgain;
+  }
+
+  void createFor(Write write) {
+    String name = write.dataset();
+    List<Write> waiting = awaitingDataset.computeIfAbsent(name, _ -> new ArrayList<>());
+    waiting.add(write);
+    if (waiting.size() == 1) {
+      var created = new CompletableFuture<Long>();
+      Runnable retry =
+          () -> {
+            awaitingDataset.remove(name);
+            waiting.stream().filter(other -> !other.done().isDone()).forEach(tryAgain);
+          };
+      loop.after(
+          created,
+          _ -> retry.run(),
+          failure -> {
+            if (failure instanceof Refusal refusal && refusal.reason() == Reason.INVALID) {
+              waiting.forEach(other -> other.done().completeExceptionally(refusal));
+            }
+            retry.run();
+          });
+      wishes.wish(Wish.Kind.CREATE, name, 0, created);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.gridfold.node;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.control.ControlMessage;
+import io.gridfold.control.Sequencer;
+import io.gridfold.control.StatusDesk;
+import io.gridfold.env.Message;
+import io.gridfold.env.Network;
+import io.gridfold.env.NodeId;
+import io.gridfold.intake.IntakeMessage;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.ledger.LedgerMessage;
+import io.gridfold.merge.MergeMessage;
+import io.gridfold.peer.PeerMessage;
+import io.gridfold.peer.Reply;
+import io.gridfold.tile.TileMessage;
+
+/** The way of each message to the role that takes it. Called on the main loop. */
+record Router(
+    Context context, Consensus consensus, Sequencer sequencer, StatusDesk statusDesk, Roles roles)
+    implements Network.Receiver {
+  @Override
+  public void receive(NodeId from, Message message) {
+    context.peers().heard(from);
+
+    boolean amongMembers = context.view().isRegistered() && context.map().node(from) != null;
+    switch (message) {
+      case ConsensusMessage raft -> consensus.receive(from, raft);
+      case LedgerMessage.AskCut ask -> {
+        if (amongMembers) {
+          context.freshness().onAsk(from, ask);
+        }
+      }
+      case LedgerMessage.TellCut tell -> context.freshness().onTell(from, tell);
+      case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
+      case LedgerMessage.Follow follow -> context.feed().onFollow(from, follow);
+      case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
+      case PeerMessage peer -> context.peers().receive(from, peer);
+      case Reply reply -> context.peers().receive(reply);
+      case LeaderMessage forLeader -> {
+        if (forLeader instanceof LeaderMessage.Join || context.map().node(from) != null) {
+          sequencer.receive(forLeader);
+        }
+      }
+      case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);
+      case ControlMessage.Heartbeats beats when !beats.passOn() ->
+          sequencer.onHeartbeats(beats.beats());
+      default -> {
+        if (amongMembers) {
+          toRole(from, message);
+        }
+      }
+    }
+  }
+
+  private void toRole(NodeId from, Message message) {
+    switch (message) {
+      case TileMessage.Read read -> roles.reads.onRead(from, read);
+      case TileMessage.Results results -> roles.queries.onResults(from, results);
+      case MergeMessage.Slices pushed -> roles.tiles.inbox().onSlices(from, pushed);
+      case IntakeMessage.Append append -> roles.writers.onAppend(from, append);
+      case IntakeMessage.Appended appended -> roles.writes.onAppended(from, appended);
+      case IntakeMessage.StoreChunk store -> roles.intake.onStore(from, store);
+      case IntakeMessage.ChunkStored stored -> roles.writers.onStored(from, stored);
+      case IntakeMessage.FetchChunks fetch -> roles.intake.onFetch(from, fetch);
+      case MergeMessage.Pull pull -> roles.slices.onPull(from, pull);
+      case TileMessage.EndRead end -> roles.reads.onEnd(from, end.read());
+      case TileMessage.KeepRead keep -> roles.reads.onKeep(from, keep.read());
+      case TileMessage.NextPage ask -> roles.reads.onNextPage(from, ask);
+      case TileMessage.AskCopy ask -> roles.copies.onAskCopy(from, ask);
+      case TileMessage.AskBytes ask -> roles.copies.onAskBytes(from, ask);
+      case ControlMessage.Heartbeats beats -> roles.heart.onLeafBeats(beats.beats());
+      default ->
+          throw new IllegalStateException("no role takes " + message.getClass().getSimpleName());
+    }
+  }
+}

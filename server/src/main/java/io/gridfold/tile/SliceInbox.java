@@ -1,0 +1,56 @@
+package io.gridfold.tile;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.merge.MergeMessage.Slices;
+import io.gridfold.merge.Slice;
+import java.util.List;
+
+/**
+ * Hands the slices that arrive to their followers, and drops pushed ones while too many are held.
+ * Owned by the main loop.
+ */
+public final class SliceInbox {
+  private final Context context;
+  private final Tiles tiles;
+  private final Puller puller;
+
+  /** An upper bound, made exact at each {@link #recount}. */
+  private long heldBytes;
+
+  SliceInbox(Context context, Tiles tiles, Puller puller) {
+    this.context = context;
+    this.tiles = tiles;
+    this.puller = puller;
+  }
+
+  public void onSlices(NodeId from, Slices message) {
+    boolean pushed = message.mapCut() > 0;
+    if (!pushed || heldBytes <= context.tuning().memoryBytes() / 16) {
+      context.feed().await(message.mapCut(), from, () -> deliver(message.slices(), pushed));
+    }
+  }
+
+  void recount(List<Follower> followers) {
+    heldBytes = followers.stream().mapToLong(follower -> follower.backlog.heldBytes()).sum();
+  }
+
+  private void deliver(List<Slice> slices, boolean pushed) {
+    for (Slice slice : slices) {
+      if (tiles.follower(slice.tile()) instanceof Follower follower) {
+        int stream = slice.chunk().stream();
+        boolean committed = slice.chunk().index() < context.cuts().progress(stream).length();
+        follower.backlog.offer(slice, committed, context.nowNanos());
+        if (pushed) {
+          puller.onPushed(stream);
+        }
+        heldBytes += slice.bytes();
+      }
+    }
+    for (Slice slice : slices) {
+      if (tiles.follower(slice.tile()) instanceof Follower follower) {
+        follower.apply();
+      }
+    }
+  }
+}
