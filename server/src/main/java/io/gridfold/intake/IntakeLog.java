@@ -104,10 +104,16 @@ public final class IntakeLog {
       if (recent.put(key, chunk) == null) {
         recentBytes += chunk.bytes();
       }
-      while (recentBytes > memoryLimit && recent.size() > 1) {
-        recentBytes -= recent.pollFirstEntry().getValue().bytes();
-      }
+      forgetSynced();
       write();
+    }
+  }
+
+  /** Chunks that stay long are copied by the collector, while the page cache has them anyway. */
+  private void forgetSynced() {
+    while (recentBytes > 2L * context.tuning().pageBytes()
+        && !syncing.containsKey(recent.firstEntry().getKey())) {
+      recentBytes -= recent.pollFirstEntry().getValue().bytes();
     }
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Follower {
   /** A tail that fills more slowly than this is folded as it is. */
-  private static final long FOLD_NANOS = 250 * Tuning.MILLIS;
+  private static final long FOLD_NANOS = 180 * Tuning.MILLIS;
 
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
 
@@ -160,13 +160,17 @@ final class Follower {
     versions.expire(now);
     rearrange();
     if (mergeLag.nanos(now) > 0) {
-      mergeLag.settle(store.size().unfoldedRows(), now);
+      checkTail(now);
     }
+    apply();
+  }
+
+  private void checkTail(long now) {
+    mergeLag.settle(store.size().unfoldedRows(), now);
     if (mergeLag.nanos(now) > FOLD_NANOS && now - foldAskedAtNanos > FOLD_NANOS) {
       foldAskedAtNanos = now;
       store.foldTail();
     }
-    apply();
   }
 
   void apply() {
@@ -231,7 +235,7 @@ final class Follower {
       versions.add(done.step.cut(), done.version, now);
       mergeLag.onApplied(done.step.seenAtNanos(), done.rows, caughtUp);
     }
-    mergeLag.settle(store.size().unfoldedRows(), now);
+    checkTail(now);
     apply();
     host.onApplied();
   }
