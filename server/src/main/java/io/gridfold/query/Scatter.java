@@ -55,6 +55,7 @@ final class Scatter {
   private final Set<NodeId> nodes = new LinkedHashSet<>();
   private int unanswered;
   private boolean stuck;
+  private boolean overloaded;
   private boolean hedged;
 
   Scatter(Context context, ReplicaChooser chooser, Question question, long cut) {
@@ -86,16 +87,10 @@ final class Scatter {
           question.onShare(pending.share, from, result.totals());
         }
         case OUTDATED -> stuck = true;
-        case OVERLOADED ->
-            question
-                .future()
-                .completeExceptionally(
-                    new Refusal(
-                        Refusal.Reason.OVERLOADED,
-                        "node " + from + " has more queries than it can answer"));
-        case ABSENT, BEHIND -> {
+        case ABSENT, BEHIND, OVERLOADED -> {
           chooser.avoid(from, pending.share.tile());
-          if (result.outcome() == TileMessage.Outcome.ABSENT) {
+          overloaded |= result.outcome() == TileMessage.Outcome.OVERLOADED;
+          if (result.outcome() != TileMessage.Outcome.BEHIND) {
             pending.absent.add(from);
           }
           if (from.equals(pending.asked.getLast()) || pending.absent.containsAll(pending.asked)) {
@@ -105,6 +100,14 @@ final class Scatter {
       }
     }
     askAgain(again);
+    if (stuck && overloaded) {
+      question
+          .future()
+          .completeExceptionally(
+              new Refusal(
+                  Refusal.Reason.OVERLOADED,
+                  "the replicas of a tile have more queries than they can answer"));
+    }
   }
 
   /** Probes the replicas that are late, and passes over those that are silent. */

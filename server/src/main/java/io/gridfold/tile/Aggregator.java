@@ -101,7 +101,11 @@ final class Aggregator {
     public void turnAway() {
       turnedAwayCounter.accept(1);
       cancelled = true;
-      reply(List.of(Result.of(shares.get(next).share(), Outcome.OVERLOADED)));
+      reply(
+          shares.stream()
+              .skip(next)
+              .map(left -> Result.of(left.share(), Outcome.OVERLOADED))
+              .toList());
     }
 
     void runLarge() {
