@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.TestCluster;
 import io.gridfold.runtime.Fatal;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -27,5 +29,31 @@ class HaltIT {
     assertEquals(Fatal.STATUS, node.status(), node.err());
     assertTrue(node.err().contains("the disk failed at " + dir.resolve("ledger")), node.err());
     assertTrue(node.err().contains("Check or replace its disk"), node.err());
+  }
+
+  /** A query meets the short file through its mapping, or the scrubber finds it first. */
+  @Test
+  void aFileThatIsCutShortUnderARunningNodeGivesNoWrongAnswer(@TempDir Path dir) throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, "--set", "checkpoint=1s")) {
+      var readings = new Readings();
+      cluster.write(0, "speed", readings.next(20_000));
+      Path tiles = Path.of(cluster.node(0).dir(), "tiles");
+      Gridfold.await(
+          "a checkpoint", () -> cluster.json(0, "/v1/status").get("buffer_bytes").asLong() == 0);
+      try (var files = Files.find(tiles, 2, (file, _) -> file.toString().endsWith(".segment"))) {
+        for (Path segment : files.toList()) {
+          Files.write(segment, new byte[0]);
+        }
+      }
+      try {
+        readings.assertAllIn(cluster.totals(0, "speed"));
+      } catch (IOException stopped) {
+        cluster.process(0).onExit().join();
+        String log = Files.readString(cluster.log(0));
+        assertTrue(log.contains("One of its files was cut short"), log);
+        cluster.restart(0);
+      }
+      readings.assertAllIn(cluster.totals(0, "speed"));
+    }
   }
 }
