@@ -36,14 +36,14 @@ final class Trimmer implements Policy {
         draft.map.tiles().stream()
             .filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim)
             .toList();
-    long limitBytes = context.bufferLimitBytes();
-    draft.pressure = pressure(touched, limitBytes);
     List<CutLog.Cut> retained = context.cuts().after(draft.trim);
+    double fill = fill(retained.size());
+    draft.pressure = pressure(touched, fill);
     if (retained.isEmpty()
         || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
       return;
     }
-    boolean patient = context.cuts().bufferBytes() < limitBytes / 2;
+    boolean patient = fill < 0.5;
     long through = retained.getLast().number();
     for (Tile tile : touched) {
       through = Math.min(through, safeThrough(tile, patient));
@@ -53,6 +53,17 @@ final class Trimmer implements Policy {
       trimmedAtNanos = context.nowNanos();
       trimsCounter.accept(1);
     }
+  }
+
+  /**
+   * The share of the buffer that is in use. Tiny writes take little of its disk, but each cut stays
+   * in every node's heap and in the ledger's snapshots.
+   */
+  private double fill(int retainedCuts) {
+    int mostCuts = Math.clamp(context.tuning().memoryBytes() / 4_096, 1_024, 100_000);
+    return Math.max(
+        (double) context.cuts().bufferBytes() / context.bufferLimitBytes(),
+        (double) retainedCuts / mostCuts);
   }
 
   /** Once the buffer is half full, it waits only for the replicas that safety needs. */
@@ -87,8 +98,8 @@ final class Trimmer implements Policy {
         : 0;
   }
 
-  private String pressure(List<Tile> touched, long limitBytes) {
-    if (context.cuts().bufferBytes() > limitBytes) {
+  private String pressure(List<Tile> touched, double fill) {
+    if (fill > 1) {
       return "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs";
     }
     var writtenTo = new TreeSet<NodeId>();

@@ -3,8 +3,9 @@ package io.gridfold.tile;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Things kept for other nodes until they stop asking for them. Owned by the main loop. */
@@ -14,7 +15,7 @@ final class Leases<T> {
   private record Lease<T>(T value, long renewedAtNanos) {}
 
   private final Loop loop;
-  private final Map<Key, Lease<T>> leases = new HashMap<>();
+  private final Map<Key, Lease<T>> leases = new LinkedHashMap<>();
   private final Pacer sweeper;
   private final long lifeNanos;
 
@@ -40,6 +41,11 @@ final class Leases<T> {
 
   void end(NodeId node, long id) {
     leases.remove(new Key(node, id));
+  }
+
+  /** Ends the leases that the test picks. It sees them oldest first. */
+  void endIf(Predicate<T> test) {
+    leases.values().removeIf(lease -> test.test(lease.value));
   }
 
   private void sweep() {

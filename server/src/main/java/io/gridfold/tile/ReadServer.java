@@ -49,7 +49,7 @@ public final class ReadServer {
   public ReadServer(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
-    scans = new Scans(context);
+    scans = new Scans(context, tiles);
     aggregator = new Aggregator(context, tiles);
     releaser = new Pacer(context.loop(), () -> waiting.size() * 2_000L, this::release);
     sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 2, this::sweep);

@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Rows;
@@ -13,13 +14,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The open scans of this node's replicas, each pinning its version. Owned by the main loop. */
 final class Scans {
+  private static final Logger LOG = LoggerFactory.getLogger(Scans.class);
   private static final int ROW_BYTES = 40;
 
   private static final class Scan {
-    final Pinned pinned;
+    final long openedAtNanos;
+
+    /** The rows that were unsealed then. They stay in the heap for as long as this pins them. */
+    final long memoryBytes;
+
+    /** Null after the last page. */
+    @Nullable Pinned pinned;
 
     /** Used by one heavy task at a time, while {@code reading}. */
     TileVersion.@Nullable Cursor cursor;
@@ -29,22 +39,35 @@ final class Scans {
     long lastCall;
     byte @Nullable [] rows;
 
-    Scan(Pinned pinned) {
+    Scan(Pinned pinned, long openedAtNanos, long memoryBytes) {
       this.pinned = pinned;
+      this.openedAtNanos = openedAtNanos;
+      this.memoryBytes = memoryBytes;
     }
   }
 
   private final Context context;
   private final Leases<Map<Integer, Scan>> reads;
+  private final Tiles tiles;
+  private final Pacer shedder;
 
-  Scans(Context context) {
+  Scans(Context context, Tiles tiles) {
     this.context = context;
+    this.tiles = tiles;
+    shedder = new Pacer(context.loop(), () -> Tuning.SECONDS, this::shed);
     reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS);
   }
 
   void open(NodeId from, long read, List<Pinned> shares) {
     Map<Integer, Scan> scans = reads.put(from, read, new HashMap<>());
-    shares.forEach(pinned -> scans.putIfAbsent(pinned.share().number(), new Scan(pinned)));
+    for (Pinned pinned : shares) {
+      long bytes =
+          tiles.follower(pinned.share().tile()) instanceof Follower follower
+              ? follower.store.size().memoryBytes()
+              : 0;
+      scans.putIfAbsent(pinned.share().number(), new Scan(pinned, context.nowNanos(), bytes));
+    }
+    shedder.later();
   }
 
   void keep(NodeId from, long read) {
@@ -63,7 +86,9 @@ final class Scans {
     } else if (ask.page() == scan.page) {
       scan.lastCall = Math.max(scan.lastCall, ask.call());
       reply(from, scan);
-    } else if (ask.page() == scan.page + 1 && !scan.reading) {
+    } else if (ask.page() == scan.page + 1
+        && !scan.reading
+        && scan.pinned instanceof Pinned pinned) {
       scan.page++;
       scan.lastCall = ask.call();
       scan.reading = true;
@@ -71,13 +96,44 @@ final class Scans {
           .loop()
           .<byte @Nullable []>offload(
               context.env().heavy(),
-              () -> read(scan),
+              () -> read(scan, pinned),
               rows -> {
                 scan.reading = false;
                 scan.rows = rows;
+                if (rows != null && rows.length == 0) {
+                  scan.pinned = null;
+                  scan.cursor = null;
+                }
                 reply(from, scan);
               });
     }
+  }
+
+  /**
+   * Slow reads of different cuts each keep other rows in the heap. The oldest may finish, and so
+   * may those that fit beside it in an eighth of the heap or are small, as a hand-over is.
+   */
+  private void shed() {
+    long[] keptBytes = {0};
+    long heapBytes = context.tuning().memoryBytes();
+    reads.endIf(scans -> {
+      shedder.later();
+      long bytes = scans.values().stream().mapToLong(this::lingeringBytes).sum();
+      long limitBytes = bytes > heapBytes / 32 ? heapBytes / 8 : heapBytes / 4;
+      if (bytes > 0 && keptBytes[0] > 0 && keptBytes[0] + bytes > limitBytes) {
+        LOG.warn(
+            "an export was broken off, because older ones hold the memory for them; run fewer at once, or read them faster");
+        return true;
+      }
+      keptBytes[0] += bytes;
+      return false;
+    });
+  }
+
+  private long lingeringBytes(Scan scan) {
+    return scan.pinned != null && context.nowNanos() - scan.openedAtNanos > Tuning.REQUEST_NANOS
+        ? scan.memoryBytes
+        : 0;
   }
 
   private void reply(NodeId to, Scan scan) {
@@ -90,15 +146,15 @@ final class Scans {
   }
 
   /** The next page, no bytes after the last, or null if a file is damaged. */
-  private byte @Nullable [] read(Scan scan) {
+  private byte @Nullable [] read(Scan scan, Pinned pinned) {
     try {
       if (scan.cursor == null) {
-        scan.cursor = scan.pinned.version().scan(scan.pinned.share().clip());
+        scan.cursor = pinned.version().scan(pinned.share().clip());
       }
       Rows rows = scan.cursor.next(context.tuning().pageBytes() / ROW_BYTES);
       return rows == null ? new byte[0] : RowsCodec.encode(rows);
     } catch (DamagedFileException damage) {
-      context.loop().execute(() -> scan.pinned.onDamage().accept(damage));
+      context.loop().execute(() -> pinned.onDamage().accept(damage));
       return null;
     }
   }

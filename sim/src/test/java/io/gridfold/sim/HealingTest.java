@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Export;
 import io.gridfold.control.ControlMessage;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.sim.check.Reading;
@@ -13,7 +14,9 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What random seeds have found, staged so that it does not depend on what a seed does. */
@@ -84,6 +87,51 @@ class HealingTest {
     world.network().heal();
     world.runFor(2 * SECONDS);
     assertTrue(rig.health().shows(emptied, "up"));
+  }
+
+  @Test
+  void aTrickleOfTinyWritesIsTrimmedWithoutANodeThatIsStillWaitedFor() {
+    Rig rig = Rig.start(world, Settings.tiny().with("giveUpNanos", 3_600 * SECONDS), 3, 3);
+    rig.health().await();
+    Member away = rig.health().inLedger("member").getFirst();
+    Member gateway = rig.health().inLedger("leader").getFirst();
+    rig.cluster().holdDown(away);
+    away.host().crash();
+    world.runFor(2 * SECONDS);
+    long trims = world.meters().count("gridfold_buffer_trims_total");
+    for (int i = 0; i < 1_500; i++) {
+      write(rig, gateway, acknowledged -> assertTrue(acknowledged));
+      world.runFor(SECONDS / 100);
+    }
+    assertTrue(world.meters().count("gridfold_buffer_trims_total") >= trims + 2);
+    rig.cluster().release(away);
+    rig.health().await();
+  }
+
+  @Test
+  void slowExportsThatHoldTooMuchMemoryAreBrokenOffButForTheOldest() {
+    Settings settings =
+        Settings.tiny()
+            .with("memoryBytes", 1L << 19)
+            .with("checkpointNanos", 3_600 * SECONDS)
+            .with("tileMaxRows", 1L << 20)
+            .with("tileRowsPerSecond", 1 << 20);
+    Rig rig = Rig.start(world, settings, 1, 1);
+    rig.health().await();
+    Member node = rig.anyNode();
+    var exports = new ArrayList<CompletableFuture<Export>>();
+    for (int i = 0; i < 40; i++) {
+      for (int row = 0; row < 20; row++) {
+        write(rig, node, Outcome.IGNORE);
+        world.runFor(SECONDS / 50);
+      }
+      exports.add(node.service().orElseThrow().exportAll());
+    }
+    world.runFor(10 * SECONDS);
+    var pages = exports.stream().map(export -> export.getNow(null).next()).toList();
+    world.runFor(SECONDS);
+    assertTrue(pages.getFirst().getNow(null).isPresent());
+    assertTrue(pages.stream().anyMatch(CompletableFuture::isCompletedExceptionally));
   }
 
   private Rig start(int nodes, int machines) {
