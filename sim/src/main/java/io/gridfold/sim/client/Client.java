@@ -1,8 +1,5 @@
 package io.gridfold.sim.client;
 
-import io.gridfold.api.Export;
-import io.gridfold.api.Refusal;
-import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Answer;
 import io.gridfold.reading.Box;
@@ -12,23 +9,14 @@ import io.gridfold.sim.check.AggregateSeen;
 import io.gridfold.sim.check.Attempt;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Dataset;
-import io.gridfold.sim.check.ExportSeen;
 import io.gridfold.sim.check.History;
-import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.check.Markers;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.ToLongFunction;
 
 /**
  * Sends each kind of request, and records it and its reply in the history. A request's listener
@@ -70,7 +58,7 @@ public final class Client {
     if (node.service().isEmpty()) {
       attempt.refuse();
     }
-    new Request("write", batch, node, outcome)
+    request("write", batch, node, outcome)
         .send(
             service -> service.write(batch.dataset().name(), batch.rows()),
             cut -> cut,
@@ -94,7 +82,7 @@ public final class Client {
     if (witness) {
       asked.add(Markers.witness(dataset.batchCount() + WITNESS_MARGIN));
     }
-    var request = new Request("aggregate", dataset, node, outcome);
+    var request = request("aggregate", dataset, node, outcome);
     request.send(
         service -> service.aggregate(dataset.name(), asked),
         Answer::cut,
@@ -121,7 +109,7 @@ public final class Client {
   }
 
   public void export(Member node, Dataset dataset, List<Box> boxes, Outcome outcome) {
-    var request = new Request("export", dataset, node, outcome);
+    var request = request("export", dataset, node, outcome);
     request.send(
         service -> service.export(dataset.name(), boxes),
         export -> export.catalog().cut(),
@@ -130,7 +118,7 @@ public final class Client {
   }
 
   public void exportAll(Member node, Outcome outcome) {
-    var request = new Request("export", "all", node, outcome);
+    var request = request("export", "all", node, outcome);
     request.send(
         Service::exportAll,
         export -> export.catalog().cut(),
@@ -139,7 +127,7 @@ public final class Client {
   }
 
   public void listDatasets(Member node) {
-    var request = new Request("list", "datasets", node, Outcome.IGNORE);
+    var request = request("list", "datasets", node, Outcome.IGNORE);
     request.send(
         Service::datasets,
         Service.Catalog::cut,
@@ -149,7 +137,7 @@ public final class Client {
 
   public void setRetention(Member node, Dataset dataset, long retentionMillis) {
     dataset.retain(retentionMillis);
-    var request = new Request("retain", dataset + " " + retentionMillis, node, Outcome.IGNORE);
+    var request = request("retain", dataset + " " + retentionMillis, node, Outcome.IGNORE);
     request.change(
         service -> service.setRetention(dataset.name(), retentionMillis),
         _ -> {},
@@ -159,120 +147,17 @@ public final class Client {
   public void delete(Member node, Dataset dataset) {
     if (node.service().isPresent()) {
       Attempt attempt = dataset.delete(history.highestCut());
-      new Request("delete", dataset, node, Outcome.IGNORE)
+      request("delete", dataset, node, Outcome.IGNORE)
           .change(service -> service.delete(dataset.name()), attempt::acknowledge, attempt::refuse);
     }
   }
 
   public void drain(Member node, Member target, Outcome outcome) {
-    new Request("drain", target, node, outcome)
+    request("drain", target, node, outcome)
         .change(service -> service.drain(target.name()), _ -> outcome.ended(true), () -> {});
   }
 
-  private final class Request {
-    private final String kind;
-    private final String name;
-    private final Member node;
-    private final Outcome outcome;
-    private final long floorCut = history.highestCut();
-    private final long process;
-
-    Request(String kind, Object subject, Member node, Outcome outcome) {
-      this.kind = kind;
-      this.node = node;
-      this.outcome = outcome;
-      name = calls.name(kind + " " + subject, node);
-      process = node.host().starts();
-    }
-
-    void change(
-        Function<Service, CompletableFuture<Long>> call, LongConsumer onCut, Runnable onDenied) {
-      send(call, cut -> cut, onCut::accept, onDenied);
-    }
-
-    /** A denial is a refusal that says that nothing happened, or that there is no such thing. */
-    <T> void send(
-        Function<Service, CompletableFuture<T>> call,
-        ToLongFunction<T> cutOf,
-        Consumer<T> onAnswer,
-        Runnable onDenied) {
-      calls.make(
-          name,
-          node,
-          true,
-          call,
-          answer -> {
-            long cut = cutOf.applyAsLong(answer);
-            world.trace(() -> "ANSWERED " + name + " at cut " + cut);
-            count("answered");
-            history.seeCut(name, floorCut, cut);
-            onAnswer.accept(answer);
-          },
-          refusal -> {
-            boolean stores = kind.equals("write") || kind.equals("delete");
-            if (stores
-                ? refusal.reason() != Reason.UNAVAILABLE
-                : refusal.reason() == Reason.NOT_FOUND) {
-              onDenied.run();
-            }
-            fail(refusal);
-          });
-    }
-
-    private void fail(Refusal refusal) {
-      count(refusal.reason().name());
-      outcome.ended(false);
-    }
-
-    private void count(String result) {
-      world.meters().counter("client " + kind + " " + result, "").accept(1);
-    }
-
-    void seeMissing(Dataset dataset) {
-      history.seeMissing(name, dataset, floorCut, Long.MAX_VALUE);
-    }
-
-    void seeCatalog(Service.Catalog catalog, Collection<Dataset> datasets) {
-      datasets.forEach(each -> history.seeCatalog(name, catalog, each, world.latestClockMillis()));
-    }
-
-    void read(Export export, Collection<Dataset> datasets, List<Box> boxes) {
-      seeCatalog(export.catalog(), datasets);
-      var seen = new TreeMap<String, ExportSeen>();
-      datasets.forEach(
-          each -> seen.put(each.name(), new ExportSeen(name, export.catalog().cut(), boxes)));
-      readPage(export, seen);
-    }
-
-    private void readPage(Export export, Map<String, ExportSeen> seen) {
-      if (node.host().starts() != process) {
-        outcome.ended(false);
-        return;
-      }
-      calls.make(
-          name + ", next page",
-          node,
-          false,
-          _ -> export.next(),
-          page -> {
-            if (page.isEmpty()) {
-              node.host().run(export::close);
-              seen.forEach((dataset, whole) -> history.dataset(dataset).observe(whole));
-              count("finished");
-              outcome.ended(true);
-              return;
-            }
-            ExportSeen part = seen.get(page.get().dataset());
-            if (part == null) {
-              throw Invariant.P3_EXACT.broken(name + " has a page of " + page.get().dataset());
-            }
-            part.add(page.get().rows());
-            readPage(export, seen);
-          },
-          refusal -> {
-            node.host().run(export::close);
-            fail(refusal);
-          });
-    }
+  private Request request(String kind, Object subject, Member node, Outcome outcome) {
+    return new Request(world, history, calls, kind, subject, node, outcome);
   }
 }
