@@ -13,6 +13,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
+import java.io.File;
+import java.io.RandomAccessFile;
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -103,9 +106,9 @@ class LayoutTest {
                         ForkJoinPool.class,
                         ThreadPoolExecutor.class,
                         ThreadLocalRandom.class,
-                        java.io.File.class,
-                        java.io.RandomAccessFile.class,
-                        java.security.SecureRandom.class)))
+                        File.class,
+                        RandomAccessFile.class,
+                        SecureRandom.class)))
         .check(SERVER);
   }
 
