@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * thread. A future fails only with a {@link Refusal}. Cancelling a query's future stops its work.
  */
 public interface Service {
+  String TOO_MANY_WRITES = "writes are arriving faster than the cluster can store them";
+
   /**
    * An answer at one cut.
    *
@@ -35,6 +37,9 @@ public interface Service {
 
   /** Stores one or more rows atomically, creating the dataset if needed, and gives their cut. */
   CompletableFuture<Long> write(String dataset, Rows rows);
+
+  /** Whether a write would now be refused as overload, so that its body is not worth keeping. */
+  boolean isFullOfWrites();
 
   /** Answers at a fresh cut. A box across the antimeridian is two parts. */
   CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts);

@@ -30,6 +30,9 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
             gzip,
             exchange.lease,
             clock.millis());
+    if (service.isFullOfWrites()) {
+      throw HttpError.overloaded(Service.TOO_MANY_WRITES);
+    }
     exchange.timeWith(meters.writeNanos);
     exchange.readBody(
         new Body(

@@ -1,6 +1,7 @@
 package io.gridfold.intake;
 
 import io.gridfold.api.Refusal.Reason;
+import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -31,15 +32,14 @@ public final class WriteGateway {
   private final TrafficSampler sampler;
   private final BackfillPace pace;
 
-  /** Every admitted request, oldest first, until those before it are answered too. */
-  private final ArrayDeque<Write> admitted = new ArrayDeque<>();
+  private final WriteWindow window;
 
   private final ArrayDeque<Write> queued = new ArrayDeque<>();
 
   private final Pacer batcher;
   private final Pacer sweeper;
   private final LongConsumer rowsCounter;
-  private long admittedBytes;
+  private volatile boolean full;
 
   public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler, BackfillPace pace) {
 
@@ -47,6 +47,7 @@ public final class WriteGateway {
 
     this.sampler = sampler;
     this.pace = pace;
+    window = new WriteWindow(context.tuning().memoryBytes() / 16, context.nowNanos());
     creator = new DatasetCreator(context.loop(), wishes, this::enqueue);
     dispatcher =
         new Dispatcher(
@@ -75,20 +76,22 @@ public final class WriteGateway {
     write.done().completeExceptionally(Refusals.unlessCutOff(context, Reason.OVERLOADED, why));
   }
 
+  /** Whether a write would be refused as overload. Any thread may ask. */
+  public boolean isFull() {
+    return full;
+  }
+
   private void admit(Write write) {
-    forgetAnswered();
     String pressure = context.map().header().pressure();
     if (!pressure.isEmpty() && context.freshness().isInTouch()) {
       refuse(write, pressure);
-    } else if (!admitted.isEmpty()
-        && admittedBytes + write.bytes() > context.tuning().memoryBytes() / 10) {
-      refuse(write, "writes are arriving faster than the cluster can store them");
-    } else {
-      admitted.add(write);
-      admittedBytes += write.bytes();
+    } else if (window.admit(write, context.nowNanos())) {
       sweeper.later();
       enqueue(write);
+    } else {
+      refuse(write, Service.TOO_MANY_WRITES);
     }
+    updateWindow();
   }
 
   public void onAppended(NodeId writer, Appended appended) {
@@ -144,20 +147,16 @@ public final class WriteGateway {
             }
           }
         });
+    updateWindow();
   }
 
-  private void forgetAnswered() {
-    while (!admitted.isEmpty() && admitted.element().done().isDone()) {
-      admittedBytes -= admitted.remove().bytes();
-    }
+  private void updateWindow() {
+    window.update(context.nowNanos());
+    full = window.isFull() && context.freshness().isInTouch();
   }
 
   private void sweep() {
-    for (Write write : admitted) {
-      if (context.nowNanos() - write.deadlineNanos() < 0) {
-        sweeper.later();
-        break;
-      }
+    for (Write write : window.pastDeadline(context.nowNanos())) {
       write
           .done()
           .completeExceptionally(
@@ -166,6 +165,9 @@ public final class WriteGateway {
                   Reason.UNAVAILABLE,
                   "the write was not confirmed in time; send it again"));
     }
-    forgetAnswered();
+    updateWindow();
+    if (!window.isEmpty()) {
+      sweeper.later();
+    }
   }
 }

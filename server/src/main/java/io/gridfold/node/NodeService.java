@@ -23,7 +23,7 @@ final class NodeService implements Service {
   private static final long READY_CHECK_NANOS = 100 * Tuning.MILLIS;
 
   private final Env env;
-  private @Nullable RunningNode running;
+  private volatile @Nullable RunningNode running;
   private volatile boolean ready;
 
   NodeService(Env env) {
@@ -46,6 +46,11 @@ final class NodeService implements Service {
   @Override
   public CompletableFuture<Long> write(String dataset, Rows rows) {
     return onLoop((node, done) -> node.roles.writes.write(dataset, rows, done));
+  }
+
+  @Override
+  public boolean isFullOfWrites() {
+    return running instanceof RunningNode node && node.roles.writes.isFull();
   }
 
   @Override

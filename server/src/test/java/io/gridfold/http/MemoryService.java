@@ -235,6 +235,11 @@ final class MemoryService implements Service {
   }
 
   @Override
+  public boolean isFullOfWrites() {
+    return false;
+  }
+
+  @Override
   public boolean isReady() {
     return refusal == null;
   }

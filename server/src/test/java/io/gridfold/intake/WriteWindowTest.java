@@ -1,0 +1,68 @@
+package io.gridfold.intake;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.Tuning;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WriteWindowTest {
+  private static final Rows ROWS = rows();
+
+  private final WriteWindow window = new WriteWindow(64 << 20, 0);
+  private long nanos;
+
+  private static Rows rows() {
+    var rows = new RowsBuilder(1_000);
+    while (rows.size() < 1_000) {
+      rows.add("car", 0, 0, 0, rows.size());
+    }
+    return rows.build();
+  }
+
+  private Write write() {
+    return new Write("speed", ROWS, nanos + Tuning.REQUEST_NANOS, new CompletableFuture<>());
+  }
+
+  /** Fills the window, answers all after a while, and returns how many it took. */
+  private int round(int millis) {
+    var taken = new ArrayList<Write>();
+    for (Write write = write(); window.admit(write, nanos); write = write()) {
+      taken.add(write);
+    }
+    for (int waited = 0; waited < millis; waited += 50) {
+      nanos += 50 * Tuning.MILLIS;
+      window.update(nanos);
+    }
+    taken.forEach(write -> write.done().complete(1L));
+    return taken.size();
+  }
+
+  @Test
+  void itShrinksWhileWritesAreSlowAndGrowsBack() {
+    int widest = round(100);
+    assertEquals(widest, round(2_000));
+    int narrow = round(100);
+    assertTrue(narrow > 0 && narrow < widest / 16, narrow + " of " + widest);
+    for (int i = 0; i < 60; i++) {
+      round(100);
+    }
+    assertEquals(widest, round(100));
+  }
+
+  @Test
+  void aLoneWriteFitsWhateverItsSize() {
+    var tiny = new WriteWindow(1, 0);
+    Write first = write();
+    assertTrue(tiny.admit(first, 0));
+    assertFalse(tiny.admit(write(), 0));
+    assertEquals(List.of(), tiny.pastDeadline(Tuning.REQUEST_NANOS - 1));
+    assertEquals(List.of(first), tiny.pastDeadline(Tuning.REQUEST_NANOS));
+  }
+}
