@@ -23,10 +23,6 @@ public final class Fatal {
                 "It has more files than the system lets it map. Raise vm.max_map_count, then start it again";
             case UncheckedIOException _ ->
                 "Check or replace its disk, then start it again; it refills from its peers";
-            // The JVM's word for a SIGBUS. It may come late, so it cannot be pinned on one tile.
-            case InternalError fault
-                when String.valueOf(fault.getMessage()).contains("unsafe memory access") ->
-                "One of its files was cut short, or its disk cannot read it. Check the disk, then start it again; it refills from its peers";
             case OutOfMemoryError _ -> "Start it again with more --memory";
             default -> "This is a bug. Start it again, and report this trace";
           };

@@ -5,6 +5,7 @@ import io.gridfold.cell.Part;
 import io.gridfold.cell.RowSet;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.Tail;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -80,7 +81,10 @@ final class Contents {
       List<Arrivals> batches = batches(offered);
       List<Part> parts = before.settledParts().reversed();
       for (Arrivals batch : batches) {
-        parts.forEach(part -> part.markHeld(batch));
+        DamagedFileException.whileMapped(() -> {
+          parts.forEach(part -> part.markHeld(batch));
+          return batch;
+        });
       }
       var closed = new ArrayList<Tail>();
       for (Arrivals batch : batches) {

@@ -71,7 +71,7 @@ final class DiskWork {
 
   private boolean step() {
     try {
-      return takeMostUrgent();
+      return DamagedFileException.whileMapped(this::takeMostUrgent);
     } catch (DiskFullException e) {
       stalled = true;
     } catch (DamagedFileException e) {

@@ -97,7 +97,9 @@ final class NodeStores implements Stores {
   @Nullable Run merge(List<? extends Part> parts, Box kept, boolean lasting) {
     boolean old = parts.stream().allMatch(this::isOld);
     var shape = new Shape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows());
-    Run run = RunBuilder.merge(parts, kept, shape, lasting);
+    Run run =
+        DamagedFileException.<@Nullable Run>whileMapped(
+            () -> RunBuilder.merge(parts, kept, shape, lasting));
     if (run != null) {
       builtRows.accept(run.rows());
       cellSplits.accept((run.rows() - 1) / settings.leafRows());

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Part;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -24,6 +25,10 @@ final class PartsCursor implements TileVersion.Cursor {
 
   @Override
   public @Nullable Rows next(int maxRows) {
+    return DamagedFileException.<@Nullable Rows>whileMapped(() -> read(maxRows));
+  }
+
+  private @Nullable Rows read(int maxRows) {
     var page = new RowsBuilder(0);
     while (page.size() < Math.max(1, maxRows)) {
       if (row < batch.size()) {

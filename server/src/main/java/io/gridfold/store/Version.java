@@ -5,6 +5,7 @@ import io.gridfold.cell.Partials;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -43,7 +44,10 @@ record Version(
 
   @Override
   public void aggregate(Box clip, Buckets buckets, Totals totals) {
-    Search.aggregate(parts(), clip, buckets, totals, partials);
+    DamagedFileException.whileMapped(() -> {
+      Search.aggregate(parts(), clip, buckets, totals, partials);
+      return totals;
+    });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
@@ -51,17 +52,20 @@ public final class CopyServer {
     context
         .env()
         .heavy()
-        .execute(() -> {
-          byte[] bytes =
-              checkpoint == null
-                  ? new byte[0]
-                  : checkpoint
-                      .files()
-                      .get(ask.file())
-                      .contents()
-                      .asSlice(ask.offset(), ask.length())
-                      .toArray(ValueLayout.JAVA_BYTE);
-          context.send(from, new FileBytes(ask.call(), bytes));
-        });
+        .execute(() ->
+            context.send(
+                from,
+                new FileBytes(
+                    ask.call(), checkpoint == null ? new byte[0] : read(checkpoint, ask))));
+  }
+
+  /** No bytes if the file is damaged, which the scrubber will find too. */
+  private static byte[] read(Checkpoint checkpoint, AskBytes ask) {
+    var range = checkpoint.files().get(ask.file()).contents().asSlice(ask.offset(), ask.length());
+    try {
+      return DamagedFileException.whileMapped(() -> range.toArray(ValueLayout.JAVA_BYTE));
+    } catch (DamagedFileException _) {
+      return new byte[0];
+    }
   }
 }

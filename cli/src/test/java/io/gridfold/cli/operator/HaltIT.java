@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import io.gridfold.runtime.Fatal;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,8 @@ class HaltIT {
 
   /** A query meets the short file through its mapping, or the scrubber finds it first. */
   @Test
-  void aFileThatIsCutShortUnderARunningNodeGivesNoWrongAnswer(@TempDir Path dir) throws Exception {
+  void aFileThatIsCutShortUnderARunningNodeIsRepairedAndDoesNotStopIt(@TempDir Path dir)
+      throws Exception {
     try (var cluster = TestCluster.start(dir, 3, "--set", "checkpoint=1s")) {
       var readings = new Readings();
       cluster.write(0, "speed", readings.next(20_000));
@@ -45,14 +45,10 @@ class HaltIT {
           Files.write(segment, new byte[0]);
         }
       }
-      try {
-        readings.assertAllIn(cluster.totals(0, "speed"));
-      } catch (IOException stopped) {
-        cluster.process(0).onExit().join();
-        String log = Files.readString(cluster.log(0));
-        assertTrue(log.contains("One of its files was cut short"), log);
-        cluster.restart(0);
-      }
+      readings.assertAllIn(cluster.totals(0, "speed"));
+      Gridfold.await(
+          "a repair",
+          () -> cluster.get(0, "/metrics").body().contains("gridfold_tile_copies_total 1"));
       readings.assertAllIn(cluster.totals(0, "speed"));
     }
   }
