@@ -1,0 +1,41 @@
+# Faults found by reading
+
+The code was read against the sources of MicroRaft 0.9 and JDK 25, against what Netty, Jackson,
+FastCSV and the Kafka client are known to do, and against the four promises. The simulation cannot
+show most of these faults, since it has no real heap, mapping or HTTP client.
+
+## Mismatches with what the code relies on
+
+| fault | evidence | now | test |
+| --- | --- | --- | --- |
+| The JDK's `sendAsync` delivers replies on the common pool. A caller that filled that pool never got an answer. On two cores one task fills it. | A write timed out after 15 s against a node that had answered. The failure of a client test on two cores had been put down to load. | Each attempt blocks a thread of the client's own. | `GridfoldTest.callsGoOnWhileTheCommonPoolIsBusy` |
+| `GZIPInputStream` takes a later member with a broken header for the end. `import` dropped the rest of the file in silence. So did a write, if its members had one size. | by reading | The data must end in the last whole member's size and CRC. | `WholeGzipTest` |
+| Reading a mapping past its file's end raises `InternalError`, a little later. It stopped the node. | A real node exited at the first query after `truncate`. No answer was wrong, since each block is copied and then checked. | It is damage, and the tile is copied from a peer. | `ShortFileTest`, `HaltIT` |
+| MicroRaft only logs an exception in its handlers, and the member went on voting. | by reading | It stops the node. | `ReplicationTest.anExceptionInsideMicroRaftStopsTheNode` |
+| MicroRaft's election time-out is fixed. | 21 terms in two starved minutes of simulation | 3 terms; see [consensus.md](consensus.md) | `ReplicationTest.starvedMembers…` |
+| Running out of mappings is an `IOException`, and was reported as a failed disk. | by reading | The message names `vm.max_map_count`. | none |
+
+The first answer to the short file was a better message for the stop. That was wrong: the guarantees
+say that no node exits over its own files. Catching the error at the access does not work by design,
+since compiled code raises it later, so it is caught around whole operations. `ShortFileTest` passes
+with 100,000 warm-up rounds too.
+
+## Memory without a bound
+
+| fault | evidence | now | test |
+| --- | --- | --- | --- |
+| An export pins the unsealed rows of its cut, and exports of different cuts share none. | A 512 MiB node at 120,000 rows a second died after 55 s, with a slow export opened every 5 s. | A finished tile is let go, and the newest exports are broken off past an eighth of the heap. The same run lasted its 150 s. | `HealingTest.slowExports…` |
+| The buffer was bounded in bytes. While trimming waited for a node, tiny writes piled up cuts in every heap and snapshot: 40 million of them before half of 4 GiB. | by reading | It is also full at 100,000 cuts, or fewer on a small heap. | `HealingTest.aTrickle…` |
+
+Refusing new exports with 429 would be kinder than breaking them. But hand-overs open scans the same
+way, and one long backup would then stop every split.
+
+## Looked at, and left
+
+- No way was found to lose an acknowledged reading or to give a wrong or stale answer.
+- Jackson's limits do not bind the wire format: a 400 MiB byte array and a list of 5 million arrays
+  both came back whole.
+- A new ledger member's first snapshot loops once over every entry that there has ever been. A year
+  of cuts is 10 billion turns, on that member's consensus loop alone.
+- A seed's link and its node's link share a socket. A frame of one can cut into a split frame of the
+  other; the checksum then closes the connection.
