@@ -53,7 +53,7 @@ final class WriteWindow {
   List<Write> pastDeadline(long nowNanos) {
     return admitted.stream()
         .map(Admitted::write)
-        .takeWhile(write -> nowNanos - write.deadlineNanos() >= 0)
+        .filter(write -> nowNanos - write.deadlineNanos() >= 0)
         .toList();
   }
 

@@ -57,6 +57,14 @@ class WriteWindowTest {
   }
 
   @Test
+  void aWriteThatWaitedForItsTurnIsOverdueBeforeThoseAheadOfIt() {
+    Write backfill = write();
+    nanos += Tuning.SECONDS;
+    assertTrue(window.admit(write(), nanos) && window.admit(backfill, nanos));
+    assertEquals(List.of(backfill), window.pastDeadline(Tuning.REQUEST_NANOS));
+  }
+
+  @Test
   void aLoneWriteFitsWhateverItsSize() {
     var tiny = new WriteWindow(1, 0);
     Write first = write();
