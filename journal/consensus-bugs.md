@@ -25,6 +25,11 @@ be exact. Now a member that finds a blank voter among those it must ask waits ei
 it settles, and the present members, who ask it as soon as they have no leader, tell it the truth.
 This narrows the case and does not close it: see the limits in [consensus.md](consensus.md).
 
+Seed 55753, one in 100,000, at 7ef334e, was what remained: both members of an old pair had left, one
+was emptied and the other then rolled back. The present members had a leader, so they asked nobody,
+and the pair elected a second leader for an old term. During that wait a member now asks the founders
+too, the only others that it can name. That narrows the case again, and still does not close it.
+
 ## A lone founder took its own first entry for a lost history
 
 Seed 90, at c144635. MicroRaft makes a lone voter leader inside `start()`, before the guard had

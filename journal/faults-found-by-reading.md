@@ -30,9 +30,18 @@ with 100,000 warm-up rounds too.
 Refusing new exports with 429 would be kinder than breaking them. But hand-overs open scans the same
 way, and one long backup would then stop every split.
 
+## The protocol
+
+| fault | evidence | now | test |
+| --- | --- | --- | --- |
+| A backfill waits up to 1 s for its turn, and then stood behind newer writes in the check of deadlines. A cut-off node could refuse it after 5.5 s. | by reading | Every admitted write is checked. | `WriteWindowTest` |
+
+The storms that ran after these changes found a rival ledger: see seed 55753 in
+[consensus-bugs.md](consensus-bugs.md).
+
 ## Looked at, and left
 
-- No way was found to lose an acknowledged reading or to give a wrong or stale answer.
+- Reading found no way to lose an acknowledged reading or to give a wrong or stale answer.
 - Jackson's limits do not bind the wire format: a 400 MiB byte array and a list of 5 million arrays
   both came back whole.
 - A new ledger member's first snapshot loops once over every entry that there has ever been. A year

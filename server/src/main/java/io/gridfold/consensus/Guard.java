@@ -155,9 +155,10 @@ final class Guard {
 
   /**
    * Whether a voter that would have to tell of newer members has lost its log. It may have left the
-   * group long ago, and this disk be as old; then only the newer members themselves can say so.
+   * group long ago, and this disk be as old; then only those who have seen the newer members can
+   * say so.
    */
-  private boolean lacksWitness() {
+  boolean lacksWitness() {
     return !blank && known.voters().stream().anyMatch(this::isBlank);
   }
 

@@ -85,6 +85,10 @@ final class RollCall {
       if (guard.known().has(self)) {
         callers.addAll(guard.electors(latest()));
       }
+      if (guard.lacksWitness()) {
+        // These are the only others that it can name. It does not wait for them: they may be gone.
+        log.standing().founders().stream().filter(node -> !node.equals(self)).forEach(callers::add);
+      }
       callers.forEach(this::ask);
       callers.clear();
     }

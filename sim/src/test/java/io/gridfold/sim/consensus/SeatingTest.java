@@ -154,6 +154,22 @@ final class SeatingTest {
     assertEquals(7, cluster.history.size());
   }
 
+  @Test
+  void twoFormerMembersWithAnOldAndAnEmptyDiskLearnOfTheirSuccessorsFromAFounder() {
+    List<Host> pair = spares.subList(0, 2);
+    cluster.commit(1);
+    cluster.seat(pair);
+    SimDisk.Image old = pair.getFirst().disk().snapshot();
+    cluster.seat(founders);
+    world.runFor(5 * SECONDS);
+    pair.forEach(Host::crash);
+    pair.getFirst().disk().rollBack(old);
+    pair.getLast().disk().wipe();
+    pair.forEach(cluster::start);
+    assertFalse(world.runUntil(() -> cluster.tape(pair.getFirst()).leads(), 10 * SECONDS));
+    assertQuiet(pair);
+  }
+
   private void assertQuiet(List<Host> hosts) {
     world.runFor(5 * SECONDS);
     var talkers = new HashSet<NodeId>();

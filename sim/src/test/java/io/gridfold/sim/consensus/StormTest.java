@@ -33,7 +33,7 @@ final class StormTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {90, 415, 438, 20598, 26175, 51759, 80392})
+  @ValueSource(ints = {90, 415, 438, 20598, 26175, 51759, 55753, 80392})
   void seedsThatOnceFailedPass(int seed) {
     var storm = new Storm(seed);
     storm.run();
