@@ -30,9 +30,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
             gzip,
             exchange.lease,
             clock.millis());
-    if (service.isFullOfWrites()) {
-      throw HttpError.overloaded(Service.TOO_MANY_WRITES);
-    }
+    requireRoom();
     exchange.timeWith(meters.writeNanos);
     exchange.readBody(
         new Body(
@@ -41,8 +39,18 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
             (bytes, length) ->
                 exchange.compute(
                     parser.expectedTextBytes(bytes, length),
-                    () -> parser.parse(bytes, length),
+                    () -> {
+                      requireRoom();
+                      return parser.parse(bytes, length);
+                    },
                     batches -> join(exchange, dataset, parser, batches))));
+  }
+
+  /** Asked before each dear step, so that refusing a flood costs little. */
+  private void requireRoom() {
+    if (service.isFullOfWrites()) {
+      throw HttpError.overloaded(Service.TOO_MANY_WRITES);
+    }
   }
 
   private static InputFormat format(String contentType) {

@@ -81,7 +81,7 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent =
-        context.cuts().bufferBytes() > context.bufferLimitBytes() / 4
+        context.cuts().bufferBytes() > context.bufferLimitBytes() / 5 * 2
             || !context.map().header().pressure().isEmpty();
     Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::nanos));
     // Tiles that are born together drift apart, because each falls due at an age of its own.
