@@ -99,6 +99,10 @@ final class Draft {
             tile.incoming()));
   }
 
+  int addedTiles() {
+    return nextTile - map.header().nextIds().tile();
+  }
+
   boolean changes(Tile tile) {
     return tiles.containsKey(tile.id());
   }

@@ -36,7 +36,7 @@ final class Retiler implements Policy {
   private final LastHeartbeats heartbeats;
   private final Traffic traffic;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
-  private final Map<Integer, Integer> looksTooFine = new HashMap<>();
+  private final Map<Integer, Integer> looksAmiss = new HashMap<>();
 
   Retiler(Context context, LastHeartbeats heartbeats, Traffic traffic) {
     this.context = context;
@@ -47,12 +47,15 @@ final class Retiler implements Policy {
   @Override
   public void plan(Draft draft) {
     nextLookNanos.values().removeIf(at -> context.nowNanos() - at >= 0);
-    looksTooFine.keySet().retainAll(traffic.datasets());
+    looksAmiss.keySet().retainAll(traffic.datasets());
     for (int dataset : traffic.datasets()) {
       if (draft.map.dataset(dataset) != null && !nextLookNanos.containsKey(dataset)) {
         boolean busy = look(draft, dataset);
+        // While the load is still ramping up, each layer shows how much more there is to take.
+        boolean ramping = draft.addedTiles() > 2 * draft.map.tiling(dataset).shapes().size();
         nextLookNanos.put(
-            dataset, context.nowNanos() + context.tuning().retileNanos() / (busy ? 1 : 10));
+            dataset,
+            context.nowNanos() + context.tuning().retileNanos() / (busy && !ramping ? 1 : 10));
         if (busy) {
           return;
         }
@@ -96,13 +99,14 @@ final class Retiler implements Policy {
     boolean uneven =
         points.size() >= 8 * count && heaviest > UNEVEN * LayerDrawing.weight(points) / count;
     boolean large = rows.getMax() > context.tuning().tileMaxRows();
-    // A lull is no reason to coarsen a layer, so it must have been too fine for a while.
-    int fineLooks =
-        layer.size() > TOO_FINE * count ? looksTooFine.merge(dataset, 1, Integer::sum) : 0;
-    if (fineLooks == 0) {
-      looksTooFine.remove(dataset);
+    // A lull is no reason to coarsen a layer, nor a burst of late rows to redraw a closed one.
+    boolean fine = layer.size() > TOO_FINE * count;
+    int looks = fine || uneven ? looksAmiss.merge(dataset, 1, Integer::sum) : 0;
+    if (looks == 0) {
+      looksAmiss.remove(dataset);
     }
-    boolean fine = fineLooks > PATIENT_LOOKS;
+    fine &= looks > PATIENT_LOOKS;
+    uneven &= any.box().untilMillis() == Box.FOREVER || looks > PATIENT_LOOKS / 6;
     if (!uneven && !large && !fine) {
       return false;
     }
@@ -124,6 +128,7 @@ final class Retiler implements Policy {
           Objects.requireNonNull(draft.map.dataset(dataset)).name(),
           from,
           layer.size());
+      looksAmiss.remove(dataset);
       var placement = Placement.withTiles(context, heartbeats);
       draft.addLayer(
           dataset,

@@ -9,6 +9,7 @@ import io.gridfold.ledger.StreamInfo;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ final class Dispatcher {
     final Batch batch;
     @Nullable StreamInfo stream;
     long sentAtNanos;
+    long lengthAtSend;
+    long silenceNanos = 2 * Tuning.HEDGE_NANOS;
     long patienceNanos = PATIENCE_NANOS;
 
     Flight(Batch batch) {
@@ -39,6 +42,10 @@ final class Dispatcher {
   /** Streams that were slow lately, and until when they are passed over. */
   private final Map<Integer, Long> slowUntilNanos = new HashMap<>();
 
+  /** The flights that are with no writer, oldest first. */
+  private final TreeMap<Long, Flight> unsent = new TreeMap<>();
+
+  private final SendWindow window;
   private final Pacer sweeper;
 
   /** When a batch was last committed promptly. */
@@ -48,6 +55,7 @@ final class Dispatcher {
   Dispatcher(Context context, BiConsumer<Batch, Long> onCommitted) {
     this.context = context;
     this.onCommitted = onCommitted;
+    window = new SendWindow(context);
     committedAtNanos = context.nowNanos();
     sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
   }
@@ -56,7 +64,8 @@ final class Dispatcher {
     long id = context.peers().newId();
     var flight = new Flight(batch);
     flights.put(id, flight);
-    send(id, flight);
+    unsent.put(id, flight);
+    sendSome();
     sweeper.later();
   }
 
@@ -67,6 +76,10 @@ final class Dispatcher {
     }
     if (appended.cut() > 0) {
       flights.remove(appended.batch());
+      unsent.remove(appended.batch());
+      recall(flight);
+      window.onCommitted(flight.batch.requests().bytes());
+      sendSome();
       if (context.nowNanos() - flight.sentAtNanos < PATIENCE_NANOS / 2) {
         committedAtNanos = context.nowNanos();
       }
@@ -74,7 +87,36 @@ final class Dispatcher {
           .feed()
           .await(appended.cut(), writer, () -> onCommitted.accept(flight.batch, appended.cut()));
     } else if (flight.stream != null && flight.stream.id() == appended.stream()) {
+      recall(flight);
+      unsent.put(appended.batch(), flight);
+      if (context.map().isOpen(appended.stream())) {
+        window.onTurnedAway();
+      }
+    }
+  }
+
+  private void recall(Flight flight) {
+    if (flight.stream != null) {
+      window.onReturned(flight.batch.requests().bytes());
       flight.stream = null;
+    }
+  }
+
+  /** Oldest first, unless the oldest has too little time left to be worth it. */
+  private void sendSome() {
+    while (!unsent.isEmpty()
+        && window.isOpen()
+        && context.map().openStreams().findAny().isPresent()) {
+      boolean late =
+          unsent
+              .firstEntry()
+              .getValue()
+              .batch
+              .all()
+              .allMatch(
+                  write -> write.deadlineNanos() - context.nowNanos() < Tuning.REQUEST_NANOS / 2);
+      var next = late ? unsent.pollLastEntry() : unsent.pollFirstEntry();
+      send(next.getKey(), next.getValue());
     }
   }
 
@@ -90,32 +132,41 @@ final class Dispatcher {
       quick = open.stream().filter(stream -> !context.peers().isSilent(stream.writer())).toList();
     }
     var choices = quick.isEmpty() ? open : quick;
-    if (!choices.isEmpty()) {
-      StreamInfo stream = choices.get(context.env().random().nextInt(choices.size()));
-      flight.stream = stream;
-      flight.sentAtNanos = context.nowNanos();
-      context.send(stream.writer(), flight.batch.append(id, stream.id()));
-    }
+    StreamInfo stream = choices.get(context.env().random().nextInt(choices.size()));
+    flight.stream = stream;
+    flight.sentAtNanos = context.nowNanos();
+    flight.lengthAtSend = context.cuts().progress(stream.id()).length();
+    window.onSent(flight.batch.requests().bytes());
+    context.send(stream.writer(), flight.batch.append(id, stream.id()));
   }
 
   private void sweep() {
     long now = context.nowNanos();
     slowUntilNanos.values().removeIf(until -> now - until > 0);
     flights
-        .values()
-        .removeIf(flight -> flight.batch.all().allMatch(write -> write.done().isDone()));
-    flights.forEach((id, flight) -> {
-      if (isStuck(id, flight, now)) {
-        send(id, flight);
-      }
+        .entrySet()
+        .removeIf(entry -> {
+          Flight flight = entry.getValue();
+          boolean answered = flight.batch.all().allMatch(write -> write.done().isDone());
+          if (answered) {
+            recall(flight);
+            unsent.remove(entry.getKey());
+          } else if (isStuck(entry.getKey(), flight, now)) {
+            recall(flight);
+            unsent.put(entry.getKey(), flight);
+          }
+          return answered;
+        });
+    sendSome();
+    if (!flights.isEmpty()) {
       sweeper.later();
-    });
+    }
   }
 
   private boolean isStuck(long id, Flight flight, long now) {
     StreamInfo stream = flight.stream;
     if (stream == null) {
-      return true;
+      return false;
     }
     long waited = now - flight.sentAtNanos;
     long slowness = flight.batch.requests().slownessNanos();
@@ -125,9 +176,10 @@ final class Dispatcher {
     if (waited > flight.patienceNanos + 2 * slowness) {
       boolean first = flight.patienceNanos == PATIENCE_NANOS;
       flight.patienceNanos *= 2;
-      if (first && now - committedAtNanos > PROBE_NANOS) {
-        // No prefix is getting through, so another would only add to the load. The batch may have
-        // been lost on its way, and its writer ignores it if not.
+      boolean moving = context.cuts().progress(stream.id()).length() > flight.lengthAtSend;
+      if (moving || (first && now - committedAtNanos > PROBE_NANOS)) {
+        // This prefix is getting through, or none is, so another would only add to the load. The
+        // batch may have been lost on its way, and its writer ignores it if not.
         context.send(stream.writer(), flight.batch.append(id, stream.id()));
         return false;
       }
@@ -135,8 +187,11 @@ final class Dispatcher {
       return true;
     }
     context.peers().probe(stream.writer());
-    boolean closed = !context.map().isOpen(stream.id());
-    return closed
-        || context.peers().silentNanos(stream.writer()) > 2 * Tuning.HEDGE_NANOS + slowness / 4;
+    if (context.peers().silentNanos(stream.writer()) > flight.silenceNanos + slowness) {
+      // On a busy network every writer seems silent, so each is given longer than the last.
+      flight.silenceNanos *= 4;
+      return true;
+    }
+    return !context.map().isOpen(stream.id());
   }
 }

@@ -116,6 +116,7 @@ public final class WriteGateway {
         } else {
           writes.computeIfAbsent(dataset.id(), _ -> new ArrayList<>()).add(write);
           tilings.put(dataset.id(), context.map().tiling(dataset.id()));
+
           sampler.see(dataset.id(), write.rows());
           room -= write.rows().heapBytes();
         }
@@ -139,6 +140,7 @@ public final class WriteGateway {
           for (Write write : writes) {
             if (context.map().dataset(dataset) != null) {
               rowsCounter.accept(write.rows().size());
+
               write.done().complete(cut);
             } else if (!write.done().isDone()) {
               // The dataset was deleted meanwhile, so the write comes after that and creates it

@@ -32,7 +32,11 @@ final class Puller {
   /** A pull from this node's own buffer cannot get lost; it is only slow when the node is. */
   private static final long OWN_TIMEOUT_NANOS = 5 * Tuning.SECONDS;
 
+  private static final long GRACE_NANOS_PER_BYTE = 150;
+  private static final long TIMEOUT_NANOS = 250 * Tuning.MILLIS;
   private static final int MAX_CHUNKS = 128;
+
+  private record Push(long index, long atNanos) {}
 
   /** Replicas that are catching up pull apart from the others, so as not to hold them up. */
   private record Lane(int stream, boolean caughtUp) {}
@@ -45,6 +49,11 @@ final class Puller {
   private final LongConsumer pulledCounter;
   private final Set<Lane> pulling = new HashSet<>();
   private final Map<Integer, Integer> failures = new HashMap<>();
+
+  private final Map<Integer, Push> lastPushes = new HashMap<>();
+
+  /** By stream, how many pulls in a row went unanswered. */
+  private final Map<Integer, Integer> timeouts = new HashMap<>();
 
   /** Streams from which no push has come since the last pull. Their chunks get no grace. */
   private final Set<Integer> unpushed = new HashSet<>();
@@ -69,10 +78,29 @@ final class Puller {
     }
   }
 
-  void onPushed(int stream) {
-    if (!unpushed.isEmpty()) {
-      unpushed.remove(stream);
+  void onPushed(ChunkKey key) {
+    unpushed.remove(key.stream());
+    lastPushes.put(key.stream(), new Push(key.index(), context.nowNanos()));
+  }
+
+  /**
+   * Pulling from this node's own buffer costs little. Pulling from a peer doubles the traffic if
+   * the push is only slow, so it waits longer for a large chunk, and while earlier ones are still
+   * coming.
+   */
+  private boolean isLate(Backlog.Need need) {
+    ChunkKey key = need.chunk.key();
+    long waited = context.nowNanos() - need.seenAtNanos;
+    if (worker.holds(key)) {
+      return waited >= GRACE_NANOS || unpushed.contains(key.stream());
     }
+    Push last = lastPushes.get(key.stream());
+    long quiet = last == null ? Long.MAX_VALUE : context.nowNanos() - last.atNanos;
+    if (quiet > Tuning.SECONDS && unpushed.contains(key.stream())) {
+      return true;
+    }
+    long grace = 2 * GRACE_NANOS + need.chunk.bytes() * GRACE_NANOS_PER_BYTE;
+    return waited >= grace && (last == null || last.index >= key.index() || quiet >= grace);
   }
 
   private void pull() {
@@ -87,10 +115,7 @@ final class Puller {
         pacer.later();
         ChunkKey key = need.chunk.key();
         var lane = new Lane(key.stream(), caughtUp);
-        if ((context.nowNanos() - need.seenAtNanos >= GRACE_NANOS
-                || unpushed.contains(key.stream()))
-            && !pulling.contains(lane)
-            && !worker.isSlicing(key)) {
+        if (!pulling.contains(lane) && !worker.isSlicing(key) && isLate(need)) {
           wanted
               .computeIfAbsent(lane, _ -> new TreeMap<>())
               .computeIfAbsent(key.index(), _ -> new ArrayList<>())
@@ -100,6 +125,8 @@ final class Puller {
     }
     failures.keySet().removeIf(stream -> context.map().stream(stream) == null);
     unpushed.removeIf(id -> !context.map().isOpen(id));
+    lastPushes.keySet().removeIf(id -> !context.map().isOpen(id));
+    timeouts.keySet().retainAll(failures.keySet());
     wanted.forEach(this::send);
   }
 
@@ -126,16 +153,25 @@ final class Puller {
     if (lane.caughtUp) {
       unpushed.add(lane.stream);
     }
+    // A busy network makes every peer seem silent, and asking again would make it busier. So only
+    // the
+    // first try of a short pull gives up that quickly, and later ones wait longer each time.
+    int unanswered = timeouts.getOrDefault(lane.stream, 0);
+    boolean eager = unanswered == 0 && chunks.size() <= 4;
+    context.peers().probe(source);
     context
         .peers()
         .call(
             source,
             call -> new Pull(call, chunks, shapes),
             Pulled.class,
-            source.equals(context.self()) ? OWN_TIMEOUT_NANOS : Tuning.SECONDS,
-            Peers.GiveUp.WHEN_SILENT,
+            source.equals(context.self())
+                ? OWN_TIMEOUT_NANOS
+                : TIMEOUT_NANOS << Math.min(unanswered, 3),
+            eager ? Peers.GiveUp.WHEN_SILENT : Peers.GiveUp.AT_TIMEOUT,
             reply -> {
               pulling.remove(lane);
+              timeouts.put(lane.stream, reply == null ? unanswered + 1 : 0);
               if (reply == null || reply.chunks() == 0) {
                 failures.put(lane.stream, failed + 1);
                 pacer.later();

@@ -42,7 +42,7 @@ public final class SliceInbox {
         boolean committed = slice.chunk().index() < context.cuts().progress(stream).length();
         follower.backlog.offer(slice, committed, context.nowNanos());
         if (pushed) {
-          puller.onPushed(stream);
+          puller.onPushed(slice.chunk());
         }
         heldBytes += slice.bytes();
       }
