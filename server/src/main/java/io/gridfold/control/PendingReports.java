@@ -53,7 +53,7 @@ final class PendingReports {
             stream -> next.add(new ChunkKey(stream, context.cuts().progress(stream).length())));
     Collections.rotate(next, (int) (context.view().cut() % Math.max(1, next.size())));
     var chunks = new ArrayList<ChunkRef>();
-    long room = Math.ceilDiv(next.size(), Placement.COPIES) * 8L * context.tuning().pageBytes();
+    long room = (7L + Math.ceilDiv(next.size(), Placement.COPIES)) * context.tuning().pageBytes();
     for (int i = 0; i < next.size() && room > 0; i++) {
       ChunkKey key = next.get(i);
       if (Objects.requireNonNull(reported.get(key.stream())).get(key.index())

@@ -75,7 +75,8 @@ final class Retiler implements Policy {
             tiling,
             traffic.points(
                 dataset,
-                Math.max(2_048, 48 * Math.min(most, wantedTiles(traffic.rowsPerSecond(dataset))))));
+                Math.max(
+                    2_048, 128 * Math.min(most, wantedTiles(traffic.rowsPerSecond(dataset))))));
     if (byTile.isEmpty()) {
       return false;
     }
@@ -106,7 +107,10 @@ final class Retiler implements Policy {
       looksAmiss.remove(dataset);
     }
     fine &= looks > PATIENT_LOOKS;
-    uneven &= any.box().untilMillis() == Box.FOREVER || looks > PATIENT_LOOKS / 6;
+    // A sample is noisy, so only gross unevenness is believed at once.
+    boolean gross =
+        heaviest > 2 * UNEVEN * LayerDrawing.weight(points) / count || layer.size() == 1;
+    uneven &= (gross && any.box().untilMillis() == Box.FOREVER) || looks > PATIENT_LOOKS / 8;
     if (!uneven && !large && !fine) {
       return false;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The committed chunks that one replica has yet to apply, and their slices. Owned by the main loop.
  */
 final class Backlog {
-  private static final long EARLY_NANOS = 2 * Tuning.SECONDS;
+  private static final long EARLY_NANOS = Tuning.REQUEST_NANOS;
 
   /** A chunk of a cut that touches the tile. */
   static final class Need {

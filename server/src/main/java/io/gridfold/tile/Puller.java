@@ -155,7 +155,7 @@ final class Puller {
     }
     // A busy network makes every peer seem silent, and asking again would make it busier. So only
     // the
-    // first try of a short pull gives up that quickly, and later ones wait longer each time.
+    // first try of a short pull gives up that quickly, and the others wait long.
     int unanswered = timeouts.getOrDefault(lane.stream, 0);
     boolean eager = unanswered == 0 && chunks.size() <= 4;
     context.peers().probe(source);
@@ -165,9 +165,7 @@ final class Puller {
             source,
             call -> new Pull(call, chunks, shapes),
             Pulled.class,
-            source.equals(context.self())
-                ? OWN_TIMEOUT_NANOS
-                : TIMEOUT_NANOS << Math.min(unanswered, 3),
+            source.equals(context.self()) ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS * (eager ? 1 : 8),
             eager ? Peers.GiveUp.WHEN_SILENT : Peers.GiveUp.AT_TIMEOUT,
             reply -> {
               pulling.remove(lane);
