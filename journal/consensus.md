@@ -88,9 +88,9 @@ In the simulation, with messages that take up to 1 ms and a 300 ms time-out:
   of a commit if it has just answered something else.
 - From the leader's crash to the next commit, over 200 seeds at 3f6b4c7: p50 321 ms, p95 350 ms, max
   504 ms.
-- Two runs of 100,000 storms, at 24f5e66 and 3f6b4c7, each failed one seed. With both mended, at
-  7dc689b, seeds 0 to 11,999 pass: 5.3 million commits, 82,474 terms, 41,788 damaged disks, and 20
-  runs that rightly end waiting for salvage. For more, give `StormTest` `-Dconsensus.seeds=100000`.
+- Three runs of 100,000 storms, at 24f5e66, 3f6b4c7 and 7ef334e, each failed one seed. At 2395901,
+  seeds 0 to 99,999 pass: 43 million commits, 639,347 terms, 341,504 damaged disks, and 207 runs that
+  end waiting for an operator, with a majority blank. `StormTest` takes `-Dconsensus.seeds=100000`.
 
 One run of three processes at 24f5e66, on loopback with real files: 500 commands a second of 200
 bytes, and 4 MB snapshots. The machine was overloaded (load average 60 on 32 cores), so these show
