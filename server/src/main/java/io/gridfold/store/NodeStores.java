@@ -49,7 +49,7 @@ final class NodeStores implements Stores {
     this.disk = disk;
     this.background = background;
     this.settings = settings;
-    merging = new Gate(settings.segmentRows() * 3L / 2);
+    merging = new Gate(settings.mergingRows());
     policy = new MergePolicy(settings);
     filters = new Filters(settings.cacheBytes() / 4);
     partials = new Partials(settings.cacheBytes() / 4);

@@ -9,8 +9,7 @@ import io.gridfold.cell.Shape;
  * @param tailRows a tail with this many rows is folded into cells
  * @param mergeRuns how many runs of a size are merged in memory into one
  * @param slabRows about how many rows, close in time, share one tree
- * @param segmentRows the most rows that are merged into one run. All merges at once unpack half as
- *     many again at most, at 70 bytes each
+ * @param segmentRows the most rows that are merged into one run
  * @param recentMillis a segment this far behind the node's newest rows becomes a single slab
  * @param cacheBytes memory for what can be recomputed, shared by all tiles
  */
@@ -23,6 +22,7 @@ public record StoreSettings(
     long recentMillis,
     long cacheBytes) {
   private static final int MAX_SEGMENT_ROWS = 1 << 24;
+  private static final int CACHE_BYTES_A_ROW = 80;
 
   public StoreSettings {
     var _ = new Shape(leafRows, slabRows);
@@ -34,9 +34,14 @@ public record StoreSettings(
 
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes) {
-    int segmentRows = Math.clamp(cacheBytes / 80, 1 << 18, 1 << 22);
+    int segmentRows = Math.clamp(cacheBytes / CACHE_BYTES_A_ROW, 1 << 18, 1 << 22);
     return new StoreSettings(
         1024, segmentRows / 64, 16, 1 << 19, segmentRows, 3_600_000, cacheBytes);
+  }
+
+  /** The most rows that all merges at once unpack, at 70 bytes each. It grows with the heap. */
+  long mergingRows() {
+    return Math.max(segmentRows, cacheBytes / CACHE_BYTES_A_ROW) * 3 / 2;
   }
 
   /** So small that a few dozen rows make cells split, seal and compact. */

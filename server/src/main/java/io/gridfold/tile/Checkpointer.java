@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
  * loop.
  */
 final class Checkpointer {
-  private static final int AT_ONCE = 2;
+  private static final int AT_ONCE = 3;
   private static final long SCRUB_BYTES_PER_TICK = 1 << 20;
 
   private final Context context;
