@@ -39,7 +39,7 @@ final class Prefixes implements Policy {
       if (!stream.open()) {
         mend(draft, stream, placement);
       } else if (!isSound(stream, placement)
-          || (traffic.isSettled() && kept.size() >= 2 * wanted)) {
+          || (traffic.isSettled() && kept.size() > wanted + wanted / 4)) {
         draft.close(stream);
       } else {
         kept.add(stream);

@@ -29,6 +29,7 @@ final class Retiler implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Retiler.class);
   private static final double UNEVEN = 1.9;
   private static final double WORTHWHILE = 1.4;
+  private static final double HEAVY = 8;
   private static final int TOO_FINE = 4;
   private static final int PATIENT_LOOKS = 60;
 
@@ -100,6 +101,9 @@ final class Retiler implements Policy {
     boolean uneven =
         points.size() >= 8 * count && heaviest > UNEVEN * LayerDrawing.weight(points) / count;
     boolean large = rows.getMax() > context.tuning().tileMaxRows();
+    // Each layer costs every query that spans it, so a tile that one core can well carry is left
+    // alone.
+    uneven &= heaviest > HEAVY * context.tuning().tileRowsPerSecond() || 2 * layer.size() <= count;
     // A lull is no reason to coarsen a layer, nor a burst of late rows to redraw a closed one.
     boolean fine = layer.size() > TOO_FINE * count;
     int looks = fine || uneven ? looksAmiss.merge(dataset, 1, Integer::sum) : 0;
@@ -152,14 +156,14 @@ final class Retiler implements Policy {
     return (int) Math.max(1, Math.ceil(rowsPerSecond / context.tuning().tileRowsPerSecond()));
   }
 
-  /** More tiles than cores add messages and no speed. */
+  /** Enough replicas to keep every core writing. More would add messages and no speed. */
   private int mostTiles() {
-    return Math.max(
-        4,
+    int cores =
         context.map().nodes().stream()
             .filter(NodeInfo::isUp)
             .mapToInt(node -> Math.min(node.cores(), 8))
-            .sum());
+            .sum();
+    return Math.max(Math.clamp(cores, 4, 12), cores / 2);
   }
 
   private Tile tile(Shape shape) {
