@@ -54,7 +54,7 @@ final class Balancer {
       if (tile.isPlanned()
           || !tile.incoming().isEmpty()
           || plan.draft.changes(tile)
-          || !tile.replicas().stream().allMatch(node -> heartbeats.serves(node, tile))) {
+          || !tile.replicas().stream().allMatch(node -> heartbeats.holds(node, tile))) {
         busy.addAll(tile.replicas());
       } else if (plan.measure(tile) == measure && tile.replicas().size() == Placement.COPIES) {
         tile.replicas()

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from each node during its term. Owned by the main loop. */
 final class LastHeartbeats {
+  /** Changes a second in a node's {@link #handicap}. */
+  private static final double HANDICAP_UP = 0.05;
+
+  private static final double HANDICAP_DOWN = 0.002;
+
   /** A replica's size, and its smoothed rates. */
   record Activity(Holdings.Load load, double rowsPerSecond, double queryCores) {}
 
@@ -25,6 +30,7 @@ final class LastHeartbeats {
     @Nullable Heartbeat beat;
     long heardAtNanos;
     long loadsAtNanos;
+    double handicap;
     Set<Integer> lacking = Set.of();
     Set<Integer> behind = Set.of();
     Map<Integer, Activity> activity = Map.of();
@@ -45,6 +51,20 @@ final class LastHeartbeats {
     watchedNanos += nanos;
     nodes.keySet().removeIf(node -> context.map().node(node) == null);
     withBehind.keySet().retainAll(nodes.keySet());
+    for (Known known : nodes.values()) {
+      boolean strained =
+          known.beat != null && known.beat.ready() && known.beat.holdings().strained();
+      known.handicap =
+          Math.clamp(
+              known.handicap + (strained ? HANDICAP_UP : -HANDICAP_DOWN) * (double) nanos / 1e9,
+              0,
+              1);
+    }
+  }
+
+  /** From 0 to 1. It rises while the node is strained, and falls slowly after. */
+  double handicap(NodeId node) {
+    return known(node).handicap;
   }
 
   /** Takes a heartbeat, and says whether it is news. */
@@ -111,8 +131,8 @@ final class LastHeartbeats {
 
   /**
    * Whether chunks should wait: most replicas of some serving tile have just said that they cannot
-   * keep up. A single strained node gets three ticks in four, so that it can slow writes but never
-   * stop them.
+   * keep up. In a small cluster a single strained node gets three ticks in four, so that it can
+   * slow writes but never stop them. In a large one it is given less to do instead.
    */
   boolean isOverrun() {
     var behind = new HashMap<Integer, Integer>();
@@ -120,7 +140,8 @@ final class LastHeartbeats {
       if (watchedNanos - entry.getValue().heardAtNanos > 3 * Controller.TICK_NANOS) {
         continue;
       }
-      if (entry.getValue().beat instanceof Heartbeat beat
+      if (context.map().nodes().size() <= 2 * Placement.COPIES
+          && entry.getValue().beat instanceof Heartbeat beat
           && beat.ready()
           && beat.holdings().strained()
           && watchedNanos / Controller.TICK_NANOS % 4 != 0) {

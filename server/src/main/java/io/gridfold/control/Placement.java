@@ -54,6 +54,11 @@ final class Placement {
 
     map.openStreams().forEach(this::addStream);
     if (map.nodes().size() > 2 * COPIES) {
+      // Machines differ, so one that cannot keep up counts as more loaded than its tiles explain.
+      for (NodeInfo node : map.nodes()) {
+        loadOf(node.id()).heat += heartbeats.handicap(node.id()) / 2;
+        loadOf(node.id()).streams += 10 * heartbeats.handicap(node.id());
+      }
       for (NodeId seat : map.header().seats().current()) {
         loadOf(seat).streams += 4;
         addTile(seat, 0.02 * Math.min(map.nodes().size(), 50), 0);

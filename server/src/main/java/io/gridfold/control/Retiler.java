@@ -30,7 +30,7 @@ final class Retiler implements Policy {
   private static final double UNEVEN = 1.9;
   private static final double WORTHWHILE = 1.4;
   private static final double HEAVY = 8;
-  private static final int TOO_FINE = 4;
+  private static final int TOO_FINE = 3;
   private static final int PATIENT_LOOKS = 60;
 
   private final Context context;
