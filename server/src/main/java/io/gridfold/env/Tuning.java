@@ -40,8 +40,11 @@ public record Tuning(
   public static final long MILLIS = 1_000_000;
   public static final long SECONDS = 1_000 * MILLIS;
 
-  /** How long a client's request may take. It leaves room to reply within 5 seconds. */
-  public static final long REQUEST_NANOS = 4_500 * MILLIS;
+  /**
+   * How long a client's request may take. It leaves even a starved node room to reply within 5
+   * seconds.
+   */
+  public static final long REQUEST_NANOS = 3_500 * MILLIS;
 
   /** How long the read path waits for one peer before it tries another. */
   public static final long HEDGE_NANOS = 30 * MILLIS;
