@@ -1,0 +1,23 @@
+# Late refusals on a starved machine
+
+## The problem
+
+On two cores, `ChaosIT` failed at 018af94: a node that was cut off refused correctly, but later than
+the check's 5.5 s. In its first 22 s, three cold nodes and the tester used 42.7 of the 44
+core-seconds, 18 of them in the JIT compilers. A request's deadline starts when the main loop takes
+it, so its waits for the HTTP thread and the loop, on the way in and out, come on top.
+
+## Options
+
+Each run is `ChaosIT`'s command on two cores of a busy machine. All answers were exact in all of them.
+
+| option | late refusals in each run | verdict |
+| --- | --- | --- |
+| a deadline of 4.5 s (018af94) | 3 of 157; 2 of 151 | failed |
+| compiler threads at the lowest priority | 83 of 146 | far worse |
+| only the quick compiler (`-XX:TieredStopAtLevel=1`) | 0 of 144; 0 of 152 | a third less CPU, but on a node of 512 MiB queries went from 3 to 6.3 ms at the median and from 14 to 47 ms at p99 |
+| a deadline of 3.5 s (9d207ce) | none in two runs | chosen |
+| the same, in runs that got only 30 of the 44 core-seconds | 117 of 167; 109 of 158; 131 of 147 | failed, with 503s after up to 10.7 s; one run also broke `writes-go-on` once |
+
+The shorter deadline adds a second of room, and does not bound the delay. A node with too little CPU
+still refuses late, as [the guarantees](../docs/guarantees.md) say.
