@@ -10,7 +10,7 @@ Three minutes preloaded. Bulk is the best 10 s of the preload, in millions of ro
 
 | option | pauses | p99 at 2,000/s | bulk | verdict |
 | --- | --- | --- | --- | --- |
-| G1, 10 ms goal | 6-10 ms, 1 a second | 8-12 ms | 2.8-3.5 | kept |
+| G1, 10 ms goal | 6-10 ms, 1 a second | 8-12 ms | 2.1-2.8 | kept |
 | with 16 MiB regions (8 minutes preloaded) | 8.6 ms, 1.5 a second | 12 ms | 4.2 | 12% of bulk CPU in the collector; not adopted, but never ruled out |
 | 4 ms goal, tenuring 1, compact headers | 4 ms, 3 a second | 9 ms | 2.8 | same share of time paused |
 | tenuring 1 alone | 6 ms | 10 ms | 3.5 | 51 full collections, most of them under overload |
@@ -44,3 +44,8 @@ Just before 95951df, with 16 MiB regions and 8 minutes preloaded, 10,000 queries
 7.7 cores. At d013523 they had p99 102-142 on 10 cores of another machine, and 1,070 on 10.8 cores with 19
 minutes preloaded. The changes between were tuned on 2,000 a second and on bulk loads, and the high rate was
 not run again until the end. That was the mistake.
+
+A repeat of d013523 with 8 minutes preloaded, on the first machine, gave p99 729 and 172 ms on 10.8 and 9.8
+cores. So the length of the history is not the cause, and huge pages were in use. The foreground pool took
+2.3 cores of a node where it had taken 1.45, and all other threads 1.3 for 1.1. Still to be told apart: the
+changes to the cells in between, the shorter fold interval, the region size, and the machine's neighbours.
