@@ -11,5 +11,5 @@ their day; [the benchmarks](../docs/benchmarks.md) have the current ones.
 | the process | [The peer transport](peer-transport.md), [starting a node](starting-a-node.md) |
 | clients | [What a request costs](http-costs.md), [the memory of requests](http-memory.md), [reading input](reading-input.md), [retries and hedging](client-retries.md) |
 | measuring | [Speed of the whole system](system-speed.md), [checking a benchmark's answers](checking-benchmark-answers.md), [QuestDB as a peer](questdb-as-a-peer.md) |
-| testing | [Writes in doubt](checking-unacknowledged-writes.md), [planted bugs](planted-bugs.md), [the layout](layout-review.md) |
+| testing | [Writes in doubt](checking-unacknowledged-writes.md), [planted bugs](planted-bugs.md), [the layout](layout-review.md), [the final check](final-check.md) |
 | bugs | Found by [the simulation](bugs-found-by-simulation.md), [the consensus storms](consensus-bugs.md), [`chaos`](bugs-found-by-chaos.md) and [reading](faults-found-by-reading.md) |
