@@ -34,6 +34,7 @@ A seed means something only on the commit where it failed. They are kept in `see
 | 6f65eb9 | 1 to 100,000 | 6, all the starved hand-over. Each passes on that commit with only its fix added |
 | 2ae1e62 | 48,000 from 100,001 on | 4: 108169, 118631, 134263 and 139884. Each passes on that commit with only the fixes added |
 | 402a2f1, with every fix above | 70,000 from 200,001 on, as many as fitted in ten minutes | none |
+| 9d207ce | 100,800: the first 3,600 of each of 28 blocks of 10,000, between 80,000 and 380,000 | none |
 
 The 100,000 took 18 minutes on 16 shared cores. They checked 8,727,728 answers; 11,731 of those had too many writes in doubt to scan. While faults ran, cells split in 98% of the seeds, segments sealed in 98% and compacted in 80%, the buffer was trimmed in 80%, the ledger took a snapshot in 73%, tiles split in 53% and replicas moved in 39%. Disks were emptied, rolled back or damaged in 45%.
 
