@@ -29,6 +29,9 @@ then queries were missed, and the load tool ran out of sockets before it had che
 of one node showed 1.2 cores in the JVM on a machine that was 56% busy, so about a core of the four went to
 the tunnel. The figures in docs/scaling.md are from machines where the node has four cores to itself.
 
+On those, 10 x held at p99 42 ms. Then the crowd drill, run there for the first time, overloaded the
+cluster and it stayed overloaded, and the load tool ran out of sockets again. That is open.
+
 Relayed slices, and prefixes grouped by district, were not built. Slices are about 1,200 of a node's 5,000
 messages a second at 30 nodes, and the ledger's leader was never the busiest node for CPU, so neither would
 have removed the bottleneck.
