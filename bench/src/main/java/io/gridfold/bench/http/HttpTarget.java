@@ -2,6 +2,7 @@ package io.gridfold.bench.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.gridfold.bench.load.Reply;
 import io.gridfold.bench.load.Target;
 import io.gridfold.bench.workload.Batch;
@@ -14,6 +15,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -64,11 +66,22 @@ public final class HttpTarget implements Target, AutoCloseable {
   private final Lanes writes;
   private final Lanes queries;
 
-  /** Opens up to {@code connectionsPerNode} for writes, and as many for queries. */
+  /**
+   * Opens up to {@code connectionsPerNode} for writes, and as many for queries, or fewer if the
+   * process may not open so many files. A request that finds them all busy waits, on its own time.
+   */
   public HttpTarget(Access access, int connectionsPerNode) {
     this.access = access;
-    this.writes = Lanes.open("writes", access, connectionsPerNode);
-    this.queries = Lanes.open("queries", access, connectionsPerNode);
+    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    int most =
+        withinLimit(connectionsPerNode, access.urls().size(), system.getMaxFileDescriptorCount());
+    this.writes = Lanes.open("writes", access, most);
+    this.queries = Lanes.open("queries", access, most);
+  }
+
+  /** Writes and queries get a third of the files each. The rest is for probes and the check. */
+  static int withinLimit(int connectionsPerNode, int nodes, long mostFiles) {
+    return Math.clamp(mostFiles / 3 / nodes, 1, connectionsPerNode);
   }
 
   @Override
