@@ -64,6 +64,17 @@ public interface Consensus {
    */
   boolean hasLog();
 
+  /** The newest committed members that this node has stored, whether or not it is one of them. */
+  Group known();
+
+  /**
+   * Stores committed members of which the node has heard in another way, so that it can tell a
+   * former fellow member whose disk is old. {@link #known} shows them once they are durable. Repeat
+   * it until then: the disk may be full, and one of those members stores them only once it is
+   * called.
+   */
+  void remember(Group committed);
+
   /** Takes a message from a peer's consensus. */
   void receive(NodeId from, ConsensusMessage message);
 

@@ -30,7 +30,7 @@ public record Group(long index, List<NodeId> voters, List<NodeId> learners) {
     }
   }
 
-  boolean has(NodeId node) {
+  public boolean has(NodeId node) {
     return voters.contains(node) || learners.contains(node);
   }
 

@@ -28,7 +28,7 @@ final class Log {
   /** True at first, since what was read may never have been synced, and may have a torn tail. */
   private boolean replaceFile = true;
 
-  /** Reads the disk. The founders count only if it holds nothing. */
+  /** Reads the disk. The founders count only if it names none. */
   Log(Disk disk, List<NodeId> founders) {
     file = new LogFile(disk);
     standing = new Standing(founders, 0, null, Group.founding(founders), true);
@@ -41,6 +41,11 @@ final class Log {
       }
       truncateFrom(frame.fromIndex());
       entries.addAll(frame.entries());
+    }
+    if (standing.founders().isEmpty()) {
+      standing =
+          new Standing(
+              founders, standing.term(), standing.votedFor(), standing.known(), standing.blank());
     }
   }
 

@@ -155,6 +155,10 @@ final class Member implements RaftLoop.Listener, Transport {
     loop.execute(() -> seating.want(voters));
   }
 
+  void remember(Group committed) {
+    loop.execute(() -> guard.learn(committed));
+  }
+
   void receive(NodeId from, ConsensusMessage message) {
     loop.execute(() -> route(from, message));
   }
@@ -291,7 +295,7 @@ final class Member implements RaftLoop.Listener, Transport {
       throw new IllegalStateException("MicroRaft has stopped; its log line above says why");
     }
     rollCall.review();
-    owner.onStanding(guard.blank());
+    owner.onStored(log.standing());
     NodeId leader = leader();
     patience.onLeader(leader);
     if (leader != null) {

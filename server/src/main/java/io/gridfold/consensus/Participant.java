@@ -4,6 +4,7 @@ import io.gridfold.consensus.Consensus.Machine;
 import io.gridfold.consensus.Consensus.Options;
 import io.gridfold.consensus.ConsensusMessage.BootAsk;
 import io.gridfold.consensus.ConsensusMessage.BootWho;
+import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Participant implements Consensus {
   private boolean waitingForRoom;
   private long failedWakes;
   private volatile boolean hasLog;
+  private volatile Group known = Group.founding(List.of());
 
   Participant(Env env, Options options, Machine machine, long seed) {
     this.env = env;
@@ -40,11 +42,21 @@ final class Participant implements Consensus {
   }
 
   void start() {
-    var log = new Log(env.disk(), founders);
+    Log log = readLog();
     founders = log.standing().founders();
-    if (log.standing().known().has(options.self())) {
+    known = log.standing().known();
+    if (known.has(options.self())) {
       wake(log);
     }
+  }
+
+  /** Damage to the file since it was last open does not undo what this run knows of the members. */
+  private Log readLog() {
+    var log = new Log(env.disk(), founders);
+    if (known.index() > log.standing().known().index()) {
+      log.know(known, log.standing().blank());
+    }
+    return log;
   }
 
   @Override
@@ -52,8 +64,39 @@ final class Participant implements Consensus {
     return hasLog;
   }
 
-  void onStanding(boolean blank) {
-    hasLog = !blank;
+  @Override
+  public Group known() {
+    return known;
+  }
+
+  void onStored(LogFile.Standing standing) {
+    hasLog = !standing.blank();
+    known = standing.known();
+  }
+
+  @Override
+  public void remember(Group committed) {
+    env.consensusLoop()
+        .execute(() -> {
+          if (member != null) {
+            member.remember(committed);
+          } else if (committed.index() > known.index() && !committed.has(options.self())) {
+            storeAsleep(committed);
+          }
+        });
+  }
+
+  private void storeAsleep(Group committed) {
+    Log log = readLog();
+    try {
+      log.know(committed, log.standing().blank());
+      log.sync();
+      known = committed;
+    } catch (DiskFullException _) {
+      // The caller repeats it.
+    } finally {
+      log.close();
+    }
   }
 
   @Override
@@ -69,7 +112,7 @@ final class Participant implements Consensus {
       if (founders.isEmpty()) {
         env.network().send(from, new BootWho());
       } else {
-        wake(new Log(env.disk(), founders));
+        wake(readLog());
       }
     }
     if (member != null) {

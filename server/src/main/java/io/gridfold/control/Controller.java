@@ -39,7 +39,7 @@ final class Controller {
     this.context = context;
     heartbeats = new LastHeartbeats(context);
     traffic = new Traffic(context);
-    membership = new Membership(context, heartbeats, voters);
+    membership = new Membership(context, heartbeats, consensus, voters);
     wishes = new WishGranter(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);
     quick = List.of(membership, new LayerSwitch(context, heartbeats));

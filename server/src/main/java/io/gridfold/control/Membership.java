@@ -1,12 +1,12 @@
 package io.gridfold.control;
 
+import io.gridfold.consensus.Consensus;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Health;
-import io.gridfold.ledger.Seats;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,13 +29,19 @@ final class Membership implements Policy {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final Consensus consensus;
   private final Supplier<List<NodeId>> voters;
   private final Map<NodeId, Join> joins = new LinkedHashMap<>();
   private long invitedAtNanos;
 
-  Membership(Context context, LastHeartbeats heartbeats, Supplier<List<NodeId>> voters) {
+  Membership(
+      Context context,
+      LastHeartbeats heartbeats,
+      Consensus consensus,
+      Supplier<List<NodeId>> voters) {
     this.context = context;
     this.heartbeats = heartbeats;
+    this.consensus = consensus;
     this.voters = voters;
     invitedAtNanos = context.nowNanos();
   }
@@ -55,6 +61,8 @@ final class Membership implements Policy {
 
   @Override
   public void plan(Draft draft) {
+    // In the same entry as any registration, so that a start learns of every change before it.
+    draft.seats = draft.seats.withRaft(consensus.known());
     if (draft.clusterId == 0) {
       found(draft);
       return;
@@ -102,7 +110,7 @@ final class Membership implements Policy {
    */
   private void found(Draft draft) {
     draft.clusterId = context.env().random().nextLong() | 1;
-    draft.seats = new Seats(voters.get(), List.of(), draft.cut);
+    draft.seats = draft.seats.moved(voters.get(), List.of(), draft.cut);
     voters
         .get()
         .forEach(id ->

@@ -43,12 +43,12 @@ final class Seating implements Policy {
     Seats seats = draft.seats;
     if (!seats.next().isEmpty()) {
       if (context.freshness().confirmedCut() >= seats.changedAt()) {
-        draft.seats = new Seats(seats.next(), List.of(), draft.cut);
+        draft.seats = seats.moved(seats.next(), List.of(), draft.cut);
       }
     } else if (now.size() <= Placement.COPIES
         && known.size() == now.size()
         && !same(now, seats.current())) {
-      draft.seats = new Seats(seats.current(), now, draft.cut);
+      draft.seats = seats.moved(seats.current(), now, draft.cut);
     } else if (seats.current().size() > 1) {
       // A lone founder keeps its ledger to itself: with an empty disk it would found another.
       choose(known);

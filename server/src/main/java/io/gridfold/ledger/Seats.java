@@ -1,16 +1,28 @@
 package io.gridfold.ledger;
 
+import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes whose majority proves a cut fresh. While they change, a majority of each list is
  * needed.
  *
  * @param next empty unless they are changing
+ * @param raft Raft's committed members, as the leader knew them at the last registration or later;
+ *     null until a leader has recorded them
  */
-public record Seats(List<NodeId> current, List<NodeId> next, long changedAt) {
-  public static final Seats NONE = new Seats(List.of(), List.of(), 0);
+public record Seats(List<NodeId> current, List<NodeId> next, long changedAt, @Nullable Group raft) {
+  public static final Seats NONE = new Seats(List.of(), List.of(), 0, null);
+
+  public Seats moved(List<NodeId> nowCurrent, List<NodeId> nowNext, long cut) {
+    return new Seats(nowCurrent, nowNext, cut, raft);
+  }
+
+  public Seats withRaft(Group committed) {
+    return new Seats(current, next, changedAt, committed);
+  }
 
   public static int majority(int members) {
     return members / 2 + 1;

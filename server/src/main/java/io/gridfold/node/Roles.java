@@ -42,9 +42,7 @@ final class Roles {
   final ReadServer reads;
   final CopyServer copies;
 
-  /**
-   * {@code ledgerCaughtUp} says whether this node's Raft log, if it should have one, is current.
-   */
+  /** {@code ledgerCaughtUp} says whether this node's disk holds what it should of the ledger. */
   Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
     var sampler = new TrafficSampler(context);
     log = new IntakeLog(context);

@@ -36,8 +36,8 @@ final class RunningNode {
   private final Sequencer sequencer;
 
   private final NodeConfig config;
-  private final LedgerMachine machine;
   private final Consensus consensus;
+  private final Witness witness;
   private final LongConsumer cutGauge;
   private final LongConsumer bufferGauge;
   private @Nullable Registrar registrar;
@@ -58,7 +58,7 @@ final class RunningNode {
     context =
         new Context(env, tuning, peers, view, feed, new Freshness(env, peers, view, feed, relays));
     view.onAdvance(this::advance);
-    machine = new LedgerMachine(env, view, this::onGroup);
+    var machine = new LedgerMachine(env, view, this::onGroup);
     consensus =
         Consensus.start(
             env,
@@ -71,14 +71,8 @@ final class RunningNode {
             machine);
     sequencer = new Sequencer(context, consensus);
     statusDesk = new StatusDesk(context, sequencer);
-    roles =
-        new Roles(
-            context,
-            settings,
-            relays,
-            () ->
-                !view.map().header().seats().contains(config.self())
-                    || (consensus.hasLog() && machine.appliedCut() >= view.incarnation()));
+    witness = new Witness(context, consensus, machine);
+    roles = new Roles(context, settings, relays, witness::hasCaughtUp);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
         context.gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
@@ -134,6 +128,7 @@ final class RunningNode {
       roles.start(folders);
       context.freshness().fresh(_ -> {});
     }
+    witness.wake();
     if (registrar != null) {
       registrar.wake();
     }

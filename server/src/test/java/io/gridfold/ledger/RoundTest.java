@@ -13,7 +13,7 @@ class RoundTest {
   private static final NodeId B = new NodeId("b");
   private static final NodeId C = new NodeId("c");
   private static final NodeId D = new NodeId("d");
-  private static final Seats SEATS = new Seats(List.of(A, B, C), List.of(), 1);
+  private static final Seats SEATS = new Seats(List.of(A, B, C), List.of(), 1, null);
 
   private final Round round = new Round(1, 0, 0);
 
@@ -46,7 +46,7 @@ class RoundTest {
 
   @Test
   void changingSeatsNeedBothMajoritiesAndTheCutThatChangedThem() {
-    var changing = new Seats(List.of(A, B, C), List.of(A, B, D), 20);
+    var changing = new Seats(List.of(A, B, C), List.of(A, B, D), 20, null);
     round.onReply(A, 7);
     round.onReply(C, 7);
     assertEquals(20, round.target(changing));

@@ -1,0 +1,69 @@
+package io.gridfold.node;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.Group;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LedgerMachine;
+import io.gridfold.ledger.Seats;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the ledger's present members on this node's disk. The node may once have been one and have
+ * forgotten it. A fellow member of that time that returns with an old disk will ask it, and must
+ * hear that their group is over. Owned by the main loop.
+ */
+final class Witness {
+  private static final long REPEAT_NANOS = 200 * Tuning.MILLIS;
+
+  private final Context context;
+  private final Consensus consensus;
+  private final LedgerMachine machine;
+  private final Pacer pacer;
+
+  Witness(Context context, Consensus consensus, LedgerMachine machine) {
+    this.context = context;
+    this.consensus = consensus;
+    this.machine = machine;
+    pacer = new Pacer(context.loop(), () -> REPEAT_NANOS, this::store);
+  }
+
+  /** Call it whenever the view advances. */
+  void wake() {
+    if (unstored() != null) {
+      pacer.soon();
+    }
+  }
+
+  /**
+   * Whether a registered node's disk holds all that it could have lost of the ledger: who the
+   * members are, and if it is one, their log.
+   */
+  boolean hasCaughtUp() {
+    Seats seats = context.map().header().seats();
+    boolean member =
+        seats.contains(context.self())
+            || (seats.raft() != null && seats.raft().has(context.self()));
+    return unstored() == null
+        && (!member
+            || (consensus.hasLog() && machine.appliedCut() >= context.view().incarnation()));
+  }
+
+  private void store() {
+    if (unstored() instanceof Group group) {
+      consensus.remember(group);
+      pacer.later();
+    }
+  }
+
+  /** Until the node has registered, its folder may be of another cluster than its view. */
+  private @Nullable Group unstored() {
+    Group group = context.map().header().seats().raft();
+    return group != null
+            && group.index() > consensus.known().index()
+            && context.view().isRegistered()
+        ? group
+        : null;
+  }
+}
