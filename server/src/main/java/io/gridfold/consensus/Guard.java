@@ -4,6 +4,7 @@ import io.gridfold.consensus.Consensus.Options;
 import io.gridfold.consensus.ConsensusMessage.BootAnswer;
 import io.gridfold.env.NodeId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,9 @@ final class Guard {
 
   /** Where the logs of the other voters ended, once settled. */
   private final Map<NodeId, Position> floors = new HashMap<>();
+
+  /** The peers that have said since this start that they are not blank. */
+  private final Set<NodeId> begun = new HashSet<>();
 
   private Group known;
   private boolean blank;
@@ -71,6 +75,9 @@ final class Guard {
     if (answer.boot() != boot) {
       return;
     }
+    if (!answer.blank()) {
+      begun.add(from);
+    }
     if (!settled) {
       answers.put(from, answer);
       floorTerm = Math.max(floorTerm, answer.term());
@@ -115,6 +122,16 @@ final class Guard {
     return settled && term > floorTerm && reachesFloor(last);
   }
 
+  /**
+   * Whether the very first election may be held. It waits until no founder is blank, so that from
+   * then on a blank voter is always a lost disk, and one lost disk never makes a blank majority.
+   */
+  boolean mayFound() {
+    return known.voters().stream()
+        .allMatch(node ->
+            node.equals(options.self()) || begun.contains(node) || options.absent().contains(node));
+  }
+
   private boolean reachesFloor(Position last) {
     return floors.values().stream().noneMatch(last::behind);
   }
@@ -144,7 +161,7 @@ final class Guard {
 
   /**
    * The voters that lost their logs, if they are a majority and the group has a history: what only
-   * they held is gone. On a first start there is no history until a majority has settled.
+   * they held is gone. On a first start there is no history until all have settled.
    */
   List<NodeId> blankMajority(Position last) {
     boolean history =

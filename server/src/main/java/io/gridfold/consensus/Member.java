@@ -228,6 +228,7 @@ final class Member implements RaftLoop.Listener, Transport {
 
   private boolean mayStand() {
     return guard.mayVote(state.term() + 1, rollCall.last())
+        && (state.term() > 0 || guard.mayFound())
         && guard.known().has(self)
         && state.isVotingMember(state.localEndpoint());
   }

@@ -24,7 +24,6 @@ public final class Health {
   private final World world;
   private @Nullable ClusterStatus latest;
   private long askedNanos = -1;
-  private Runnable onStatus = () -> {};
 
   public Health(Cluster cluster, long periodNanos) {
     this.cluster = cluster;
@@ -50,7 +49,6 @@ public final class Health {
     if (status.fresh() && atNanos > askedNanos) {
       latest = status;
       askedNanos = atNanos;
-      onStatus.run();
     }
   }
 
@@ -69,11 +67,6 @@ public final class Health {
   /** Whether the newest status gives the node this health. */
   public boolean shows(Member member, String health) {
     return of(member).filter(node -> node.health().equals(health)).isPresent();
-  }
-
-  /** Is told of each newer status. */
-  public void onStatus(Runnable listener) {
-    onStatus = listener;
   }
 
   /** The nodes that were last seen in the ledger with one of these roles. */

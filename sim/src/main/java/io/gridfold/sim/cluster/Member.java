@@ -32,10 +32,6 @@ public final class Member {
     return config.machine();
   }
 
-  public boolean isFounder() {
-    return !config.founders().isEmpty();
-  }
-
   /** The running process's service. */
   public Optional<Service> service() {
     return host.isUp() ? Optional.ofNullable(service) : Optional.empty();

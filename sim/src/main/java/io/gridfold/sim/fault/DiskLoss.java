@@ -10,10 +10,8 @@ import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,6 @@ final class DiskLoss {
   private final World world;
   private final Health health;
   private final Map<Member, SimDisk.Image> backups = new HashMap<>();
-  private final Set<Member> everUp = new HashSet<>();
   private final List<Member> toRestart = new ArrayList<>();
   private @Nullable String stricken;
   private long struckNanos;
@@ -36,8 +33,6 @@ final class DiskLoss {
     this.health = health;
     world = cluster.world();
     backUp();
-    health.onStatus(() ->
-        cluster.members().stream().filter(node -> health.shows(node, "up")).forEach(everUp::add));
   }
 
   void stop() {
@@ -96,17 +91,7 @@ final class DiskLoss {
         });
   }
 
-  /** A founder that has never caught up has an empty disk, so it counts as the one machine. */
-  private boolean isAnotherFounderNew(String machine) {
-    return cluster.members().stream()
-        .anyMatch(
-            node -> node.isFounder() && !node.machine().equals(machine) && !everUp.contains(node));
-  }
-
   private void harm(Member member, int how) {
-    if (isAnotherFounderNew(member.machine())) {
-      return;
-    }
     stricken = member.machine();
     struckNanos = world.nowNanos();
     world.meters().counter("fault disks harmed", "").accept(1);

@@ -176,6 +176,24 @@ final class ComingBackTest {
     assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 10 * SECONDS));
   }
 
+  /** The last founder answers the others' roll call, but hears no answer to its own. */
+  @Test
+  void aDiskLostWhileAnotherFounderHasYetToSettleNeedsNoOperator() {
+    Host slow = cluster.hosts.getLast();
+    cluster.filter = (_, to, message) -> !to.equals(slow) || message instanceof BootAsk;
+    world.runFor(5 * SECONDS);
+    cluster.offer();
+    world.runFor(SECONDS);
+    Host emptied = cluster.hosts.getFirst();
+    emptied.crash();
+    emptied.disk().wipe();
+    cluster.start(emptied);
+    world.runFor(SECONDS);
+    cluster.filter = (_, _, _) -> true;
+    cluster.commit(1);
+    cluster.awaitCaughtUp(cluster.hosts);
+  }
+
   @Test
   void anIdleGroupMendsItsFiles() {
     cluster.commit(5);

@@ -3,16 +3,12 @@ package io.gridfold.sim.consensus;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
-import io.gridfold.consensus.ConsensusMessage.BootAnswer;
-import io.gridfold.consensus.Group;
-import io.gridfold.env.NodeId;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.SimNetwork.Weather;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,15 +36,6 @@ final class Storm {
 
   private int victimMustApply;
   int damages;
-  boolean awaitsSalvage;
-
-  /**
-   * For each host that has not caught up since its disk was new or damaged, how far it must get.
-   */
-  private final Map<Host, Integer> behind = new HashMap<>();
-
-  /** Each host's latest answer to a start. */
-  private final Map<Host, BootAnswer> answers = new HashMap<>();
 
   Storm(long seed) {
     int founders = seed % 10 == 0 ? 1 : seed % 10 == 1 ? 2 : 3;
@@ -58,36 +45,6 @@ final class Storm {
     wanted = cluster.hosts.subList(0, founders);
     cluster.snapshotEvery = world.pick(List.of(3, 20, 200));
     world.network().setEncoding(seed % 7 == 0);
-    cluster.hosts.forEach(host -> behind.put(host, 1));
-    cluster.filter =
-        (from, _, message) -> {
-          if (message instanceof BootAnswer answer) {
-            answers.put(from, answer);
-          }
-          return true;
-        };
-  }
-
-  /**
-   * A disk may be lost while another voter has never caught up. Then a majority has no log, and the
-   * group must wait. Their own word is not enough: the storm must have seen them stay behind.
-   */
-  private boolean mustWaitForSalvage() {
-    if (damages == 0 || world.runUntil(() -> !cluster.leaders().isEmpty(), 30 * SECONDS)) {
-      return false;
-    }
-    List<NodeId> voters =
-        answers.values().stream()
-            .map(BootAnswer::known)
-            .max(Comparator.comparingLong(Group::index))
-            .orElseThrow()
-            .voters();
-    long lost =
-        behind.keySet().stream()
-            .filter(
-                h -> voters.contains(h.id()) && answers.containsKey(h) && answers.get(h).blank())
-            .count();
-    return lost > voters.size() / 2;
   }
 
   void run() {
@@ -103,10 +60,6 @@ final class Storm {
     repeat(200, this::chores);
     world.runFor(STORM_NANOS);
     heal();
-    if (mustWaitForSalvage()) {
-      awaitsSalvage = true;
-      return;
-    }
     cluster.commit(3);
     cluster.seat(wanted);
     cluster.commit(3);
@@ -117,10 +70,6 @@ final class Storm {
     Host host = world.pick(cluster.hosts);
     images.get(host).add(host.disk().snapshot());
     cluster.leaders().forEach(l -> cluster.tape(l).consensus.seat(Cluster.ids(wanted)));
-    behind
-        .keySet()
-        .removeIf(
-            h -> h.isUp() && cluster.tape(h).counted && cluster.tape(h).count >= behind.get(h));
     if (victim != null && victim.isUp() && hasRecovered(victim)) {
       victim = null;
     }
@@ -176,7 +125,6 @@ final class Storm {
     victim = host;
     // Two more, since the commands that are in flight may have been committed on its word.
     victimMustApply = cluster.history.size() + 3;
-    behind.put(host, victimMustApply);
     damages++;
     host.losePower();
     List<SimDisk.Image> old = images.get(host);
