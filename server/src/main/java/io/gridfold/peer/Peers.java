@@ -21,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's own, quick opinion of which peers answer. A peer that keeps us waiting is probed, and
  * is silent from shortly after that until anything arrives from it. A slow peer still answers
- * probes, so load alone does not make work be done twice. Owned by the main loop.
+ * probes, and one that answers them late gets more {@link Patience}, so load alone does not make
+ * work be done twice. Owned by the main loop.
  */
 public final class Peers {
-  /** How long a reply may take before its sender is probed, and a probe before it is silent. */
+  /**
+   * How long a reply may take before its sender is probed, and on a quiet network, a probe before
+   * it is silent.
+   */
   public static final long PATIENCE_NANOS = Tuning.HEDGE_NANOS / 2;
 
   private static final long PROBE_AGAIN_NANOS = 250 * Tuning.MILLIS;
@@ -48,6 +52,7 @@ public final class Peers {
   private final Network network;
   private final Map<NodeId, Long> probedAtNanos = new LinkedHashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Patience patience = new Patience(PATIENCE_NANOS);
   private final Pacer prober;
   private final Pacer callSweeper;
   private long nextId;
@@ -97,7 +102,9 @@ public final class Peers {
   }
 
   public void heard(NodeId from) {
-    probedAtNanos.remove(from);
+    if (probedAtNanos.remove(from) instanceof Long since) {
+      patience.onAnswer(from, loop.nanoTime() - since, loop.nanoTime());
+    }
   }
 
   public void receive(NodeId from, PeerMessage message) {
@@ -121,7 +128,8 @@ public final class Peers {
   }
 
   public boolean isSilent(NodeId node) {
-    return silentNanos(node) > PATIENCE_NANOS;
+    long nanos = silentNanos(node);
+    return nanos > PATIENCE_NANOS && nanos > patience.nanos(node, loop.nanoTime());
   }
 
   /** How long a probe of the node has gone unanswered. */

@@ -51,6 +51,7 @@ public final class QueryGateway {
 
   private final Context context;
   private final ReplicaChooser chooser;
+  private final RetryBudget budget;
   private final Set<Admitted> reads = new LinkedHashSet<>();
   private final Map<Long, Admitted> byScatter = new HashMap<>();
   private final Pacer sweeper;
@@ -60,6 +61,7 @@ public final class QueryGateway {
   public QueryGateway(Context context, Tiles tiles) {
     this.context = context;
     chooser = new ReplicaChooser(context, tiles);
+    budget = new RetryBudget(context.nowNanos());
     sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 3, this::sweep);
     restartsCounter =
         context.counter(
@@ -140,7 +142,7 @@ public final class QueryGateway {
             return;
           }
           try {
-            var scatter = new Scatter(context, chooser, read.question, cut);
+            var scatter = new Scatter(context, chooser, budget, read.question, cut);
             read.scatter = scatter;
             byScatter.put(scatter.id, read);
           } catch (Refusal refusal) {

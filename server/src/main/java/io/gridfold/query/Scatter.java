@@ -18,8 +18,9 @@ import java.util.Set;
 
 /**
  * One try at a read, at one cut. It asks one replica for each share, in one message for each node,
- * and another replica when that one is silent, behind or lacks the tile. The first answer to each
- * share counts, and no other. Owned by the main loop.
+ * and another replica when that one is silent or lacks the tile. When it is only behind, slow or
+ * overloaded, another is asked if the {@link RetryBudget} allows. The first answer to each share
+ * counts, and no other. Owned by the main loop.
  */
 final class Scatter {
   /** A replica that answers probes but not the read is passed over after this long. */
@@ -38,6 +39,10 @@ final class Scatter {
     final List<NodeId> asked = new ArrayList<>(1);
     final List<NodeId> absent = new ArrayList<>(0);
     long askedAtNanos;
+
+    /** When it is worth asking another replica, although the last one asked is alive. */
+    long retryAtNanos;
+
     boolean done;
 
     Pending(Share share) {
@@ -49,6 +54,7 @@ final class Scatter {
 
   private final Context context;
   private final ReplicaChooser chooser;
+  private final RetryBudget budget;
   private final Question question;
   private final long cut;
   private final List<Pending> shares = new ArrayList<>();
@@ -58,14 +64,17 @@ final class Scatter {
   private boolean overloaded;
   private boolean hedged;
 
-  Scatter(Context context, ReplicaChooser chooser, Question question, long cut) {
+  Scatter(
+      Context context, ReplicaChooser chooser, RetryBudget budget, Question question, long cut) {
     this.context = context;
     this.chooser = chooser;
+    this.budget = budget;
     this.question = question;
     this.cut = cut;
     id = context.peers().newId();
     question.plan(cut, context.map()).forEach(share -> shares.add(new Pending(share)));
     unanswered = shares.size();
+    budget.onFirstTries(shares.size());
     ask(shares);
   }
 
@@ -82,7 +91,7 @@ final class Scatter {
       }
       switch (result.outcome()) {
         case DONE -> {
-          pending.done = true;
+          settle(pending);
           unanswered--;
           question.onShare(pending.share, from, result.totals());
         }
@@ -93,8 +102,14 @@ final class Scatter {
           if (result.outcome() != TileMessage.Outcome.BEHIND) {
             pending.absent.add(from);
           }
-          if (from.equals(pending.asked.getLast()) || pending.absent.containsAll(pending.asked)) {
-            again.add(pending);
+          boolean lost = pending.absent.containsAll(pending.asked);
+          if (lost || from.equals(pending.asked.getLast())) {
+            if (result.outcome() == TileMessage.Outcome.ABSENT || mayRetry(pending)) {
+              again.add(pending);
+            } else {
+              stuck |= lost;
+              pending.retryAtNanos = context.nowNanos();
+            }
           }
         }
       }
@@ -118,7 +133,8 @@ final class Scatter {
       if (!pending.done && waited > Peers.PATIENCE_NANOS && !pending.asked.isEmpty()) {
         NodeId node = pending.asked.getLast();
         context.peers().probe(node);
-        if (waited > LOST_NANOS || context.peers().isSilent(node)) {
+        if (context.peers().isSilent(node)
+            || (context.nowNanos() - pending.retryAtNanos > 0 && mayRetry(pending))) {
           again.add(pending);
         }
       }
@@ -128,11 +144,23 @@ final class Scatter {
 
   /** Tells the nodes that may still be working on the read, other than those given, to stop. */
   void end(Set<NodeId> keeping) {
+    shares.stream().filter(pending -> !pending.done).forEach(this::settle);
     if (hedged || unanswered > 0 || question.parts().isEmpty()) {
       nodes.stream()
           .filter(node -> !keeping.contains(node))
           .forEach(node -> context.send(node, new EndRead(id)));
     }
+  }
+
+  /** It costs nothing if no replica is left to ask. */
+  private boolean mayRetry(Pending pending) {
+    return chooser.choose(pending.share, pending.asked, null) == null
+        || budget.take(context.nowNanos());
+  }
+
+  private void settle(Pending pending) {
+    pending.done = true;
+    pending.asked.forEach(node -> chooser.addOwed(node, -1));
   }
 
   private void askAgain(List<Pending> pendings) {
@@ -156,7 +184,9 @@ final class Scatter {
                 || now - pending.askedAtNanos > 3 * LOST_NANOS;
       } else {
         pending.asked.add(node);
+        chooser.addOwed(node, 1);
         pending.askedAtNanos = now;
+        pending.retryAtNanos = now + LOST_NANOS;
         byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
       }
     }
