@@ -86,7 +86,7 @@ final class Balancer {
           && placement.load(node, measure) - placement.load(to, measure)
               > MARGIN * Math.max(size(tile, node), size(tile, to))
           && placement.spread(NodeLists.with(rest, to)) >= placement.spread(tile.replicas())) {
-        plan.addIncoming(tile, to);
+        plan.addIncoming(tile, List.of(to));
         busy.addAll(tile.replicas());
         return;
       }

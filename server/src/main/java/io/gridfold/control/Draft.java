@@ -65,7 +65,7 @@ final class Draft {
     return nextDataset++;
   }
 
-  /** Adds tiles that divide the world over one time range. */
+  /** Adds tiles that divide the world, or one tile's place, over one time range. */
   void addLayer(int dataset, Tile.Stage stage, List<Box> boxes, Supplier<List<NodeId>> replicas) {
     int layer = nextTile;
     for (Box box : boxes) {

@@ -5,6 +5,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
 import java.util.HashMap;
 import java.util.List;
@@ -71,11 +72,9 @@ final class LayerSwitch implements Policy {
 
   private void takeOver(Draft draft, List<Tile> planned) {
     Box span = planned.getFirst().box();
-    for (Shape shape :
-        draft
-            .map
-            .tiling(planned.getFirst().shape().dataset())
-            .overlapping(Box.ALL.during(span.fromMillis(), span.untilMillis()))) {
+    Tiling tiling = draft.map.tiling(planned.getFirst().shape().dataset());
+    var met = planned.stream().flatMap(tile -> tiling.overlapping(tile.box()).stream()).distinct();
+    for (Shape shape : met.toList()) {
       Tile tile = Objects.requireNonNull(draft.map.tile(shape.tile()));
       Box left = tile.box().during(tile.box().fromMillis(), span.fromMillis());
       if (tile.isPlanned()) {

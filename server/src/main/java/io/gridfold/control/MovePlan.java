@@ -57,9 +57,11 @@ final class MovePlan {
         : node;
   }
 
-  void addIncoming(Tile tile, NodeId node) {
-    draft.place(tile, tile.replicas(), List.of(node));
-    incoming.merge(node, 1, Integer::sum);
-    placement.addTile(node, placement.heat(tile), placement.rows(tile));
+  void addIncoming(Tile tile, List<NodeId> nodes) {
+    draft.place(tile, tile.replicas(), nodes);
+    for (NodeId node : nodes) {
+      incoming.merge(node, 1, Integer::sum);
+      placement.addTile(node, placement.heat(tile), placement.rows(tile));
+    }
   }
 }

@@ -106,6 +106,11 @@ final class Placement {
         };
   }
 
+  /** The node's heat if it had this many cores more to do. */
+  double heatWith(NodeId node, double cores) {
+    return load(node, Measure.HEAT) + cores / Math.max(1, info(node).cores());
+  }
+
   void addTile(NodeId node, double cores, long rows) {
     Load load = loadOf(node);
     load.heat += cores / Math.max(1, info(node).cores());

@@ -7,10 +7,12 @@ import io.gridfold.control.Placement.Measure;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps each serving tile on three staying nodes of distinct machines, and on more while it is hot
@@ -50,13 +52,7 @@ final class Replicas implements Policy {
 
   private void tend(MovePlan plan, Tile tile) {
     if (!tile.incoming().isEmpty()) {
-      NodeId node = tile.incoming().getFirst();
-      if (!plan.placement.isFit(plan.placement.info(node))) {
-        plan.draft.place(tile, tile.replicas(), List.of());
-      } else if (heartbeats.serves(node, tile)) {
-        plan.draft.place(tile, with(tile.replicas(), node), List.of());
-        movesCounter.accept(1);
-      }
+      admit(plan, tile);
       return;
     }
     var staying =
@@ -67,20 +63,66 @@ final class Replicas implements Policy {
       if (node != null
           && (staying.size() < wanted
               || plan.placement.spread(with(staying, node)) > plan.placement.spread(staying))) {
-        plan.addIncoming(tile, node);
+        plan.addIncoming(tile, List.of(node));
         return;
       }
     }
     if (tile.replicas().size() > Math.min(wanted, Math.max(plan.copies, staying.size()))) {
       dropWorst(plan, tile);
+    } else if (staying.size() >= plan.copies) {
+      addReaders(plan, tile);
     }
   }
 
+  /** Puts the incoming replicas that have caught up into service, and drops those that failed. */
+  private void admit(MovePlan plan, Tile tile) {
+    var replicas = new ArrayList<>(tile.replicas());
+    var incoming = new ArrayList<NodeId>();
+    for (NodeId node : tile.incoming()) {
+      if (plan.placement.isFit(plan.placement.info(node))) {
+        (heartbeats.serves(node, tile) ? replicas : incoming).add(node);
+      }
+    }
+    if (incoming.size() < tile.incoming().size()) {
+      plan.draft.place(tile, replicas, incoming);
+      movesCounter.accept(replicas.size() - tile.replicas().size());
+    }
+  }
+
+  /**
+   * Adds up to as many readers as there are replicas. Each must also write the tile's rows, so it
+   * is added only where it leaves a node clearly cooler than they are.
+   */
+  private static void addReaders(MovePlan plan, Tile tile) {
+    Placement placement = plan.placement;
+    int replicas = tile.replicas().size();
+    double cores = placement.activity(tile).queryCores();
+    var readers = new ArrayList<NodeId>();
+    while (readers.size() < replicas && cores > ADD_READER_CORES * (replicas + readers.size())) {
+      NodeId node =
+          plan.candidate(tile, Stream.concat(tile.replicas().stream(), readers.stream()).toList());
+      if (node == null) {
+        break;
+      }
+      double relief = cores / replicas - cores / (replicas + readers.size() + 1);
+      double theirs =
+          tile.replicas().stream()
+              .mapToDouble(one -> placement.heatWith(one, -relief))
+              .average()
+              .orElseThrow();
+      if (placement.heatWith(node, placement.heat(tile) - relief) > theirs) {
+        break;
+      }
+      readers.add(node);
+    }
+    if (!readers.isEmpty()) {
+      plan.addIncoming(tile, readers);
+    }
+  }
+
+  /** Readers stay for as long as they have enough to do. */
   private static int wanted(MovePlan plan, Tile tile, int staying) {
     double cores = plan.placement.activity(tile).queryCores();
-    if (staying >= plan.copies && cores > ADD_READER_CORES * staying) {
-      return staying + 1;
-    }
     return staying > plan.copies && cores > KEEP_READER_CORES * (staying - 1)
         ? staying
         : plan.copies;

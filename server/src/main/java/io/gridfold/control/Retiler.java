@@ -9,33 +9,36 @@ import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.RowsBuilder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plans a new layer of tiles for a dataset when its busiest layer is uneven, too coarse, too fine
- * or too large. The new layer takes over from some time on, and history stays where it is.
+ * Plans a new layer of tiles for a dataset when its busiest {@link Sheet} is uneven, too coarse,
+ * too fine or too large. The new layer takes over from some time on, and history stays where it is.
  */
 final class Retiler implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Retiler.class);
   private static final double UNEVEN = 1.9;
   private static final double WORTHWHILE = 1.4;
   private static final double HEAVY = 8;
+  private static final double PIECE_SHARES = 2;
+
+  /** Queries follow a crowd, so each replica of a piece is expected to take this much. */
+  private static final double CORES_PER_PIECE = 1;
+
   private static final int TOO_FINE = 3;
   private static final int PATIENT_LOOKS = 60;
 
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Traffic traffic;
+  private final LongConsumer hotCounter;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
   private final Map<Integer, Integer> looksAmiss = new HashMap<>();
 
@@ -43,6 +46,9 @@ final class Retiler implements Policy {
     this.context = context;
     this.heartbeats = heartbeats;
     this.traffic = traffic;
+    hotCounter =
+        context.counter(
+            "gridfold_hot_tiles_total", "Tiles that this node has planned to divide on their own.");
   }
 
   @Override
@@ -71,36 +77,24 @@ final class Retiler implements Policy {
       return false;
     }
     int most = mostTiles();
-    Map<Shape, List<Point>> byTile =
-        busiestLayer(
-            tiling,
-            traffic.points(
-                dataset,
-                Math.max(
-                    2_048, 128 * Math.min(most, wantedTiles(traffic.rowsPerSecond(dataset))))));
-    if (byTile.isEmpty()) {
+    int sampled =
+        Math.max(2_048, 128 * Math.min(most, wantedTiles(traffic.rowsPerSecond(dataset))));
+    Sheet sheet = Sheet.busiest(tiling, traffic.points(dataset, sampled));
+    if (sheet == null) {
       return false;
     }
-    Shape any = byTile.keySet().iterator().next();
-    var layer =
-        tiling.shapes().stream()
-            .filter(shape -> shape.layer() == any.layer())
-            .map(this::tile)
+    Box span = sheet.span();
+    List<Shape> layer = sheet.shapes();
+    int count = Math.min(most, wantedTiles(sheet.weight()));
+    var weighed =
+        sheet.points().entrySet().stream()
+            .map(entry -> weighQueries(entry.getKey(), entry.getValue()))
             .toList();
-    var rows =
-        layer.stream()
-            .mapToLong(tile -> heartbeats.activity(tile).load().rows())
-            .summaryStatistics();
-    int count =
-        Math.min(
-            most, wantedTiles(byTile.values().stream().mapToDouble(LayerDrawing::weight).sum()));
-    byTile.replaceAll(this::weighQueries);
-    var points = byTile.values().stream().flatMap(List::stream).toList();
-    double heaviest =
-        byTile.values().stream().mapToDouble(LayerDrawing::weight).max().orElseThrow();
+    var points = weighed.stream().flatMap(List::stream).toList();
+    double heaviest = weighed.stream().mapToDouble(LayerDrawing::weight).max().orElseThrow();
     boolean uneven =
         points.size() >= 8 * count && heaviest > UNEVEN * LayerDrawing.weight(points) / count;
-    boolean large = rows.getMax() > context.tuning().tileMaxRows();
+    boolean large = layer.stream().anyMatch(shape -> rows(shape) > context.tuning().tileMaxRows());
     // Each layer costs every query that spans it, so a tile that one core can well carry is left
     // alone.
     uneven &= heaviest > HEAVY * context.tuning().tileRowsPerSecond() || 2 * layer.size() <= count;
@@ -114,42 +108,94 @@ final class Retiler implements Policy {
     // A sample is noisy, so only gross unevenness is believed at once.
     boolean gross =
         heaviest > 2 * UNEVEN * LayerDrawing.weight(points) / count || layer.size() == 1;
-    uneven &= (gross && any.box().untilMillis() == Box.FOREVER) || looks > PATIENT_LOOKS / 8;
+    uneven &= (gross && span.untilMillis() == Box.FOREVER) || looks > PATIENT_LOOKS / 8;
     if (!uneven && !large && !fine) {
       return false;
     }
-    Box span = any.box();
-    long from =
-        !large && !fine && rows.getSum() < context.tuning().tileMaxRows() / 32
-            ? span.fromMillis()
-            : Math.max(span.fromMillis(), takeOverMillis(dataset, span));
+    boolean small =
+        tiling.overlapping(span).stream().mapToLong(this::rows).sum()
+            < context.tuning().tileMaxRows() / 32;
+    boolean onlyUneven = !large && !fine;
+    if (onlyUneven
+        && !small
+        && layer.size() > Math.max(1, count / 2)
+        && layer.size() < 2 * most
+        && splitHotTiles(draft, dataset, count)) {
+      return true;
+    }
+    long from = onlyUneven && small ? span.fromMillis() : takeOverMillis(dataset, span);
     if (from == span.fromMillis() && large) {
       // All the rows move, so only more tiles make them smaller.
       count = Math.max(count, Math.min(2 * layer.size(), 4 * most));
     }
-    var drawing = LayerDrawing.of(Box.ALL.during(from, span.untilMillis()), points, count);
+    var drawing = LayerDrawing.of(span.during(from, span.untilMillis()), points, count);
     boolean better = drawing.heaviest() * WORTHWHILE < heaviest;
     if (from < span.untilMillis() && (better || ((large || fine) && from > span.fromMillis()))) {
-      LOG.info(
-          "planning {} tiles for dataset {} from time {} on, in place of {}",
-          drawing.boxes().size(),
-          Objects.requireNonNull(draft.map.dataset(dataset)).name(),
-          from,
-          layer.size());
-      looksAmiss.remove(dataset);
-      var placement = Placement.withTiles(context, heartbeats);
-      draft.addLayer(
+      // Counted high, since much of the heat that the old layer has now will leave it.
+      addLayer(
+          draft,
           dataset,
-          Tile.Stage.PLANNED,
-          drawing.boxes(),
-          () -> {
-            List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
-            // Counted high, since much of the heat that the old layer has now will leave it.
-            replicas.forEach(node -> placement.addTile(node, 8 * Placement.CORES_PER_TILE, 0));
-            return replicas;
-          });
+          drawing,
+          layer.size(),
+          Placement.withTiles(context, heartbeats),
+          8 * Placement.CORES_PER_TILE);
     }
     return true;
+  }
+
+  /**
+   * Divides only the tiles that are far above their share, and says whether there were any. Queries
+   * elsewhere then meet no more tiles than before. The pieces get twice the usual rows, because
+   * they lie so close together that a query meets many of them.
+   */
+  private boolean splitHotTiles(Draft draft, int dataset, int count) {
+    Sheet now =
+        Sheet.busiest(draft.map.tiling(dataset), traffic.latestPoints(dataset, 128 * count));
+    if (now == null) {
+      return false;
+    }
+    var placement = Placement.withTiles(context, heartbeats);
+    double share = now.weight() / count;
+    double hot = Math.min(2 * UNEVEN * share, now.weight(now.heaviestShape()));
+    for (Shape shape : now.shapes()) {
+      double weight = now.weight(shape);
+      if (weight >= hot) {
+        Box box = shape.box();
+        Box rest = box.during(takeOverMillis(dataset, box), box.untilMillis());
+        int pieces = (int) Math.max(2, Math.round(weight / share / PIECE_SHARES));
+        var drawing = LayerDrawing.of(rest, now.pointsIn(shape), pieces);
+        if (!rest.isEmpty() && drawing.heaviest() * WORTHWHILE < weight) {
+          addLayer(draft, dataset, drawing, 1, placement, CORES_PER_PIECE);
+          hotCounter.accept(1);
+        }
+      }
+    }
+    return draft.addedTiles() > 0;
+  }
+
+  private void addLayer(
+      Draft draft,
+      int dataset,
+      LayerDrawing drawing,
+      int replaced,
+      Placement placement,
+      double coresEach) {
+    LOG.info(
+        "planning {} tiles for dataset {} from time {} on, in place of {}",
+        drawing.boxes().size(),
+        Objects.requireNonNull(draft.map.dataset(dataset)).name(),
+        drawing.boxes().getFirst().fromMillis(),
+        replaced);
+    looksAmiss.remove(dataset);
+    draft.addLayer(
+        dataset,
+        Tile.Stage.PLANNED,
+        drawing.boxes(),
+        () -> {
+          List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
+          replicas.forEach(node -> placement.addTile(node, coresEach, 0));
+          return replicas;
+        });
   }
 
   private int wantedTiles(double rowsPerSecond) {
@@ -170,26 +216,8 @@ final class Retiler implements Policy {
     return Objects.requireNonNull(context.map().tile(shape.tile()));
   }
 
-  /** The points of the layer that takes the most rows, by tile. */
-  private static Map<Shape, List<Point>> busiestLayer(Tiling tiling, List<Point> points) {
-    var rows = new RowsBuilder(points.size(), 0);
-    points.forEach(point -> rows.add("", point.timeMillis(), point.latE7(), point.lonE7(), 0));
-    var byTile = new LinkedHashMap<Shape, List<Point>>();
-    var byLayer = new TreeMap<Integer, Double>();
-    tiling.route(
-        rows.build(),
-        (place, row) -> {
-          Shape shape = tiling.shapes().get(place);
-          byTile.computeIfAbsent(shape, _ -> new ArrayList<>()).add(points.get(row));
-          byLayer.merge(shape.layer(), points.get(row).weight(), Double::sum);
-        });
-    int busiest =
-        byLayer.entrySet().stream()
-            .max(Map.Entry.comparingByValue())
-            .map(Map.Entry::getKey)
-            .orElse(0);
-    byTile.keySet().removeIf(shape -> shape.layer() != busiest);
-    return byTile;
+  private long rows(Shape shape) {
+    return heartbeats.activity(tile(shape)).load().rows();
   }
 
   /** Makes a tile's points heavier by the time that its queries take, by up to half. */

@@ -4,6 +4,7 @@ import io.gridfold.intake.TrafficSampler;
 import io.gridfold.ledger.Context;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,14 +62,25 @@ final class Traffic {
 
   /** About this many points at most, in the order heard. */
   List<Point> points(int dataset, int most) {
+    return points(heard(dataset), most, seconds(dataset));
+  }
+
+  /**
+   * As {@link #points}, from the last quarter of the window: sooner after a change, and noisier.
+   */
+  List<Point> latestPoints(int dataset, int most) {
+    long sinceNanos = heard(dataset).getLast().atNanos - windowNanos() / 4;
+    var latest = heard(dataset).stream().filter(one -> one.atNanos - sinceNanos > 0).toList();
+    return points(latest, most, (double) windowNanos() / 4 / 1e9);
+  }
+
+  private static List<Point> points(Collection<Heard> heard, int most, double seconds) {
     int stride =
         Math.ceilDiv(
-            Math.max(1, heard(dataset).stream().mapToInt(one -> one.sample.lonE7().length).sum()),
-            most);
-    double seconds = seconds(dataset);
+            Math.max(1, heard.stream().mapToInt(one -> one.sample.lonE7().length).sum()), most);
     var points = new ArrayList<Point>();
     int skipped = 0;
-    for (Heard one : heard(dataset)) {
+    for (Heard one : heard) {
       TrafficSampler.Sample sample = one.sample;
       for (int i = 0; i < sample.lonE7().length; i++) {
         if (skipped++ % stride == 0) {

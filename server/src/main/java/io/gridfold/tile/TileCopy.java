@@ -57,7 +57,9 @@ final class TileCopy {
       attempt.fail("it has no other replica");
       return;
     }
-    NodeId node = context.bestFirst(others, tile.id() + attempt.replica.attempts).getFirst();
+    // Newcomers start at different replicas, which come first among the holders.
+    int first = Math.floorMod(tile.id() + context.self().hashCode(), tile.replicas().size());
+    NodeId node = context.bestFirst(others, first + attempt.replica.attempts).getFirst();
     context
         .peers()
         .call(

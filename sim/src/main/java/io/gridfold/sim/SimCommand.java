@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import io.gridfold.api.MergeStage;
 import io.gridfold.sim.check.Report;
+import io.gridfold.sim.drill.CrowdDrills;
 import io.gridfold.sim.drill.HistoryDrill;
 import io.gridfold.sim.drill.MergeDrills;
 import io.gridfold.sim.drill.ScaleDrill;
@@ -27,6 +28,9 @@ public final class SimCommand implements Callable<Integer> {
     STOPPED_SLICING,
     STOPPED_FOLDING,
     SCALE,
+    CROWD,
+    CROWD_WITH_FAULTS,
+    SLOW_NETWORK,
     HISTORY
   }
 
@@ -72,6 +76,9 @@ public final class SimCommand implements Callable<Integer> {
       case STOPPED_FOLDING ->
           MergeDrills.stoppedMerging(world, MergeStage.FOLD, FEED_ROWS_PER_SECOND);
       case SCALE -> ScaleDrill.run(world, nodes, 1);
+      case CROWD -> CrowdDrills.crowd(world);
+      case CROWD_WITH_FAULTS -> CrowdDrills.crowdWithFaults(world);
+      case SLOW_NETWORK -> CrowdDrills.slowNetwork(world);
       case HISTORY -> HistoryDrill.run(world, 30);
     };
   }

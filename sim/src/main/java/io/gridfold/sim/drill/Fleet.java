@@ -48,6 +48,7 @@ final class Fleet {
   private final Questions questions;
   private final long startMillis;
   private final long firstReadingMillis;
+  private int crowdedTown = -1;
   private boolean stopped;
   private long unacknowledged;
   private long acknowledgedRows;
@@ -71,6 +72,11 @@ final class Fleet {
     repeat(SECONDS / load.queriesPerSecond, this::ask);
   }
 
+  /** A third of the cars move into one of the towns, or out of it into another. */
+  void crowd() {
+    crowdedTown = world.random().nextInt(load.towns);
+  }
+
   private void repeat(long periodNanos, Runnable action) {
     if (!stopped) {
       action.run();
@@ -84,7 +90,8 @@ final class Fleet {
     var rows = new ArrayList<Reading>();
     // The marker is the last row of each request.
     while (rows.size() < load.rowsPerRequest - 1) {
-      int town = random.nextInt(load.towns);
+      int town =
+          crowdedTown >= 0 && world.chance(1.0 / 3) ? crowdedTown : random.nextInt(load.towns);
       rows.add(
           new Reading(
               world.pick(CARS),
@@ -164,6 +171,10 @@ final class Fleet {
     report.put("queries answered", answered);
     report.put("queries refused", refused);
     report.put("answers equal to a scan", rig.history().check().exact());
+  }
+
+  long asked() {
+    return asked;
   }
 
   long refused() {

@@ -25,4 +25,32 @@ class GrowthDrillsTest {
     assertTrue(report.get("most open files on a node") <= 4, report::toString);
     assertTrue(report.get("bytes of the largest ledger snapshot") < 200_000, report::toString);
   }
+
+  @Test
+  void aCrowdDividesItsOwnTilesAndLeavesTheOthersOpen() {
+    Report report = CrowdDrills.crowd(new World(1));
+    assertTrue(report.get("milliseconds until the split") < 15_000, report::toString);
+    assertTrue(report.get("of those, still open") >= 9, report::toString);
+    assertTrue(report.get("open tiles after") > report.get("open tiles before"), report::toString);
+    assertEquals(0, report.get("queries refused"));
+  }
+
+  @Test
+  void answersStayExactWhileHotTilesAreDividedUnderFaults() {
+    long divided = 0;
+    for (int seed = 1; seed <= 3; seed++) {
+      divided += CrowdDrills.crowdWithFaults(new World(seed)).get("hot tiles divided");
+    }
+    assertTrue(divided > 0);
+  }
+
+  @Test
+  void aSlowNetworkHardlyMultipliesTheShares() {
+    Report report = CrowdDrills.slowNetwork(new World(1));
+    assertTrue(
+        report.get("slow: shares for 100 queries")
+            < 1.3 * report.get("calm: shares for 100 queries"),
+        report::toString);
+    assertEquals(0, report.get("queries refused"));
+  }
 }
