@@ -7,12 +7,12 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.LongConsumer;
 
 /**
  * Trims the buffer up to a cut that every touched tile holds in files, on all the replicas that are
- * waited for and on two at least. It also refuses writes while the buffer or a disk is nearly full.
+ * waited for and on two at least. It also refuses writes while the buffer is full, or {@link
+ * FullDisks} says so.
  */
 final class Trimmer implements Policy {
   private final Context context;
@@ -38,7 +38,11 @@ final class Trimmer implements Policy {
             .toList();
     List<CutLog.Cut> retained = context.cuts().after(draft.trim);
     double fill = fill(retained.size());
-    draft.pressure = pressure(touched, fill);
+    String disks = new FullDisks(context, heartbeats, draft).relieve(touched);
+    draft.pressure =
+        fill > 1
+            ? "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs"
+            : disks;
     if (retained.isEmpty()
         || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
       return;
@@ -96,25 +100,5 @@ final class Trimmer implements Policy {
     return heartbeats.last(node) instanceof Heartbeat beat
         ? Math.max(beat.holdings().durableThrough(), tile.bornAt() - 1)
         : 0;
-  }
-
-  private String pressure(List<Tile> touched, double fill) {
-    if (fill > 1) {
-      return "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs";
-    }
-    var writtenTo = new TreeSet<NodeId>();
-    touched.forEach(tile -> writtenTo.addAll(tile.replicas()));
-    context.map().openStreams().forEach(stream -> writtenTo.addAll(stream.replicas()));
-    // With every disk full no stream is open, and there may be no tile yet.
-    for (NodeId node : writtenTo.isEmpty() ? context.map().header().seats().current() : writtenTo) {
-      if (context.map().isUp(node)
-          && heartbeats.last(node) instanceof Heartbeat beat
-          && beat.freeBytes() < context.tuning().reserveBytes()) {
-        return "the disk of node "
-            + node
-            + " is nearly full; make room, set a retention, or drain that node";
-      }
-    }
-    return "";
   }
 }

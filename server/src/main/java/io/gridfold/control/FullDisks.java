@@ -1,0 +1,117 @@
+package io.gridfold.control;
+
+import static io.gridfold.control.NodeLists.with;
+import static io.gridfold.control.NodeLists.without;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Tile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Moves the tiles that are being written off disks that are nearly full. Where one has nowhere to
+ * go, writes are refused: the full node would otherwise use up the reserve that the ledger needs.
+ * It lives for one plan.
+ */
+final class FullDisks {
+  private final Context context;
+  private final LastHeartbeats heartbeats;
+  private final Draft draft;
+  private final Set<NodeId> full;
+
+  /** The size of the tiles that are on their way to each node. */
+  private final Map<NodeId, Long> comingBytes = new HashMap<>();
+
+  FullDisks(Context context, LastHeartbeats heartbeats, Draft draft) {
+    this.context = context;
+    this.heartbeats = heartbeats;
+    this.draft = draft;
+    full =
+        draft.map.nodes().stream()
+            .filter(NodeInfo::isUp)
+            .map(NodeInfo::id)
+            .filter(node -> freeBytes(node) < context.tuning().reserveBytes())
+            .collect(Collectors.toSet());
+  }
+
+  /** Starts and ends the moves, and says why writes must be refused, if they must. */
+  String relieve(List<Tile> written) {
+    if (full.isEmpty()) {
+      return "";
+    }
+    var placement = Placement.withTiles(context, heartbeats);
+    for (Tile tile : draft.map.tiles()) {
+      tile.incoming().forEach(node -> comingBytes.merge(node, bytes(tile, placement), Long::sum));
+    }
+    var needed = new TreeSet<>(neededForStreams(placement));
+    for (Tile tile : written) {
+      List<NodeId> stuck = tile.replicas().stream().filter(full::contains).toList();
+      boolean moving =
+          !stuck.isEmpty() && !tile.isPlanned() && move(tile, stuck.getFirst(), placement);
+      if (!moving || stuck.size() > 1) {
+        needed.addAll(stuck);
+      }
+    }
+    needed.retainAll(full);
+    return needed.isEmpty()
+        ? ""
+        : "the disk of node "
+            + needed.first()
+            + " is nearly full; make room, set a retention, or drain that node";
+  }
+
+  /** None if three machines have room, since {@link Prefixes} then opens the streams on those. */
+  private List<NodeId> neededForStreams(Placement placement) {
+    var fit = draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList();
+    if (placement.machines(fit) >= Placement.COPIES) {
+      return List.of();
+    }
+    var replicas = draft.map.openStreams().flatMap(stream -> stream.replicas().stream()).toList();
+    // With every disk full no stream is open, and there may be no tile yet.
+    return replicas.isEmpty() ? draft.map.header().seats().current() : replicas;
+  }
+
+  /** Takes the next step of a move, and says whether one is under way. */
+  private boolean move(Tile tile, NodeId from, Placement placement) {
+    if (!tile.incoming().isEmpty()) {
+      return true;
+    }
+    List<NodeId> rest = without(tile.replicas(), from);
+    int spread = placement.spread(tile.replicas());
+    if (rest.size() >= Placement.COPIES && placement.spread(rest) >= spread) {
+      if (rest.stream().allMatch(node -> heartbeats.serves(node, tile))) {
+        draft.place(tile, rest, List.of());
+      }
+      return true;
+    }
+    long bytes = bytes(tile, placement);
+    NodeId to =
+        placement.next(
+            rest,
+            node ->
+                freeBytes(node) - comingBytes.getOrDefault(node, 0L) - bytes
+                    > 2 * context.tuning().reserveBytes(),
+            Placement.Measure.HEAT);
+    if (to == null || placement.spread(with(rest, to)) < spread) {
+      return false;
+    }
+    draft.place(tile, tile.replicas(), List.of(to));
+    placement.addTile(to, placement.heat(tile), placement.rows(tile));
+    comingBytes.merge(to, bytes, Long::sum);
+    return true;
+  }
+
+  private static long bytes(Tile tile, Placement placement) {
+    return placement.activity(tile).load().sealedBytes();
+  }
+
+  private long freeBytes(NodeId node) {
+    return heartbeats.last(node) instanceof Heartbeat beat ? beat.freeBytes() : Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,113 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The disk of one machine fills while it holds the one tile that is being written. */
+class FullDiskTest {
+  private static final long RESERVE_BYTES = 1 << 16;
+  private static final int WRITES_PER_SECOND = 20;
+
+  private final World world = new World(1);
+  private Rig rig;
+  private Member holder;
+
+  @ParameterizedTest
+  @CsvSource({"4, 4, 60000", "4, 4, 0", "5, 5, 60000", "9, 9, 0", "8, 4, 60000"})
+  void writesGoOnIfThreeOtherMachinesHaveRoom(int nodes, int machines, long freeBytes) {
+    start(nodes, machines);
+    rig.cluster().on(holder.machine()).forEach(node -> node.host().disk().fill(freeBytes));
+    write(2);
+    assertEquals(15 * WRITES_PER_SECOND, write(15));
+    assertEquals(3, status().tiles().getLast().healthy().size());
+    assertFalse(status().tiles().getLast().replicas().contains(holder.name()));
+    checkAnswers();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "6, 3"})
+  void onThreeMachinesWritesAreRefusedUntilRoomIsMade(int nodes, int machines) {
+    start(nodes, machines);
+    List<Member> full = rig.cluster().on(holder.machine());
+    full.forEach(node -> node.host().disk().fill(RESERVE_BYTES / 2));
+    assertRefusedWithoutACopy();
+    full.forEach(node -> node.host().disk().makeRoom());
+    write(2);
+    assertEquals(WRITES_PER_SECOND, write(1));
+    checkAnswers();
+  }
+
+  @Test
+  void aTileIsNotMovedToADiskThatItWouldFillInTurn() {
+    start(4, 4);
+    List<String> replicas = status().tiles().getLast().replicas();
+    holder.host().disk().fill(RESERVE_BYTES / 2);
+    rig.cluster().members().stream()
+        .filter(node -> !replicas.contains(node.name()))
+        .forEach(spare -> spare.host().disk().fill(3 * RESERVE_BYTES / 2));
+    long copies = world.meters().count("gridfold_tile_copies_total");
+    assertTrue(write(5) < 5 * WRITES_PER_SECOND);
+    assertEquals(copies, world.meters().count("gridfold_tile_copies_total"));
+    assertEquals(replicas, status().tiles().getLast().replicas());
+  }
+
+  private void start(int nodes, int machines) {
+    Settings settings =
+        Settings.tiny()
+            .with("tileMaxRows", 1L << 20)
+            .with("tileRowsPerSecond", 1_000)
+            .with("checkpointNanos", 2 * SECONDS)
+            .with("reserveBytes", RESERVE_BYTES);
+    rig = Rig.start(world, settings, nodes, machines);
+    rig.health().await();
+    write(3);
+    String name = status().tiles().getLast().replicas().getFirst();
+    holder =
+        rig.cluster().members().stream().filter(m -> m.name().equals(name)).findAny().orElseThrow();
+  }
+
+  private void assertRefusedWithoutACopy() {
+    long copies = world.meters().count("gridfold_tile_copies_total");
+    write(2);
+    assertEquals(0, write(5));
+    assertEquals(copies, world.meters().count("gridfold_tile_copies_total"));
+    assertTrue(status().warnings().getFirst().contains("is nearly full"));
+  }
+
+  /** Writes through every node for a while, and says how many writes were acknowledged. */
+  private int write(int seconds) {
+    var outcomes = new ArrayList<Boolean>();
+    for (int i = 0; i < seconds * WRITES_PER_SECOND; i++) {
+      var reading = new Reading("car", world.nowMillis(), 0, 0, 1);
+      var batch = rig.history().dataset("d").newBatch(List.of(reading));
+      rig.client().write(rig.anyNode(), batch, outcomes::add);
+      world.runFor(SECONDS / WRITES_PER_SECOND);
+    }
+    world.runUntil(() -> outcomes.size() == seconds * WRITES_PER_SECOND, 5 * SECONDS);
+    return Collections.frequency(outcomes, true);
+  }
+
+  private void checkAnswers() {
+    rig.insist("an export", outcome -> rig.client().exportAll(holder, outcome));
+    rig.history().check();
+  }
+
+  private ClusterStatus status() {
+    return rig.health().latest().orElseThrow();
+  }
+}
