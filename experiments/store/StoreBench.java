@@ -49,6 +49,10 @@ public final class StoreBench {
   static final int WARM_STEPS = Integer.getInteger("warmSteps", 12_000);
   static final int QUERIES_PER_STEP = Integer.getInteger("qps", 6000) / 200;
   static final int REPEAT_EVERY = Integer.getInteger("repeatEvery", 1000);
+
+  /** "write" stops after the history and keeps its files; "read" starts from such files. */
+  static final String FILES = System.getProperty("files", "");
+
   static final World WORLD =
       new World(
           new World.Settings(
@@ -113,7 +117,9 @@ public final class StoreBench {
     long start = System.nanoTime();
     tiles.forEach(tile -> new NodeStores(disk, _ -> {}, counters, settings).open("" + tile.number, _ -> {}));
     System.out.printf("open %.2f s%n", (System.nanoTime() - start) / 1e9);
-    tiles.forEach(tile -> disk.delete("" + tile.number));
+    if (!FILES.equals("write")) {
+      tiles.forEach(tile -> disk.delete("" + tile.number));
+    }
   }
 
   static void divide(Box box, List<Reading> sample, int tiles, List<Box> out) {
@@ -136,7 +142,10 @@ public final class StoreBench {
 
   static void run(List<Tile> tiles) {
     int query = 0;
-    for (long at = 0; at < HISTORY + LIVE; ) {
+    long first = FILES.equals("read") ? HISTORY - CHECKPOINT : 0;
+    long last = FILES.equals("write") ? HISTORY - CHECKPOINT : HISTORY + LIVE;
+    tiles.forEach(tile -> tile.next = first / PERIOD * tile.cars.length);
+    for (long at = first; at < last; ) {
       int phase = at < HISTORY ? 0 : 1;
       long step = phase == 0 ? PERIOD / 100 : 5;
       at += step;
@@ -145,7 +154,7 @@ public final class StoreBench {
         long start = System.nanoTime();
         tile.store.add(at, List.of(rows));
         long added = System.nanoTime();
-        if ((at + CHECKPOINT * tile.number / TILES) % CHECKPOINT < step) {
+        if ((at + CHECKPOINT * tile.number / TILES) % CHECKPOINT < step || at == last) {
           // A job that waited for memory runs on the thread that freed it, and may fall behind.
           while (!tile.sealing.isDone()) {
             LockSupport.parkNanos(100_000);
@@ -253,7 +262,10 @@ public final class StoreBench {
     Tile(int number, Box box, Stores stores) {
       this.number = number;
       this.box = box;
-      store = stores.create("" + number, damage -> System.out.println(damage));
+      store =
+          FILES.equals("read")
+              ? stores.open("" + number, System.out::println)
+              : stores.create("" + number, System.out::println);
       var area = new io.gridfold.bench.workload.Box(box.lonFromE7(), box.latFromE7(), box.lonUntilE7(), box.latUntilE7());
       indexes = IntStream.range(0, CARS).filter(i -> FLEET.car(WORLD, i).reach().getFirst().overlaps(area)).toArray();
       cars = Arrays.stream(indexes).mapToObj(i -> FLEET.car(WORLD, i)).toArray(Car[]::new);
