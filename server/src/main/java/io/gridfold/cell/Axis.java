@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 /** The intervals along one axis of a search, cut down to its clip. One thread uses it. */
 final class Axis {
+
   private final long[] edges;
 
   /** The interval last found, which is usually the next one too. */
@@ -33,27 +34,20 @@ final class Axis {
 
   /** The interval that holds a number: -1 before the first, {@link #intervals} after the last. */
   int interval(long number) {
-    if (number < edges[last]) {
-      return last == 0 ? -1 : search(number);
+    // It works on the signs of differences, since branches here would often be mispredicted.
+    if (edges.length == 2) {
+      return 1 + (int) ((number - edges[0]) >> 63) + (int) ((number - edges[1]) >> 63);
     }
-    if (number < edges[last + 1]) {
-      return last;
-    }
-    return last + 2 == edges.length ? last + 1 : search(number);
+    return ((number - edges[last]) | (edges[last + 1] - 1 - number)) >= 0 ? last : search(number);
   }
 
   private int search(long number) {
-    int low = 0;
-    int high = edges.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (edges[middle] <= number) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int found = 0;
+    for (int left = edges.length; left > 1; left -= left >>> 1) {
+      int half = left >>> 1;
+      found += half & ~(int) ((number - edges[found + half]) >> 63);
     }
-    last = Math.clamp(low - 1, 0, edges.length - 2);
-    return low - 1;
+    last = Math.min(found, edges.length - 2);
+    return found + (int) ((number - edges[0]) >> 63);
   }
 }

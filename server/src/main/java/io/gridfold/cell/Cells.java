@@ -62,8 +62,16 @@ final class Cells {
     out.block(words, size * WORDS);
   }
 
-  /** Appends a cell, and returns its position. */
-  int add(Summary summary, int offset, int children, int valueBits) {
+  void addLeaf(Summary summary, int offset, int valueBits) {
+    add(summary, offset, valueBits);
+  }
+
+  /** The pieces' block, if there are any, must follow the children's. */
+  void addParent(Summary summary, int offset, int children, int pieces) {
+    add(summary, offset, children << 8 | pieces);
+  }
+
+  private void add(Summary summary, int offset, int kind) {
     int at = size * WORDS;
     words[at + LON] = Pairs.of(summary.lonMin, summary.lonMax);
     words[at + LAT] = Pairs.of(summary.latMin, summary.latMax);
@@ -74,8 +82,14 @@ final class Cells {
     words[at + SUM_LOW] = summary.sumLow;
     words[at + MIN] = summary.min;
     words[at + MAX_VALUE] = summary.max;
-    words[at + LINK] = Pairs.of(offset, children << 8 | valueBits);
-    return size++;
+    words[at + LINK] = Pairs.of(offset, kind);
+    size++;
+  }
+
+  /** Makes a cell's pieces its children. */
+  void turnToPieces(int cell) {
+    int offset = offset(cell) + children(cell) * WORDS + 1;
+    words[cell * WORDS + LINK] = Pairs.of(offset, pieces(cell) << 8);
   }
 
   int lonMin(int cell) {
@@ -137,6 +151,11 @@ final class Cells {
   /** None for a leaf. */
   int children(int cell) {
     return Pairs.low(words[cell * WORDS + LINK]) >>> 8;
+  }
+
+  /** How many pieces the {@link Timeline} of a cell with children has, if it has one. */
+  int pieces(int cell) {
+    return valueBits(cell);
   }
 
   int valueBits(int cell) {

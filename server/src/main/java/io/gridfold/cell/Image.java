@@ -14,7 +14,7 @@ import jdk.incubator.vector.VectorOperators;
  * reader copies a block out and checks the copy, so damage never reaches an answer, whenever it
  * happens. Any thread may read.
  */
-record Image(String name, MemorySegment bytes) {
+record Image(String name, MemorySegment bytes, int words, long address) {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -29,8 +29,10 @@ record Image(String name, MemorySegment bytes) {
     return new long[words + 1 + Planes.PADDING];
   }
 
-  int words() {
-    return (int) (bytes.byteSize() / Long.BYTES);
+  /** An image on the heap has no address, which is 0. */
+  Image(String name, MemorySegment bytes) {
+    this(
+        name, bytes, (int) (bytes.byteSize() / Long.BYTES), bytes.isNative() ? bytes.address() : 0);
   }
 
   /** Copies a block of this many words, not counting its check, into a {@link #buffer}. */

@@ -1,6 +1,8 @@
 package io.gridfold.cell;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes what {@link Leaf} reads. One thread uses it. */
 final class LeafWriter {
@@ -12,6 +14,7 @@ final class LeafWriter {
   private final LeafOrder sorter;
   private final long[] numbers;
   private final long[] planes;
+  private final int[] unmoved;
 
   LeafWriter(Draft draft, Image.Writer out, int leafRows) {
     this.draft = draft;
@@ -20,24 +23,51 @@ final class LeafWriter {
     fields = new long[Leaf.COLUMNS][leafRows];
     hashes = new int[leafRows];
     sorter = new LeafOrder(leafRows);
+    unmoved = IntStream.range(0, leafRows).toArray();
     numbers = new long[64 * Planes.strips(leafRows)];
     planes = Image.buffer(numbers.length + 4);
   }
 
   /** Writes some of the draft's rows as a leaf, and adds its cell to its siblings. */
-  void write(int[] draftRows, int from, int until, Cells siblings) {
+  void write(int[] draftRows, int from, int until, Cells siblings, @Nullable Timeline timeline) {
     int rows = until - from;
     gather(draftRows, from, rows);
-    Summary summary = summarize(rows);
+    var summary = new Summary();
+    coverPlaces(rows, summary);
+    coverTimesAndValues(rows, summary);
     int[] order = sorter.sort(fields[Leaf.TIME], hashes, rows, summary);
     int offset = out.offset();
-    Step step = Step.common(fields[Leaf.VALUE], rows, summary.min, summary.max);
     column(Leaf.LON, order, rows, summary.lonMin, summary.lonMax, Step.ONE);
     column(Leaf.LAT, order, rows, summary.latMin, summary.latMax, Step.ONE);
+    int valueBits = valuesAndTimes(order, rows, summary);
+    column(Leaf.SENSOR, order, rows, 0, (1L << sensorBits) - 1, Step.ONE);
+    siblings.addLeaf(summary, offset, valueBits);
+    if (timeline != null) {
+      timeline.add(fields[Leaf.TIME], fields[Leaf.VALUE], rows);
+    }
+  }
+
+  /** Writes a piece of a cell's {@link Timeline}: a leaf on the cell's corner, with no sensors. */
+  void writePiece(Summary cell, long[] times, long[] values, int from, int rows, Cells siblings) {
+    System.arraycopy(times, from, fields[Leaf.TIME], 0, rows);
+    System.arraycopy(values, from, fields[Leaf.VALUE], 0, rows);
+    var summary = new Summary();
+    summary.coverPlace(cell.lonMin, cell.latMin);
+
+    coverTimesAndValues(rows, summary);
+    int offset = out.offset();
+    // A point's coordinates take no planes.
+    out.block(planes, 0);
+    out.block(planes, 0);
+    siblings.addLeaf(summary, offset, valuesAndTimes(unmoved, rows, summary));
+  }
+
+  /** Returns the values' width. */
+  private int valuesAndTimes(int[] order, int rows, Summary summary) {
+    Step step = Step.common(fields[Leaf.VALUE], rows, summary.min, summary.max);
     int valueBits = column(Leaf.VALUE, order, rows, summary.min, summary.max, step);
     column(Leaf.TIME, order, rows, summary.timeMin, summary.timeMax, Step.ONE);
-    column(Leaf.SENSOR, order, rows, 0, (1L << sensorBits) - 1, Step.ONE);
-    siblings.add(summary, offset, 0, valueBits);
+    return valueBits;
   }
 
   private void gather(int[] draftRows, int from, int rows) {
@@ -60,25 +90,28 @@ final class LeafWriter {
     }
   }
 
-  private Summary summarize(int rows) {
-    var summary = new Summary();
+  private void coverPlaces(int rows, Summary summary) {
     long[] lons = fields[Leaf.LON];
     long[] lats = fields[Leaf.LAT];
+    for (int row = 0; row < rows; row++) {
+      summary.coverPlace((int) lons[row], (int) lats[row]);
+      summary.coverHash(hashes[row]);
+    }
+  }
+
+  private void coverTimesAndValues(int rows, Summary summary) {
     long[] times = fields[Leaf.TIME];
     long[] values = fields[Leaf.VALUE];
-    for (int row = 0; row < rows; row++) {
-      summary.cover((int) lons[row], (int) lats[row], times[row]);
-    }
     long highHalves = 0;
     long lowHalves = 0;
     for (int row = 0; row < rows; row++) {
-      summary.coverContent(hashes[row], values[row]);
+      summary.coverTime(times[row]);
+      summary.coverValue(values[row]);
       highHalves += values[row] >> 32;
       lowHalves += values[row] & 0xFFFFFFFFL;
     }
     summary.add(rows, highHalves >> 32, highHalves << 32);
     summary.add(0, 0, lowHalves);
-    return summary;
   }
 
   /** Returns the column's width. */

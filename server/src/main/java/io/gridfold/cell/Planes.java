@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -169,16 +170,17 @@ final class Planes {
   static long extreme(long[] planes, int strips, int bits, long[] mask, boolean largest) {
     long flip = largest ? 0 : -1;
     long best = 0;
-    for (int strip = 0; strip < strips; strip++) {
-      long rows = mask[strip];
-      long number = 0;
+    for (int strip = 0; strip < strips; strip += WORDS.length()) {
+      LongVector rows = LongVector.fromArray(WORDS, mask, strip);
+      LongVector numbers = LongVector.zero(WORDS);
       for (int bit = bits - 1; bit >= 0; bit--) {
-        long ones = rows & (planes[bit * strips + strip] ^ flip);
-        long any = (ones | -ones) >> 63;
-        rows = ones | (rows & ~any);
-        number = 2 * number - any;
+        LongVector plane = LongVector.fromArray(WORDS, planes, bit * strips + strip);
+        LongVector ones = rows.and(plane.lanewise(VectorOperators.XOR, flip));
+        VectorMask<Long> any = ones.compare(VectorOperators.NE, 0);
+        rows = rows.blend(ones, any);
+        numbers = numbers.blend(numbers.or(1L << bit), any);
       }
-      best = Math.max(best, number);
+      best = Math.max(best, numbers.reduceLanes(VectorOperators.MAX));
     }
     return largest ? best : best ^ ((1L << bits) - 1);
   }

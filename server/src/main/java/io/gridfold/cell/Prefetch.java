@@ -1,43 +1,62 @@
 package io.gridfold.cell;
 
-import java.util.Arrays;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 
 /**
  * Brings blocks into the processor's cache together. Java has no prefetch instruction, but loads in
- * a tight loop overlap just as well. One thread uses it at a time.
+ * a tight loop overlap just as well. The tighter the loop, the more of them overlap, so it reads by
+ * address, and the caller keeps the images reachable. One thread uses it at a time.
  */
 final class Prefetch {
-  private static final int LINE_WORDS = 8;
+  @SuppressWarnings("restricted")
+  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-  private final int[] starts = new int[Leaf.COLUMNS * Batch.CAPACITY];
-  private final int[] ends = new int[starts.length];
-  private final Image[] images = new Image[starts.length];
+  private static final int LINE_BYTES = 64;
+
+  /** Lines are listed this many at a time, so that short blocks need no loop. */
+  private static final int GROUP = 8;
+
+  private final long[] lines = new long[8192];
   private int size;
 
-  void add(Image image, int fromWord, int untilWord) {
-    images[size] = image;
-    starts[size] = fromWord;
-    ends[size++] = untilWord;
-  }
+  private long seen;
 
-  /** Reads each block's ends, for its pages, and then every line. Returns a number to keep. */
-  long fetch() {
-    long seen = 0;
-    for (int block = 0; block < size; block++) {
-      seen += images[block].unchecked(starts[block]) + images[block].unchecked(ends[block] - 1);
+  /** A block on the heap has no address, and is read at once. One out of range is left out. */
+  void add(Image image, int fromWord, int untilWord) {
+    if (fromWord < 0 || untilWord > image.words()) {
+      return;
     }
-    for (int block = 0; block < size; block++) {
-      Image image = images[block];
-      for (int at = starts[block] + LINE_WORDS; at < ends[block]; at += LINE_WORDS) {
+    if (image.address() == 0) {
+      for (int at = fromWord; at < untilWord; at += LINE_BYTES / Long.BYTES) {
         seen += image.unchecked(at);
       }
+      return;
     }
-    clear();
-    return seen;
+
+    long first = (image.address() + (long) Long.BYTES * fromWord) & -LINE_BYTES;
+    long until = image.address() + (long) Long.BYTES * untilWord;
+    int count =
+        (int) Math.min(Math.ceilDiv(until - first, LINE_BYTES), lines.length - GROUP - size);
+    for (int line = 0; line < count; line += GROUP) {
+      for (int i = 0; i < GROUP; i++) {
+        lines[size + line + i] = first + (long) LINE_BYTES * (line + i);
+      }
+    }
+    size += Math.max(0, count);
+  }
+
+  /** Reads a byte of every line. Returns a number to keep. */
+  long fetch() {
+    long sum = seen;
+    for (int line = 0; line < size; line++) {
+      sum += MEMORY.get(ValueLayout.JAVA_BYTE, lines[line]);
+    }
+    size = 0;
+    return sum;
   }
 
   void clear() {
-    Arrays.fill(images, 0, size, Image.NONE);
     size = 0;
   }
 }

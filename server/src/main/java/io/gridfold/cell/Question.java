@@ -22,7 +22,9 @@ final class Question {
     box = clip.intersect(buckets.bounds());
     lons = Axis.of(buckets.lonEdgesE7(), box.lonFromE7(), box.lonUntilE7());
     lats = Axis.of(buckets.latEdgesE7(), box.latFromE7(), box.latUntilE7());
-    times = new Axis(buckets.timeEdgesMillis(), box.fromMillis(), box.untilMillis());
+    // No reading is before 0, and differences between later times do not overflow.
+    long fromMillis = Math.max(0, box.fromMillis());
+    times = new Axis(buckets.timeEdgesMillis(), fromMillis, Math.max(0, box.untilMillis()));
     onePlace = buckets.columns() == 1 && buckets.rows() == 1;
     oneBucket = buckets.count() == 1;
   }
@@ -48,6 +50,12 @@ final class Question {
     }
     totals.addWork(Integer.bitCount(Pairs.high(masks) ^ crossed), 0, 0);
     return crossed;
+  }
+
+  /** Whether only edges in time cross a cell that overlaps the box. */
+  boolean isInOnePlace(Cells cells, int cell) {
+    return lons.interval(cells.lonMin(cell)) == lons.interval(cells.lonMax(cell))
+        && lats.interval(cells.latMin(cell)) == lats.interval(cells.latMax(cell));
   }
 
   private int bucket(int lonE7, int latE7, long timeMillis) {

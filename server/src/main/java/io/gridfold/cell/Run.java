@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Run implements Part {
   /** "GFRUN", then the format version. */
-  private static final long FORMAT = 0x02_00_00_4E_55_52_46_47L;
+  private static final long PLAIN = 0x02_00_00_4E_55_52_46_47L;
+
+  private static final long WITH_TIMELINES = 0x03_00_00_4E_55_52_46_47L;
 
   private static final int TRAILER_WORDS = 3;
 
@@ -28,6 +30,7 @@ public final class Run implements Part {
   private final Dictionary sensors;
   private final long sensorBytes;
   private final int rows;
+  private final boolean timelines;
   private final Box bounds;
   private volatile @Nullable Filter filter;
 
@@ -41,8 +44,10 @@ public final class Run implements Part {
     this.image = image;
     long[] trailer = Image.buffer(TRAILER_WORDS);
     image.read(image.words() - TRAILER_WORDS - 1, TRAILER_WORDS, trailer);
-    if (trailer[0] != FORMAT) {
-      throw image.damaged("expected format %x but got %x".formatted(FORMAT, trailer[0]));
+    timelines = trailer[0] == WITH_TIMELINES;
+    if (!timelines && trailer[0] != PLAIN) {
+      throw image.damaged(
+          "expected format %x or %x but got %x".formatted(PLAIN, WITH_TIMELINES, trailer[0]));
     }
     int slabCount = Pairs.low(trailer[1]);
     slabs = new Cells(slabCount).read(image, Pairs.high(trailer[1]), slabCount);
@@ -59,9 +64,9 @@ public final class Run implements Part {
   }
 
   /** Ends an image whose trees have been written. */
-  static Run finish(Image.Writer out, Cells slabs, Sensors sensors) {
+  static Run finish(Image.Writer out, Cells slabs, Sensors sensors, boolean timelines) {
     long[] trailer = Image.buffer(TRAILER_WORDS);
-    trailer[0] = FORMAT;
+    trailer[0] = timelines ? WITH_TIMELINES : PLAIN;
     trailer[2] = Pairs.of(Dictionary.write(sensors, out), sensors.size());
     trailer[1] = Pairs.of(out.offset(), slabs.size());
     slabs.write(out);
@@ -102,9 +107,9 @@ public final class Run implements Part {
     return slabs.timeMin(fullest);
   }
 
-  /** Whether it has several slabs, beyond those of early and late stragglers. */
-  public boolean isSliced() {
-    return slabs.size() > 3;
+  /** Whether it has timelines, or several slabs beyond those of early and late stragglers. */
+  public boolean suitsShortWindows() {
+    return timelines || slabs.size() > 3;
   }
 
   public @Nullable Filter filter() {

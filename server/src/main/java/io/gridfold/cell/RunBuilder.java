@@ -21,6 +21,8 @@ public final class RunBuilder {
   private final Splitter splitter;
   private final Image.Writer out;
   private final LeafWriter leaves;
+  private final @Nullable Timeline timeline;
+  private boolean anyTimeline;
 
   private RunBuilder(Draft draft, Shape shape) {
     this.draft = draft;
@@ -28,8 +30,16 @@ public final class RunBuilder {
     splitter = new Splitter(draft);
     Sensors sensors = draft.sensors();
     int sensorWords = sensors.offset(sensors.size()) / 8 + sensors.size() / 4;
-    out = new Image.Writer(draft.size() + draft.size() / 2 + sensorWords + 64);
-    leaves = new LeafWriter(draft, out, Math.min(shape.leafRows(), draft.size()));
+    out =
+        new Image.Writer(
+            draft.size()
+                + draft.size() / 2
+                + sensorWords
+                + 64
+                + (shape.timelines() ? draft.size() / 8 : 0));
+    leaves = new LeafWriter(draft, out, Math.min(shape.pieceRows(), draft.size()));
+    int parentRows = Math.min(shape.fanOut() * shape.leafRows(), draft.size());
+    timeline = shape.timelines() ? new Timeline(parentRows) : null;
   }
 
   /**
@@ -61,7 +71,7 @@ public final class RunBuilder {
     long count = Math.round((double) (until - from) / shape.slabRows());
     addSlabs(from, until, Math.clamp(count, 1, MAX_SLABS - 2), slabs);
     addSlab(until, draft.size(), slabs);
-    Run run = Run.finish(out, slabs, draft.sensors());
+    Run run = Run.finish(out, slabs, draft.sensors(), anyTimeline);
     run.setFilter(Filter.of(draft));
     return run;
   }
@@ -80,35 +90,44 @@ public final class RunBuilder {
   private void addSlab(int from, int until, Cells slabs) {
     if (from < until) {
       splitter.turnToPlace(from, until);
-      addCell(from, until, slabs);
+      addCell(from, until, slabs, null);
     }
   }
 
-  private void addCell(int from, int until, Cells siblings) {
+  private void addCell(int from, int until, Cells siblings, @Nullable Timeline ofParent) {
     if (until - from <= shape.leafRows()) {
-      leaves.write(splitter.rows(), from, until, siblings);
+      leaves.write(splitter.rows(), from, until, siblings, ofParent);
       return;
     }
     int childRows = shape.leafRows();
     while ((long) childRows * shape.fanOut() < until - from) {
       childRows *= shape.fanOut();
     }
+    Timeline own =
+        childRows == shape.leafRows() && until - from > shape.pieceRows() ? timeline : null;
     var children = new Cells(shape.fanOut());
-    addCells(from, until, childRows, children);
-    siblings.add(Summary.of(children), out.offset(), children.size(), 0);
+    addCells(from, until, childRows, children, own);
+    Summary summary = Summary.of(children);
+    Cells pieces = own == null ? new Cells(0) : own.write(summary, shape.pieceRows(), leaves);
+    siblings.addParent(summary, out.offset(), children.size(), pieces.size());
     children.write(out);
+    if (own != null) {
+      pieces.write(out);
+      anyTimeline = true;
+    }
   }
 
   /** Splits a range at its median, to the nearest whole cell, until each piece is one cell. */
-  private void addCells(int from, int until, int cellRows, Cells siblings) {
+  private void addCells(
+      int from, int until, int cellRows, Cells siblings, @Nullable Timeline ofParent) {
     int cells = Math.ceilDiv(until - from, cellRows);
     if (cells == 1) {
-      addCell(from, until, siblings);
+      addCell(from, until, siblings, ofParent);
     } else {
       int middle = from + cells / 2 * cellRows;
       splitter.splitInPlace(from, middle, until);
-      addCells(from, middle, cellRows, siblings);
-      addCells(middle, until, cellRows, siblings);
+      addCells(from, middle, cellRows, siblings, ofParent);
+      addCells(middle, until, cellRows, siblings, ofParent);
     }
   }
 }

@@ -114,6 +114,9 @@ public final class Search {
       if (cells.children(cell) == 0) {
         leaves.want(batch.run(cell), cells, cell, scratch.prefetch);
       } else {
+        if (cells.pieces(cell) > 0 && question.isInOnePlace(cells, cell)) {
+          cells.turnToPieces(cell);
+        }
         cells.wantChildren(batch.run(cell).image(), cell, scratch.prefetch);
       }
     }

@@ -5,8 +5,9 @@ package io.gridfold.cell;
  *
  * @param leafRows a cell with more rows than this splits
  * @param slabRows about how many rows, close in time, share one tree
+ * @param timelines whether each parent of leaves gets a {@link Timeline}
  */
-public record Shape(int leafRows, int slabRows) {
+public record Shape(int leafRows, int slabRows, boolean timelines) {
   static final int MAX_LEAF_ROWS = 4096;
 
   public Shape {
@@ -17,6 +18,11 @@ public record Shape(int leafRows, int slabRows) {
     if (slabRows < 1) {
       throw new IllegalArgumentException("slab-rows must be 1 or more but is " + slabRows);
     }
+  }
+
+  /** Rows in a piece of a timeline. */
+  int pieceRows() {
+    return Math.min(MAX_LEAF_ROWS, 2 * leafRows);
   }
 
   /** Siblings in a block. Tiny leaves get fewer, so that a few rows make a deep tree. */

@@ -80,7 +80,7 @@ final class Splitter {
   private boolean splitLongerSide(int from, int at, int until, int stride) {
     var extent = new Summary();
     for (int i = from; i < until; i += stride) {
-      extent.cover(Pairs.high(keys[i]), Pairs.low(keys[i]), 0);
+      extent.coverPlace(Pairs.high(keys[i]), Pairs.low(keys[i]));
     }
     double width = (double) extent.lonMax - extent.lonMin;
     double height = (double) extent.latMax - extent.latMin;

@@ -23,25 +23,38 @@ final class Summary {
     for (int cell = 0; cell < cells.size(); cell++) {
       all.cover(cells.lonMin(cell), cells.latMin(cell), cells.timeMin(cell));
       all.cover(cells.lonMax(cell), cells.latMax(cell), cells.timeMax(cell));
-      all.coverContent(cells.hashMin(cell), cells.min(cell));
-      all.coverContent(cells.hashMax(cell), cells.max(cell));
+      all.coverHash(cells.hashMin(cell));
+      all.coverHash(cells.hashMax(cell));
+      all.coverValue(cells.min(cell));
+      all.coverValue(cells.max(cell));
       all.add(cells.count(cell), cells.sumHigh(cell), cells.sumLow(cell));
     }
     return all;
   }
 
   void cover(int lonE7, int latE7, long timeMillis) {
+    coverPlace(lonE7, latE7);
+    coverTime(timeMillis);
+  }
+
+  void coverPlace(int lonE7, int latE7) {
     lonMin = Math.min(lonMin, lonE7);
     lonMax = Math.max(lonMax, lonE7);
     latMin = Math.min(latMin, latE7);
     latMax = Math.max(latMax, latE7);
+  }
+
+  void coverTime(long timeMillis) {
     timeMin = Math.min(timeMin, timeMillis);
     timeMax = Math.max(timeMax, timeMillis);
   }
 
-  void coverContent(int hash, long valueE6) {
+  void coverHash(int hash) {
     hashMin = Math.min(hashMin, hash);
     hashMax = Math.max(hashMax, hash);
+  }
+
+  void coverValue(long valueE6) {
     min = Math.min(min, valueE6);
     max = Math.max(max, valueE6);
   }

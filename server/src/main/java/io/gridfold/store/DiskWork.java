@@ -151,7 +151,7 @@ final class DiskWork {
       if (run.wantsFilter() && node.filters.fits(run)) {
         return node.withRoomFor(List.of(run), job, () -> giveFilter(run));
       }
-      if (run.isSliced() && node.isOld(run)) {
+      if (run.suitsShortWindows() && node.isOld(run)) {
         return compact(List.of(run), kept);
       }
     }

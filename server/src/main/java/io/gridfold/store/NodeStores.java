@@ -96,7 +96,9 @@ final class NodeStores implements Stores {
   /** Builds a run of the parts' rows in a box, for a file or for memory; null if there are none. */
   @Nullable Run merge(List<? extends Part> parts, Box kept, boolean lasting) {
     boolean old = parts.stream().allMatch(this::isOld);
-    var shape = new Shape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows());
+    var shape =
+        new Shape(
+            settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), lasting && !old);
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(
             () -> RunBuilder.merge(parts, kept, shape, lasting));
@@ -104,7 +106,7 @@ final class NodeStores implements Stores {
       builtRows.accept(run.rows());
       cellSplits.accept((run.rows() - 1) / settings.leafRows());
       // A few rows from a sensor whose clock runs fast must not make all the others old.
-      if (2L * run.rows() >= settings.slabRows()) {
+      if (4L * run.rows() >= settings.slabRows()) {
         newestMillis.accumulateAndGet(run.typicalMillis(), Math::max);
       }
     }

@@ -25,7 +25,7 @@ public record StoreSettings(
   private static final int CACHE_BYTES_A_ROW = 80;
 
   public StoreSettings {
-    var _ = new Shape(leafRows, slabRows);
+    var _ = new Shape(leafRows, slabRows, false);
     require("segment-rows", segmentRows, 16, MAX_SEGMENT_ROWS);
     require("tail-rows", tailRows, 1, MAX_SEGMENT_ROWS);
     require("merge-runs", mergeRuns, 3, 1024);
@@ -36,7 +36,7 @@ public record StoreSettings(
   public static StoreSettings standard(long cacheBytes) {
     int segmentRows = Math.clamp(cacheBytes / CACHE_BYTES_A_ROW, 1 << 18, 1 << 22);
     return new StoreSettings(
-        1024, segmentRows / 64, 16, 1 << 19, segmentRows, 3_600_000, cacheBytes);
+        1024, segmentRows / 64, 16, 1 << 20, segmentRows, 3_600_000, cacheBytes);
   }
 
   /** The most rows that all merges at once unpack, at 70 bytes each. It grows with the heap. */

@@ -147,6 +147,22 @@ class StoreTest {
   }
 
   @Example
+  void aWindowsEndScansOnePieceOfEachTimeline() {
+    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
+    rig.add(40_000);
+    rig.checkpoint();
+    long middle = rig.held.stream().mapToLong(Reading::time).sorted().toArray()[20_000];
+    Box all = Box.ALL;
+    Totals totals =
+        ask(
+            rig,
+            new Box(
+                all.lonFromE7(), all.lonUntilE7(), all.latFromE7(), all.latUntilE7(), 0, middle));
+    assertEquals(rig.held.stream().filter(row -> row.time() < middle).count(), totals.count(0));
+    assertTrue(totals.rowsScanned() < 40_000 / 6, totals.rowsScanned() + " scanned");
+  }
+
+  @Example
   void coveredCellsAreNotScanned() {
     var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(40_000);
