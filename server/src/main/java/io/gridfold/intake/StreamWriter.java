@@ -75,8 +75,8 @@ final class StreamWriter {
     if (uncommitted.values().stream().anyMatch(chunk -> chunk.senders.contains(sender))) {
       return;
     }
-    // A long queue here would be committed after its clients had given up and sent it again.
-    if (heldBytes > 16L * context.tuning().pageBytes()) {
+    // The gateways' windows keep this queue short. The bound is only for the heap's sake.
+    if (heldBytes > context.tuning().memoryBytes() / 32) {
       answer(sender, 0);
     } else if (queued.putIfAbsent(sender, append) == null) {
       heldBytes += append.bulkBytes();

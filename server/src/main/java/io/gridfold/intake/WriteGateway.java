@@ -47,7 +47,7 @@ public final class WriteGateway {
 
     this.sampler = sampler;
     this.pace = pace;
-    window = new WriteWindow(context.tuning().memoryBytes() / 16, context.nowNanos());
+    window = new WriteWindow(context.tuning().memoryBytes() / 32, context.nowNanos());
     creator = new DatasetCreator(context.loop(), wishes, this::enqueue);
     dispatcher =
         new Dispatcher(
@@ -91,7 +91,7 @@ public final class WriteGateway {
     } else {
       refuse(write, Service.TOO_MANY_WRITES);
     }
-    updateWindow();
+    noteRoom();
   }
 
   public void onAppended(NodeId writer, Appended appended) {
@@ -154,6 +154,10 @@ public final class WriteGateway {
 
   private void updateWindow() {
     window.update(context.nowNanos());
+    noteRoom();
+  }
+
+  private void noteRoom() {
     full = window.isFull() && context.freshness().isInTouch();
   }
 

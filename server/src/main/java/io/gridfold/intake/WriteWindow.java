@@ -1,29 +1,32 @@
 package io.gridfold.intake;
 
 import io.gridfold.env.Tuning;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The writes that a gateway has admitted and not yet answered. It admits fewer while they are slow.
- * Otherwise overload would make them outlast their clients' patience, and the cluster would spend
- * all its time on rows that are sent again. Owned by the main loop.
+ * The writes that a gateway has admitted and not yet answered. When even the quickest of them is
+ * slow, they stand in a queue, and it admits only what the cluster gets through in a short while.
+ * Otherwise writes would outlast their clients' patience, and the cluster would spend all its time
+ * on rows that are sent again. One slow prefix, or a short stall, does not narrow it. Owned by the
+ * main loop.
  */
 final class WriteWindow {
-  private static final long SLOW_NANOS = 600 * Tuning.MILLIS;
-  private static final long ADJUST_NANOS = 200 * Tuning.MILLIS;
+  private static final long SLOW_NANOS = 500 * Tuning.MILLIS;
+  private static final long ADJUST_NANOS = 250 * Tuning.MILLIS;
   private static final long LEAST_BYTES = 2 << 20;
 
-  private record Admitted(Write write, long atNanos) {}
+  /** {@code heldBytes} is what the window held once this write was in it. */
+  private record Admitted(Write write, long atNanos, long heldBytes) {}
 
-  /** Oldest first. One stays until those before it are answered too. */
-  private final ArrayDeque<Admitted> admitted = new ArrayDeque<>();
-
+  private final List<Admitted> admitted = new ArrayList<>();
   private final long mostBytes;
   private long limitBytes;
   private long heldBytes;
   private long adjustedAtNanos;
-  private boolean wasSlow;
+
+  /** The widest limit that an answer since the last adjustment speaks for, or 0 if none came. */
+  private long wantedBytes;
 
   WriteWindow(long mostBytes, long nowNanos) {
     this.mostBytes = mostBytes;
@@ -33,12 +36,11 @@ final class WriteWindow {
 
   /** A write of any size fits while there is no other. */
   boolean admit(Write write, long nowNanos) {
-    update(nowNanos);
     if (!admitted.isEmpty() && (isFull() || heldBytes + write.bytes() > mostBytes)) {
       return false;
     }
-    admitted.add(new Admitted(write, nowNanos));
     heldBytes += write.bytes();
+    admitted.add(new Admitted(write, nowNanos, heldBytes));
     return true;
   }
 
@@ -59,15 +61,25 @@ final class WriteWindow {
 
   /** Forgets the answered writes, and moves the limit. */
   void update(long nowNanos) {
-    while (!admitted.isEmpty() && admitted.element().write.done().isDone()) {
-      heldBytes -= admitted.remove().write.bytes();
-    }
-    wasSlow |= !admitted.isEmpty() && nowNanos - admitted.element().atNanos > SLOW_NANOS;
-    if (nowNanos - adjustedAtNanos >= ADJUST_NANOS) {
-      long wanted = wasSlow ? limitBytes / 2 : limitBytes + limitBytes / 5;
-      limitBytes = Math.min(mostBytes, Math.max(LEAST_BYTES, wanted));
+    admitted.removeIf(one -> {
+      boolean answered = one.write.done().isDone();
+      if (answered) {
+        heldBytes -= one.write.bytes();
+        wantedBytes = Math.max(wantedBytes, limitAfter(one, nowNanos - one.atNanos));
+      }
+      return answered;
+    });
+    if (wantedBytes > 0 && nowNanos - adjustedAtNanos >= ADJUST_NANOS) {
+      limitBytes = Math.min(mostBytes, Math.max(LEAST_BYTES, wantedBytes));
       adjustedAtNanos = nowNanos;
-      wasSlow = false;
+      wantedBytes = 0;
     }
+  }
+
+  /** All that was held before a slow write was stored in its time, which gives the pace. */
+  private long limitAfter(Admitted answered, long tookNanos) {
+    return tookNanos <= SLOW_NANOS
+        ? limitBytes + limitBytes / 5
+        : Math.ceilDiv(answered.heldBytes * SLOW_NANOS, tookNanos);
   }
 }

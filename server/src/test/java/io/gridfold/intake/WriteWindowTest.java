@@ -36,24 +36,30 @@ class WriteWindowTest {
     for (Write write = write(); window.admit(write, nanos); write = write()) {
       taken.add(write);
     }
-    for (int waited = 0; waited < millis; waited += 50) {
-      nanos += 50 * Tuning.MILLIS;
-      window.update(nanos);
-    }
+    nanos += millis * Tuning.MILLIS;
     taken.forEach(write -> write.done().complete(1L));
+    window.update(nanos);
     return taken.size();
   }
 
   @Test
-  void itShrinksWhileWritesAreSlowAndGrowsBack() {
-    int widest = round(100);
+  void itNarrowsToHalfASecondOfWritesAndGrowsBack() {
+    int widest = round(300);
     assertEquals(widest, round(2_000));
-    int narrow = round(100);
-    assertTrue(narrow > 0 && narrow < widest / 16, narrow + " of " + widest);
+    assertEquals(Math.ceilDiv(widest, 4), round(300));
     for (int i = 0; i < 60; i++) {
-      round(100);
+      round(300);
     }
-    assertEquals(widest, round(100));
+    assertEquals(widest, round(300));
+  }
+
+  @Test
+  void oneStuckWriteDoesNotHoldUpTheOthers() {
+    assertTrue(window.admit(write(), nanos));
+    int widest = round(300);
+    for (int i = 0; i < 30; i++) {
+      assertEquals(widest, round(300));
+    }
   }
 
   @Test
