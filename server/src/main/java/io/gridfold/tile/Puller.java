@@ -33,10 +33,22 @@ final class Puller {
   private static final long OWN_TIMEOUT_NANOS = 5 * Tuning.SECONDS;
 
   private static final long GRACE_NANOS_PER_BYTE = 150;
-  private static final long TIMEOUT_NANOS = 250 * Tuning.MILLIS;
+  private static final long TIMEOUT_NANOS = Tuning.SECONDS;
   private static final int MAX_CHUNKS = 128;
 
-  private record Push(long index, long atNanos) {}
+  /** How one stream's slices have been arriving. */
+  private static final class Source {
+    /** The last chunk that was pushed, or -1. */
+    long pushedIndex = -1;
+
+    long pushedAtNanos;
+
+    /** Whether no push has come since the last pull. Its chunks then get no grace. */
+    boolean unpushed;
+
+    /** Pulls that brought nothing. Each moves on to the stream's next replica. */
+    int failures;
+  }
 
   /** Replicas that are catching up pull apart from the others, so as not to hold them up. */
   private record Lane(int stream, boolean caughtUp) {}
@@ -48,15 +60,10 @@ final class Puller {
   private final Pacer hurrier;
   private final LongConsumer pulledCounter;
   private final Set<Lane> pulling = new HashSet<>();
-  private final Map<Integer, Integer> failures = new HashMap<>();
+  private final Map<Integer, Source> sources = new HashMap<>();
 
-  private final Map<Integer, Push> lastPushes = new HashMap<>();
-
-  /** By stream, how many pulls in a row went unanswered. */
-  private final Map<Integer, Integer> timeouts = new HashMap<>();
-
-  /** Streams from which no push has come since the last pull. Their chunks get no grace. */
-  private final Set<Integer> unpushed = new HashSet<>();
+  /** Whether the pushes of some open stream have stopped. */
+  private boolean hurrying;
 
   Puller(Context context, Tiles tiles, MergeWorker worker) {
     this.context = context;
@@ -71,16 +78,22 @@ final class Puller {
   }
 
   void wake() {
-    if (unpushed.isEmpty()) {
-      pacer.later();
-    } else {
+    if (hurrying) {
       hurrier.soon();
+    } else {
+      pacer.later();
     }
   }
 
   void onPushed(ChunkKey key) {
-    unpushed.remove(key.stream());
-    lastPushes.put(key.stream(), new Push(key.index(), context.nowNanos()));
+    Source source = source(key.stream());
+    source.unpushed = false;
+    source.pushedIndex = key.index();
+    source.pushedAtNanos = context.nowNanos();
+  }
+
+  private Source source(int stream) {
+    return sources.computeIfAbsent(stream, _ -> new Source());
   }
 
   /**
@@ -91,16 +104,17 @@ final class Puller {
   private boolean isLate(Backlog.Need need) {
     ChunkKey key = need.chunk.key();
     long waited = context.nowNanos() - need.seenAtNanos;
+    Source source = source(key.stream());
     if (worker.holds(key)) {
-      return waited >= GRACE_NANOS || unpushed.contains(key.stream());
+      return waited >= GRACE_NANOS || source.unpushed;
     }
-    Push last = lastPushes.get(key.stream());
-    long quiet = last == null ? Long.MAX_VALUE : context.nowNanos() - last.atNanos;
-    if (quiet > Tuning.SECONDS && unpushed.contains(key.stream())) {
+    long quiet =
+        source.pushedIndex < 0 ? Long.MAX_VALUE : context.nowNanos() - source.pushedAtNanos;
+    if (quiet > Tuning.SECONDS && source.unpushed) {
       return true;
     }
     long grace = 2 * GRACE_NANOS + need.chunk.bytes() * GRACE_NANOS_PER_BYTE;
-    return waited >= grace && (last == null || last.index >= key.index() || quiet >= grace);
+    return waited >= grace && (source.pushedIndex >= key.index() || quiet >= grace);
   }
 
   private void pull() {
@@ -123,11 +137,11 @@ final class Puller {
         }
       }
     }
-    failures.keySet().removeIf(stream -> context.map().stream(stream) == null);
-    unpushed.removeIf(id -> !context.map().isOpen(id));
-    lastPushes.keySet().removeIf(id -> !context.map().isOpen(id));
-    timeouts.keySet().retainAll(failures.keySet());
     wanted.forEach(this::send);
+    sources.keySet().removeIf(stream -> context.map().stream(stream) == null);
+    hurrying =
+        sources.entrySet().stream()
+            .anyMatch(entry -> entry.getValue().unpushed && context.map().isOpen(entry.getKey()));
   }
 
   private void send(Lane lane, Map<Long, List<Shape>> shapesByIndex) {
@@ -142,36 +156,29 @@ final class Puller {
             .toList();
     var shapes =
         shapesByIndex.values().stream().limit(MAX_CHUNKS).flatMap(List::stream).distinct().toList();
+    Source source = source(lane.stream);
     int own = stream.replicas().indexOf(context.self());
-    int failed = worker.holds(chunks.getFirst()) ? 0 : failures.getOrDefault(lane.stream, 0);
-    NodeId source =
+    int failed = worker.holds(chunks.getFirst()) ? 0 : source.failures;
+    NodeId replica =
         context
             .bestFirst(
                 stream.replicas(), (own >= 0 ? own : context.self().hashCode() & 0xffff) + failed)
             .getFirst();
     pulling.add(lane);
-    if (lane.caughtUp) {
-      unpushed.add(lane.stream);
-    }
-    // A busy network makes every peer seem silent, and asking again would make it busier. So only
-    // the
-    // first try of a short pull gives up that quickly, and the others wait long.
-    int unanswered = timeouts.getOrDefault(lane.stream, 0);
-    boolean eager = unanswered == 0 && chunks.size() <= 4;
-    context.peers().probe(source);
+    source.unpushed |= lane.caughtUp;
+    context.peers().probe(replica);
     context
         .peers()
         .call(
-            source,
+            replica,
             call -> new Pull(call, chunks, shapes),
             Pulled.class,
-            source.equals(context.self()) ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS * (eager ? 1 : 8),
-            eager ? Peers.GiveUp.WHEN_SILENT : Peers.GiveUp.AT_TIMEOUT,
+            replica.equals(context.self()) ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS,
+            Peers.GiveUp.WHEN_SILENT,
             reply -> {
               pulling.remove(lane);
-              timeouts.put(lane.stream, reply == null ? unanswered + 1 : 0);
               if (reply == null || reply.chunks() == 0) {
-                failures.put(lane.stream, failed + 1);
+                source.failures = failed + 1;
                 pacer.later();
               } else {
                 pulledCounter.accept(reply.chunks());
