@@ -10,34 +10,36 @@ import io.gridfold.tile.Tiles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.agrona.collections.Hashing;
-import org.agrona.collections.Object2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the replica to ask for a share. Owned by the main loop. */
 final class ReplicaChooser {
   private static final long AVOID_NANOS = 250 * Tuning.MILLIS;
 
-  private static final int TROUBLED = 1 << 20;
-
-  /** How many more shares a replica may owe before one more message is the better choice. */
-  private static final int MESSAGE_SHARES = 4;
-
-  /** How many more the box's usual replica may owe before another is asked. */
-  private static final int USUAL_SHARES = 4;
+  /** How much likelier a node is to be asked if that takes no message of its own. */
+  private static final double SHARED_MESSAGE = 4;
 
   private record Held(NodeId node, int tile) {}
 
+  /** From the best to the worst. */
+  private enum Standing {
+    HERE,
+    WELL,
+    HERE_BUT_BEHIND,
+    AVOIDED,
+    SILENT
+  }
+
+  final Slowness slowness = new Slowness();
   private final Context context;
   private final Tiles tiles;
   private final Set<Held> avoided = new HashSet<>();
-  private final Object2IntHashMap<NodeId> owed = new Object2IntHashMap<>(0);
   private final Pacer forgetter;
 
   ReplicaChooser(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
-    forgetter = new Pacer(context.loop(), () -> AVOID_NANOS, avoided::clear);
+    forgetter = new Pacer(context.loop(), () -> AVOID_NANOS, this::forget);
   }
 
   /** Notes a replica that was behind or lacked its tile. */
@@ -46,20 +48,9 @@ final class ReplicaChooser {
     forgetter.later();
   }
 
-  /** Counts the shares that a node has been asked, and that are still open. */
-  void addOwed(NodeId node, int shares) {
-    int sum = owed.getValue(node) + shares;
-    if (sum == 0) {
-      owed.removeKey(node);
-    } else {
-      owed.put(node, sum);
-    }
-  }
-
   /**
-   * The best replica not yet asked, or null. This node comes first, then one that the read goes to
-   * anyway. Among the rest a box usually takes the same, whose cache then knows it. A replica that
-   * owes this node many answers is slow or busy, and loses these advantages.
+   * The best replica not yet asked, or null. This node comes first. The others draw lots by their
+   * {@link Slowness}, so a box mostly takes the same one, whose cache then knows it.
    *
    * @param chosen the nodes that the read goes to anyway, or null to favour no node
    */
@@ -68,38 +59,48 @@ final class ReplicaChooser {
     if (tile == null) {
       return null;
     }
-    List<NodeId> replicas = tile.replicas();
-    int first = Hashing.hash(share.clip().lonFromE7() + share.tile()) >>> 1;
+    forgetter.later();
     NodeId best = null;
-    int bestRank = Integer.MAX_VALUE;
-    for (int i = 0; i < replicas.size(); i++) {
-      NodeId node = replicas.get((first % replicas.size() + i) % replicas.size());
-      int rank = asked.contains(node) ? Integer.MAX_VALUE : rank(node, tile.id(), i == 0, chosen);
-      if (rank < bestRank) {
+    Standing bestStanding = Standing.SILENT;
+    double bestTicket = Double.MAX_VALUE;
+    for (NodeId node : tile.replicas()) {
+      if (asked.contains(node)) {
+        continue;
+      }
+      Standing standing = standing(node, tile.id(), chosen != null);
+      if (standing == Standing.HERE) {
+        return node;
+      }
+      double ticket =
+          slowness.ticket(node, share.clip().lonFromE7() + share.tile())
+              / (chosen != null && chosen.contains(node) ? SHARED_MESSAGE : 1);
+      if (standing == bestStanding ? ticket < bestTicket : standing.compareTo(bestStanding) < 0) {
         best = node;
-        bestRank = rank;
+        bestStanding = standing;
+        bestTicket = ticket;
       }
     }
     return best;
   }
 
-  /** Lower is better. Among healthy peers it is counted in shares owed. */
-  private int rank(NodeId node, int tile, boolean usual, @Nullable Set<NodeId> chosen) {
-    boolean self = node.equals(context.self());
-    if (!self && (context.peers().isSilent(node) || !context.map().isUp(node))) {
-      return 3 * TROUBLED;
+  private Standing standing(NodeId node, int tile, boolean favourSelf) {
+    if (node.equals(context.self())) {
+      return !tiles.isCurrent(tile)
+          ? Standing.HERE_BUT_BEHIND
+          : favourSelf ? Standing.HERE : Standing.WELL;
     }
-    if (self && !tiles.isCurrent(tile)) {
-      return TROUBLED;
+    if (context.peers().isSilent(node) || !context.map().isUp(node)) {
+      return Standing.SILENT;
     }
-    if (!self && !avoided.isEmpty() && avoided.contains(new Held(node, tile))) {
-      return 2 * TROUBLED;
+    return !avoided.isEmpty() && avoided.contains(new Held(node, tile))
+        ? Standing.AVOIDED
+        : Standing.WELL;
+  }
+
+  private void forget() {
+    avoided.clear();
+    if (slowness.fade()) {
+      forgetter.later();
     }
-    if (self && chosen != null) {
-      return -1;
-    }
-    return Math.min(owed.getValue(node), TROUBLED / 2)
-        + (chosen != null && chosen.contains(node) ? 0 : MESSAGE_SHARES + USUAL_SHARES)
-        + (usual ? 0 : USUAL_SHARES);
   }
 }

@@ -91,6 +91,9 @@ final class Scatter {
       }
       switch (result.outcome()) {
         case DONE -> {
+          if (pending.asked.size() == 1 && isSmall()) {
+            chooser.slowness.onTook(from, context.nowNanos() - pending.askedAtNanos);
+          }
           settle(pending);
           unanswered--;
           question.onShare(pending.share, from, result.totals());
@@ -158,9 +161,13 @@ final class Scatter {
         || budget.take(context.nowNanos());
   }
 
+  private boolean isSmall() {
+    return !question.parts().isEmpty() && !Read.isLarge(question.parts());
+  }
+
   private void settle(Pending pending) {
     pending.done = true;
-    pending.asked.forEach(node -> chooser.addOwed(node, -1));
+    pending.asked.forEach(chooser.slowness::onSettled);
   }
 
   private void askAgain(List<Pending> pendings) {
@@ -184,7 +191,7 @@ final class Scatter {
                 || now - pending.askedAtNanos > 3 * LOST_NANOS;
       } else {
         pending.asked.add(node);
-        chooser.addOwed(node, 1);
+        chooser.slowness.onAsked(node);
         pending.askedAtNanos = now;
         pending.retryAtNanos = now + LOST_NANOS;
         byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
