@@ -59,6 +59,17 @@ final class Checkpointer {
     choose();
   }
 
+  boolean hurry(Replica replica) {
+    boolean old =
+        replica.follower instanceof Follower follower
+            && follower.dirtyNanos() > context.tuning().checkpointNanos() / 10
+            && context.nowNanos() - retryAtNanos >= 0;
+    if (old && !running.contains(replica.id())) {
+      start(replica);
+    }
+    return old;
+  }
+
   private void choose() {
     record Dirty(Replica replica, long bytes, long nanos) {}
     var dirty = new ArrayList<Dirty>();

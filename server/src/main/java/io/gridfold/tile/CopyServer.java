@@ -18,6 +18,9 @@ import java.util.List;
  * main loop.
  */
 public final class CopyServer {
+  static final long MOST_WAIT_NANOS = 2 * Tuning.SECONDS;
+  private static final long POLL_NANOS = 20 * Tuning.MILLIS;
+
   private final Context context;
   private final Tiles tiles;
   private final Leases<Checkpoint> offers;
@@ -28,7 +31,23 @@ public final class CopyServer {
     offers = new Leases<>(context.loop(), 10 * Tuning.SECONDS);
   }
 
+  /**
+   * The newcomer must read all that follows the checkpoint from the buffer, where it lies among the
+   * rows of every other tile. So the offer waits a little for a new checkpoint.
+   */
   public void onAskCopy(NodeId from, AskCopy ask) {
+    offerWhenRecent(from, ask, context.nowNanos() + MOST_WAIT_NANOS);
+  }
+
+  private void offerWhenRecent(NodeId from, AskCopy ask, long deadlineNanos) {
+    if (context.nowNanos() - deadlineNanos < 0 && tiles.hurryCheckpoint(ask.tile())) {
+      context.loop().schedule(POLL_NANOS, () -> offerWhenRecent(from, ask, deadlineNanos));
+    } else {
+      offer(from, ask);
+    }
+  }
+
+  private void offer(NodeId from, AskCopy ask) {
     Checkpoint checkpoint =
         tiles.follower(ask.tile()) instanceof Follower follower ? follower.store.durable() : null;
     if (checkpoint == null || checkpoint.cut() < context.cuts().trimmedTouch(ask.tile())) {

@@ -66,8 +66,8 @@ final class TileCopy {
             node,
             call -> new AskCopy(call, tile.id()),
             CopyOffer.class,
-            Tuning.SECONDS,
-            Peers.GiveUp.AT_TIMEOUT,
+            CopyServer.MOST_WAIT_NANOS + Tuning.SECONDS,
+            Peers.GiveUp.WHEN_SILENT,
             offer -> {
               if (offer == null || offer.cut() == 0 || offer.mapCut() > context.view().cut()) {
                 attempt.fail(node + " has offered no copy");

@@ -113,6 +113,13 @@ public final class Tiles {
     return follower(tile) instanceof Follower follower && follower.isCurrent();
   }
 
+  /**
+   * Starts a checkpoint of the tile if its last one is old, and says whether one is worth a wait.
+   */
+  boolean hurryCheckpoint(int tile) {
+    return replicas.get(tile) instanceof Replica replica && checkpointer.hurry(replica);
+  }
+
   void onProgress(Runnable listener) {
     progressListeners.add(listener);
   }
