@@ -27,7 +27,6 @@ final class Retiler implements Policy {
   private static final double UNEVEN = 1.9;
   private static final double WORTHWHILE = 1.4;
   private static final double HEAVY = 8;
-  private static final double PIECE_SHARES = 2;
 
   /** Queries follow a crowd, so each replica of a piece is expected to take this much. */
   private static final double CORES_PER_PIECE = 1;
@@ -145,8 +144,7 @@ final class Retiler implements Policy {
 
   /**
    * Divides only the tiles that are far above their share, and says whether there were any. Queries
-   * elsewhere then meet no more tiles than before. The pieces get twice the usual rows, because
-   * they lie so close together that a query meets many of them.
+   * elsewhere then meet no more tiles than before.
    */
   private boolean splitHotTiles(Draft draft, int dataset, int count) {
     Sheet now =
@@ -156,13 +154,13 @@ final class Retiler implements Policy {
     }
     var placement = Placement.withTiles(context, heartbeats);
     double share = now.weight() / count;
-    double hot = Math.min(2 * UNEVEN * share, now.weight(now.heaviestShape()));
+    double hot = Math.min(UNEVEN * share, now.weight(now.heaviestShape()));
     for (Shape shape : now.shapes()) {
       double weight = now.weight(shape);
       if (weight >= hot) {
         Box box = shape.box();
         Box rest = box.during(takeOverMillis(dataset, box), box.untilMillis());
-        int pieces = (int) Math.max(2, Math.round(weight / share / PIECE_SHARES));
+        int pieces = (int) Math.max(2, Math.round(weight / share));
         var drawing = LayerDrawing.of(rest, now.pointsIn(shape), pieces);
         if (!rest.isEmpty() && drawing.heaviest() * WORTHWHILE < weight) {
           addLayer(draft, dataset, drawing, 1, placement, CORES_PER_PIECE);
