@@ -173,7 +173,7 @@ final class Guard {
   /**
    * Whether a voter that would have to tell of newer members has lost its log. It may have left the
    * group long ago, and this disk be as old; then only those who have seen the newer members can
-   * say so.
+   * say so. That takes two disks at fault at once, so no promise rests on waiting for them.
    */
   boolean lacksWitness() {
     return !blank && known.voters().stream().anyMatch(this::isBlank);

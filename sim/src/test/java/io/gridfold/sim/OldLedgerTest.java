@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.check.Reading;
-import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -14,10 +13,9 @@ import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The ledger's first three members have all been replaced, and meet again where nobody else can
@@ -34,13 +32,16 @@ class OldLedgerTest {
   private SimDisk.Image firstsOldDisk;
   private SimDisk.Image secondsOldDisk;
 
-  @BeforeEach
-  void replaceTheFounders() {
+  private void replaceTheFounders(boolean awayRunsOn) {
     rig.health().await();
     write();
     firstsOldDisk = first.host().disk().snapshot();
     secondsOldDisk = second.host().disk().snapshot();
-    stop(away);
+    if (awayRunsOn) {
+      world.network().isolate(List.of(away.host()));
+    } else {
+      stop(away);
+    }
     rig.health().await(() -> rig.health().shows(away, "given_up"), "it is not given up");
     for (Member node : List.of(first, second)) {
       rig.insist("a drain", outcome -> rig.client().drain(successor, node, outcome));
@@ -51,8 +52,9 @@ class OldLedgerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void formerMembersFormNoSecondLedgerHoweverLongTheyAreAlone(boolean empty) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void formerMembersFormNoSecondLedgerHoweverLongTheyAreAlone(boolean empty, boolean awayRunsOn) {
+    replaceTheFounders(awayRunsOn);
     stop(first);
     if (empty) {
       first.host().disk().wipe();
@@ -65,6 +67,7 @@ class OldLedgerTest {
     // What it learned must be on its disk.
     first.host().losePower();
     second.host().disk().rollBack(secondsOldDisk);
+    world.network().heal();
     world.network().isolate(founders.stream().map(Member::host).toList());
     founders.forEach(rig.cluster()::release);
     var answered = new ArrayList<Boolean>();
@@ -86,6 +89,7 @@ class OldLedgerTest {
 
   @Test
   void anEmptiedFormerMemberIsNotReadyUntilItHasStoredItsSuccessors() {
+    replaceTheFounders(false);
     stop(first);
     first.host().disk().wipe();
     first.host().disk().fill(0);
@@ -104,6 +108,6 @@ class OldLedgerTest {
   private void write() {
     var reading = new Reading("car", world.nowMillis(), 0, 0, 1);
     var batch = rig.history().dataset("d").newBatch(List.of(reading));
-    rig.insist("a write", (Outcome outcome) -> rig.client().write(successor, batch, outcome));
+    rig.insist("a write", outcome -> rig.client().write(successor, batch, outcome));
   }
 }

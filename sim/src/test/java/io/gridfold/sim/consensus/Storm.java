@@ -3,6 +3,9 @@ package io.gridfold.sim.consensus;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.Group;
+import io.gridfold.env.NodeId;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.SimNetwork.Weather;
@@ -70,22 +73,44 @@ final class Storm {
     Host host = world.pick(cluster.hosts);
     images.get(host).add(host.disk().snapshot());
     cluster.leaders().forEach(l -> cluster.tape(l).consensus.seat(Cluster.ids(wanted)));
-    if (victim != null && victim.isUp() && hasRecovered(victim)) {
+    checkVictim();
+  }
+
+  /** It has recovered once it has caught up, or has no seat and is in no doubt about that. */
+  private void checkVictim() {
+    if (victim == null || !victim.isUp()) {
+      return;
+    }
+    Tape tape = cluster.tape(victim);
+    NodeId id = victim.id();
+    if (tape.counted && tape.count >= victimMustApply) {
       victim = null;
+    } else if (!tape.voters.contains(id)
+        && (!tape.voters.isEmpty() || !cluster.founders.contains(id))) {
+      cluster.leaders().stream()
+          .map(cluster::tape)
+          .filter(l -> l.count >= victimMustApply && !l.voters.contains(id))
+          .findFirst()
+          .ifPresent(leader -> witness(victim, leader.consensus.known()));
     }
   }
 
-  /** It has caught up, or it has no seat and is in no doubt about that. */
-  private boolean hasRecovered(Host host) {
-    Tape tape = cluster.tape(host);
-    if (tape.counted && tape.count >= victimMustApply) {
-      return true;
+  /** What a node does before it is ready, which these hosts have no ledger to do by themselves. */
+  private void witness(Host host, Group present) {
+    Consensus consensus = cluster.tape(host).consensus;
+    if (consensus.known().index() >= present.index()) {
+      victim = null;
+      return;
     }
-    return !tape.voters.contains(host.id())
-        && (!tape.voters.isEmpty() || !cluster.founders.contains(host.id()))
-        && cluster.leaders().stream()
-            .map(cluster::tape)
-            .anyMatch(l -> l.count >= victimMustApply && !l.voters.contains(host.id()));
+    host.run(() -> consensus.remember(present));
+    int damagesBefore = damages;
+    world.after(
+        MILLIS,
+        () -> {
+          if (damages == damagesBefore && consensus.known().index() >= present.index()) {
+            victim = null;
+          }
+        });
   }
 
   private void strike() {
