@@ -130,22 +130,25 @@ final class LastHeartbeats {
   }
 
   /**
-   * Whether chunks should wait: most replicas of some serving tile have just said that they cannot
-   * keep up. In a small cluster a single strained node gets three ticks in four, so that it can
-   * slow writes but never stop them. In a large one it is given less to do instead.
+   * Whether writes should slow down for a node that cannot keep up. In a large cluster it is given
+   * less to do instead.
    */
+  boolean isPressed() {
+    return context.map().nodes().size() <= 2 * Placement.COPIES
+        && withBehind.values().stream()
+            .anyMatch(known -> isRecent(known) && known.beat != null && known.beat.ready());
+  }
+
+  private boolean isRecent(Known known) {
+    return watchedNanos - known.heardAtNanos <= 3 * Controller.TICK_NANOS;
+  }
+
+  /** Whether chunks should wait: most replicas of a serving tile have just said that they lag. */
   boolean isOverrun() {
     var behind = new HashMap<Integer, Integer>();
     for (var entry : withBehind.entrySet()) {
-      if (watchedNanos - entry.getValue().heardAtNanos > 3 * Controller.TICK_NANOS) {
+      if (!isRecent(entry.getValue())) {
         continue;
-      }
-      if (context.map().nodes().size() <= 2 * Placement.COPIES
-          && entry.getValue().beat instanceof Heartbeat beat
-          && beat.ready()
-          && beat.holdings().strained()
-          && watchedNanos / Controller.TICK_NANOS % 4 != 0) {
-        return true;
       }
       for (int id : entry.getValue().behind) {
         if (context.map().tile(id) instanceof Tile tile

@@ -25,6 +25,7 @@ public final class Sequencer {
   private final Context context;
   private final Consensus consensus;
   private final PendingReports reports;
+  private final CutPace pace;
   private final Pacer cutter;
   private final Pacer ticker;
   private List<NodeId> voters = List.of();
@@ -35,6 +36,7 @@ public final class Sequencer {
     this.context = context;
     this.consensus = consensus;
     reports = new PendingReports(context);
+    pace = new CutPace(context.tuning().pageBytes(), context.nowNanos());
     cutter = new Pacer(context.loop(), context.view()::cutGapNanos, this::cut);
     ticker = new Pacer(context.loop(), () -> Controller.TICK_NANOS, this::tick);
   }
@@ -91,6 +93,7 @@ public final class Sequencer {
   private void tick() {
     if (controller != null) {
       controller.tick();
+      pace.tick(controller.heartbeats.isPressed());
       wake();
       ticker.later();
     }
@@ -100,9 +103,13 @@ public final class Sequencer {
     if (controller == null || proposing || voters.isEmpty()) {
       return;
     }
-    List<ChunkRef> chunks = controller.heartbeats.isOverrun() ? List.of() : reports.nextChunks();
+    List<ChunkRef> waiting = controller.heartbeats.isOverrun() ? List.of() : reports.nextChunks();
+    List<ChunkRef> chunks = pace.take(waiting, context.nowNanos());
     Change change = controller.plan();
     if (chunks.isEmpty() && change == null && context.self().equals(context.view().leader())) {
+      if (!waiting.isEmpty()) {
+        wake();
+      }
       return;
     }
     proposing = true;
