@@ -6,13 +6,14 @@ import java.util.List;
 
 /**
  * The writes that a gateway has admitted and not yet answered. When even the quickest of them is
- * slow, they stand in a queue, and it admits only what the cluster gets through in a short while.
+ * slow, they stand in a queue, and it admits only what the cluster gets through in about a second.
  * Otherwise writes would outlast their clients' patience, and the cluster would spend all its time
- * on rows that are sent again. One slow prefix, or a short stall, does not narrow it. Owned by the
+ * on rows that are sent again. It refuses no sooner than that, because a refused write comes back
+ * out of order, which makes it dearer to store. One slow prefix does not narrow it. Owned by the
  * main loop.
  */
 final class WriteWindow {
-  private static final long SLOW_NANOS = 500 * Tuning.MILLIS;
+  private static final long SLOW_NANOS = 1_250 * Tuning.MILLIS;
   private static final long ADJUST_NANOS = 250 * Tuning.MILLIS;
   private static final long LEAST_BYTES = 2 << 20;
 

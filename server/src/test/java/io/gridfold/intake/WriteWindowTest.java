@@ -43,10 +43,10 @@ class WriteWindowTest {
   }
 
   @Test
-  void itNarrowsToHalfASecondOfWritesAndGrowsBack() {
+  void itNarrowsToWhatIsStoredInTimeAndGrowsBack() {
     int widest = round(300);
-    assertEquals(widest, round(2_000));
-    assertEquals(Math.ceilDiv(widest, 4), round(300));
+    assertEquals(widest, round(2_500));
+    assertEquals(Math.ceilDiv(widest, 2), round(300));
     for (int i = 0; i < 60; i++) {
       round(300);
     }
