@@ -1,6 +1,7 @@
 package io.gridfold.env;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import java.io.ByteArrayOutputStream;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
@@ -25,6 +26,12 @@ public final class Wire {
     bytes.append(FORMAT_VERSION);
     MAPPER.writeValue(bytes, value);
     return bytes.toByteArray();
+  }
+
+  /** Appends to a buffer that the caller uses again. */
+  public static void encode(Object value, ByteArrayOutputStream bytes) {
+    bytes.write(FORMAT_VERSION);
+    MAPPER.writeValue(bytes, value);
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {

@@ -27,7 +27,7 @@ public final class Input {
   static final String LINE_TOO_LONG = "the line is longer than the limit of 1 MiB";
 
   /** A CSV body up to this size is decoded in one piece. */
-  private static final int SMALL_BYTES = 256 << 10;
+  private static final int SMALL_BYTES = 16 << 10;
 
   /** A little below the usual, so that the columns seldom grow. */
   private static final int ROW_BYTES = 56;

@@ -5,6 +5,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Wire;
 import io.gridfold.ledger.ChunkKey;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,11 +29,26 @@ public final class LogFile {
 
   private static final int HEADER_BYTES = 24;
 
+  /** Records are gathered up to about this size, and then written in one call. */
+  private static final int WRITE_BYTES = 512 << 10;
+
+  /** One buffer serves write after write, so that storing a chunk leaves no garbage. */
+  private static final class Unwritten extends ByteArrayOutputStream {
+    int crc32c(int offset, int length) {
+      return Checksums.crc32c(buf, offset, length);
+    }
+
+    ByteBuffer view() {
+      return ByteBuffer.wrap(buf, 0, count);
+    }
+  }
+
   /** Where a chunk's record is. */
   public record Place(ChunkKey key, String path, long offset, int length) {}
 
   private final String path;
   private final Disk.Output output;
+  private Unwritten unwritten = new Unwritten();
   private long size;
 
   /** Starts a file. Its name is durable once this returns. */
@@ -40,6 +56,7 @@ public final class LogFile {
     path = String.format(Locale.ROOT, "%s/%016d.log", FOLDER, number);
     output = disk.create(path);
     disk.syncFolder(FOLDER);
+    unwritten.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(MAGIC_AND_VERSION).array());
   }
 
   static long number(String name) {
@@ -65,20 +82,13 @@ public final class LogFile {
   /** Appends the chunks and syncs them. */
   List<Place> append(Map<ChunkKey, Chunk> chunks) {
     var places = new ArrayList<Place>();
-    if (size == 0) {
-      write(ByteBuffer.allocate(Long.BYTES).putLong(0, MAGIC_AND_VERSION));
-    }
     chunks.forEach((key, chunk) -> {
-      byte[] bytes = Wire.encode(chunk);
-      places.add(new Place(key, path, size, bytes.length));
-      var record =
-          ByteBuffer.allocate(HEADER_BYTES + bytes.length)
-              .putInt(bytes.length)
-              .putInt(key.stream())
-              .putLong(key.index())
-              .putInt(Checksums.crc32c(bytes));
-      write(record.putInt(Checksums.crc32c(record.array(), 0, HEADER_BYTES - 4)).put(bytes).flip());
+      places.add(add(key, chunk));
+      if (unwritten.size() >= WRITE_BYTES) {
+        write();
+      }
     });
+    write();
     output.sync();
     return places;
   }
@@ -87,9 +97,25 @@ public final class LogFile {
     output.close();
   }
 
-  private void write(ByteBuffer bytes) {
-    size += bytes.remaining();
-    output.append(bytes);
+  private Place add(ChunkKey key, Chunk chunk) {
+    int start = unwritten.size();
+    unwritten.writeBytes(new byte[HEADER_BYTES]);
+    Wire.encode(chunk, unwritten);
+    int length = unwritten.size() - start - HEADER_BYTES;
+    ByteBuffer bytes = unwritten.view().position(start);
+    bytes.putInt(length).putInt(key.stream()).putLong(key.index());
+    bytes.putInt(unwritten.crc32c(start + HEADER_BYTES, length));
+    bytes.putInt(unwritten.crc32c(start, HEADER_BYTES - 4));
+    return new Place(key, path, size + start, length);
+  }
+
+  private void write() {
+    size += unwritten.size();
+    output.append(unwritten.view());
+    if (unwritten.size() > 4 * WRITE_BYTES) {
+      unwritten = new Unwritten();
+    }
+    unwritten.reset();
   }
 
   /**
