@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.env.Meters;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -27,10 +28,13 @@ final class Shared implements AutoCloseable {
   final ExecutorService quickPool;
   final ExecutorService bulkPool;
 
-  Shared(HttpSettings settings, HttpLimits limits) {
+  /** Whether the code is still too cold for clients. */
+  volatile boolean warmingUp;
+
+  Shared(long memoryBytes, Meters recorder, HttpLimits limits) {
     this.limits = limits;
-    memory = new MemoryBudget(settings.memoryBytes());
-    meters = new HttpMeters(settings.meters());
+    memory = new MemoryBudget(memoryBytes);
+    meters = new HttpMeters(recorder);
     int cores = Runtime.getRuntime().availableProcessors();
     quickPool = pool("http-quick", cores);
     bulkPool = pool("http-bulk", Math.ceilDiv(cores, 2));

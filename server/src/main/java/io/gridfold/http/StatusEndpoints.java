@@ -18,7 +18,7 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
   }
 
   void readyz(Exchange exchange) {
-    if (!service.isReady()) {
+    if (shared.warmingUp || !service.isReady()) {
       throw new HttpError(
           HttpError.Code.UNAVAILABLE, "this node is catching up or cannot reach a majority");
     }

@@ -22,7 +22,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -39,23 +38,6 @@ final class TestNode implements AutoCloseable {
       JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private static final Meters NO_METERS =
-      new Meters() {
-        @Override
-        public LongConsumer counter(String name, String help) {
-          return _ -> {};
-        }
-
-        @Override
-        public LongConsumer timer(String name, String help) {
-          return _ -> {};
-        }
-
-        @Override
-        public LongConsumer gauge(String name, String help) {
-          return _ -> {};
-        }
-      };
 
   record Reply(int status, java.net.http.HttpHeaders headers, byte[] bytes) {
     String text() {
@@ -111,7 +93,7 @@ final class TestNode implements AutoCloseable {
         NioServerSocketChannel.class,
         null,
         tokens,
-        NO_METERS,
+        Meters.NONE,
         () -> "up 1\n",
         memoryBytes,
         null);

@@ -64,7 +64,10 @@ final class NodeProcess {
       node.start();
       // Small nodes come many to a machine, and would only slow each other's start.
       if (heapBytes >= WARM_UP_HEAP_BYTES) {
-        Stores.warmUp(env.disk(), "warm-up", thresholds.store());
+        http.warmUp(
+            Thread.ofPlatform()
+                .name("warm-up")
+                .start(() -> Stores.warmUp(env.disk(), "warm-up", thresholds.store())));
       }
       new CountDownLatch(1).await();
     }
