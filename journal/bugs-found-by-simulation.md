@@ -22,7 +22,7 @@ A seed means something only on the commit where it failed. They are kept in `see
 
 | seed | cause | change |
 | --- | --- | --- |
-| 601, 11789 | One founder had not yet stored a log when another's disk was emptied. That is two lost disks, and the ledger waits for an operator on purpose | No disk is harmed until every founder on another machine has once been `up`. Asking whether `up` implies a log found the bug above |
+| 601, 11789 | One founder had not yet stored a log when another's disk was emptied. That is two lost disks, and the ledger waits for an operator on purpose | No disk is harmed until every founder on another machine has once been `up`. Asking whether `up` implies a log found the bug above. The exception has [since been removed](groups-that-are-over.md#a-founder-that-never-settled) |
 | 37490 | A restart that a disk fault had put off fired after the faults had ended, 8 ms before the final loss of a machine. Two ledger members were gone at once | Pending restarts happen when the faults end |
 | 139884 | A node was muted toward every host, then a relay joined, and it answered through that one. It was no longer cut off | Adding a host ends the isolation that the check assumes |
 | history drill | The export of 8,100 tiles outlasted the 20 s in which a small cluster must answer a retried request. No promise bounds a whole export, and each page keeps its 5 s | It gets one try of up to 60 s, and its time is reported |

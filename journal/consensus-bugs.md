@@ -29,6 +29,7 @@ Seed 55753, one in 100,000, at 7ef334e, was what remained: both members of an ol
 was emptied and the other then rolled back. The present members had a leader, so they asked nobody,
 and the pair elected a second leader for an old term. During that wait a member now asks the founders
 too, the only others that it can name. That narrows the case again, and still does not close it.
+[Storing the members on every node](groups-that-are-over.md) later did.
 
 ## A lone founder took its own first entry for a lost history
 
@@ -70,3 +71,4 @@ before the power loss was still in flight.
 The storm first demanded progress after every run. But it may empty one disk while another voter has
 never caught up, and then the group must wait. It now accepts that end only if a majority both say
 that they are blank and were seen by the storm to stay behind. Its faults and seeds did not change.
+The [first election now waits](groups-that-are-over.md#a-founder-that-never-settled), and the excuse is gone.

@@ -113,8 +113,6 @@ The storms miss the last two, so the named tests matter.
 ## Limits
 
 - A lone voter that is rolled back cannot tell, also if its group has grown since.
-- A disk from before a change of members relies on the members of that time. If one of them has been
-  emptied since, and the rest never heard of the change, they can form a rival group unless a present
-  member, or a founder that knows of the change, reaches one of them within 2.4 s. Nor can founders that were all replaced, and then all
-  emptied at once, tell that from a first start.
+- A disk from before a change of members relies on the members of that time. That was a hole, which
+  is [closed for one disk at a time](groups-that-are-over.md).
 - Installing a snapshot loops once over every index skipped, so it slows as the ledger ages.

@@ -13,6 +13,8 @@ A simulation that passes proves little until it has been seen to fail. Each bug 
 | skip the fsync of segments | 93 | `HEALS` 93 |
 | skip the fsync of the ledger | 100 | `HEALS` 57, an exception on a node 40, `P2_READS_SEE_WRITES` 2, `CUTS_NEVER_GO_BACK` 1 |
 
+At 80bb2ce they failed 46, 200, 148, 23, 198, 22, 84 and 111 seeds, in that order.
+
 What this taught:
 
 - **Lost rows show as `HEALS`, not as a wrong answer.** A tile that lacks rows refuses to answer, so trimming early and unsynced segments leave a cluster that never gets ready. Checking answers alone would have missed both.
