@@ -11,7 +11,9 @@ final class Ascending {
   private Ascending() {}
 
   static int lowBits(long largest, int rows) {
-    return Planes.bits(largest / (2L * rows));
+    // The bits of largest / (2 * rows), without dividing.
+    int nearly = Math.max(0, Planes.bits(largest) - Planes.bits(2L * rows));
+    return nearly + (int) ((2L * rows - 1 - (largest >>> nearly)) >>> 63);
   }
 
   /** The bits end with a zero, which closes the last high part. */

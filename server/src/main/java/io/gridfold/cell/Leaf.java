@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on
@@ -54,8 +55,12 @@ final class Leaf {
     offsets[column + 1] = offsets[column] + width * strips + moreWords + 1;
   }
 
-  void want(int column, Prefetch blocks) {
-    blocks.add(image, offsets[column], offsets[column + 1]);
+  /** Names the values and the other columns whose flags are set, as few runs of lines. */
+  void want(boolean lon, boolean lat, boolean time, Prefetch blocks) {
+    if (lon && !lat) {
+      blocks.add(image, offsets[LON], offsets[LAT]);
+    }
+    blocks.add(image, offsets[!lat ? VALUE : lon ? LON : LAT], offsets[time ? SENSOR : TIME]);
   }
 
   int rows() {
@@ -99,6 +104,13 @@ final class Leaf {
     }
   }
 
+  /** Keeps the rows whose coordinate lies in a range, which overlaps the cell's bounds. */
+  void keepBetween(int column, long from, long until, long[] mask) {
+    long least = Math.max(0, from - bases[column]);
+    long most = Math.min((1L << bits[column]) - 1, until - 1 - bases[column]);
+    Planes.keepBetween(planes(column), strips, bits[column], least, most, mask);
+  }
+
   /** How many rows are earlier than a time, which is no earlier than the first. */
   int rowsBefore(long timeMillis) {
     long distance = timeMillis - bases[TIME];
@@ -112,7 +124,8 @@ final class Leaf {
     long step = column == VALUE ? valueStep() : 1;
     long distance = field - bases[column];
     if (distance % step == 0) {
-      Planes.keepEqual(planes(column), strips, bits[column], distance / step, mask);
+      long steps = distance / step;
+      Planes.keepBetween(planes(column), strips, bits[column], steps, steps, mask);
     } else {
       Planes.first(0, strips, mask);
     }

@@ -33,12 +33,7 @@ final class LeafScan {
     Leaf leaf = scratch.leaf;
     leaf.open(run, cells, cell);
     locate(cells, cell);
-    leaf.want(Leaf.VALUE, blocks);
-    for (int axis = 0; axis < COLUMNS.length; axis++) {
-      if (firsts[axis] < lasts[axis]) {
-        leaf.want(COLUMNS[axis], blocks);
-      }
-    }
+    leaf.want(firsts[0] < lasts[0], firsts[1] < lasts[1], firsts[2] < lasts[2], blocks);
   }
 
   void add(Run run, Cells cells, int cell) {
@@ -48,8 +43,20 @@ final class LeafScan {
     if (locate(cells, cell) > MAX_MASKED_BUCKETS) {
       addEachRow(leaf);
     } else {
-      Planes.first(leaf.rows(), leaf.strips(), scratch.masks[3]);
-      divide(2, scratch.masks[3], 0, cells.max(cell));
+      long[] mask = scratch.masks[3];
+      Planes.first(leaf.rows(), leaf.strips(), mask);
+      if (question.onePlace) {
+        keepInside(0, mask);
+        keepInside(1, mask);
+      }
+      divide(2, mask, 0, cells.max(cell));
+    }
+  }
+
+  /** Drops the rows outside an axis's one interval. */
+  private void keepInside(int axis, long[] mask) {
+    if (firsts[axis] < lasts[axis]) {
+      scratch.leaf.keepBetween(COLUMNS[axis], axes[axis].edge(0), axes[axis].edge(1), mask);
     }
   }
 
@@ -78,10 +85,7 @@ final class LeafScan {
 
   /** Divides the leaf's masked rows among the intervals of one axis, then of those before it. */
   private void divide(int axis, long[] rest, int outerBucket, long leafMax) {
-    if (axis < 0) {
-      addMasked(rest, outerBucket, leafMax);
-      return;
-    }
+    
     Axis edges = axes[axis];
     for (int interval = firsts[axis]; interval <= lasts[axis]; interval++) {
       long[] rows = rest;
@@ -89,8 +93,14 @@ final class LeafScan {
         rows = scratch.masks[axis];
         scratch.leaf.takeBelow(COLUMNS[axis], edges.edge(interval + 1), rest, rows);
       }
-      if (interval >= 0 && interval < edges.intervals()) {
-        divide(axis - 1, rows, outerBucket * edges.intervals() + interval, leafMax);
+      if (interval < 0 || interval == edges.intervals()) {
+        continue;
+      }
+      int bucket = outerBucket * edges.intervals() + interval;
+      if (axis == 0 || question.onePlace) {
+        addMasked(rows, bucket, leafMax);
+      } else {
+        divide(axis - 1, rows, bucket, leafMax);
       }
     }
   }

@@ -122,8 +122,7 @@ final class Planes {
       LongVector below = LongVector.zero(WORDS);
       for (int bit = 0; bit < bits; bit++) {
         LongVector zeros = LongVector.fromArray(WORDS, planes, bit * strips + strip).not();
-        // The borrow of number - limit: the majority of three bits.
-        below = zeros.and(below).or(zeros.or(below).and(-((limit >>> bit) & 1)));
+        below = borrow(below, zeros, limit >>> bit);
       }
       LongVector rows = LongVector.fromArray(WORDS, from, strip);
       rows.and(below).intoArray(to, strip);
@@ -131,16 +130,23 @@ final class Planes {
     }
   }
 
-  /** Keeps the rows that have this number. */
-  static void keepEqual(long[] planes, int strips, int bits, long number, long[] mask) {
+  /** Keeps the rows whose number lies between two others, or on one. Both fit the bits. */
+  static void keepBetween(long[] planes, int strips, int bits, long least, long most, long[] mask) {
     for (int strip = 0; strip < strips; strip += WORDS.length()) {
-      LongVector rows = LongVector.fromArray(WORDS, mask, strip);
+      LongVector below = LongVector.zero(WORDS);
+      LongVector above = below;
       for (int bit = 0; bit < bits; bit++) {
-        LongVector plane = LongVector.fromArray(WORDS, planes, bit * strips + strip);
-        rows = rows.and(plane.lanewise(VectorOperators.XOR, ((number >>> bit) & 1) - 1));
+        LongVector ones = LongVector.fromArray(WORDS, planes, bit * strips + strip);
+        below = borrow(below, ones.not(), least >>> bit);
+        above = borrow(above, ones, ~most >>> bit);
       }
-      rows.intoArray(mask, strip);
+      LongVector.fromArray(WORDS, mask, strip).and(below.or(above).not()).intoArray(mask, strip);
     }
+  }
+
+  /** One step of a subtraction: the majority of three bits. */
+  private static LongVector borrow(LongVector borrow, LongVector bits, long lowestBit) {
+    return bits.and(borrow).or(bits.or(borrow).and(-(lowestBit & 1)));
   }
 
   static int count(long[] mask, int strips) {

@@ -2,6 +2,8 @@ package io.gridfold.cell;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.stream.LongStream;
+import jdk.incubator.vector.LongVector;
 
 /**
  * Brings blocks into the processor's cache together. Java has no prefetch instruction, but loads in
@@ -14,8 +16,9 @@ final class Prefetch {
 
   private static final int LINE_BYTES = 64;
 
-  /** Lines are listed this many at a time, so that short blocks need no loop. */
-  private static final int GROUP = 8;
+  /** Lines are listed a vector at a time. */
+  private static final long[] STEPS =
+      LongStream.range(0, Planes.PADDING).map(line -> LINE_BYTES * line).toArray();
 
   private final long[] lines = new long[8192];
   private int size;
@@ -36,14 +39,16 @@ final class Prefetch {
 
     long first = (image.address() + (long) Long.BYTES * fromWord) & -LINE_BYTES;
     long until = image.address() + (long) Long.BYTES * untilWord;
-    int count =
-        (int) Math.min(Math.ceilDiv(until - first, LINE_BYTES), lines.length - GROUP - size);
-    for (int line = 0; line < count; line += GROUP) {
-      for (int i = 0; i < GROUP; i++) {
-        lines[size + line + i] = first + (long) LINE_BYTES * (line + i);
-      }
+    int count = (int) ((until - first + LINE_BYTES - 1) >> 6);
+    if (size + count + STEPS.length > lines.length) {
+      return;
     }
-    size += Math.max(0, count);
+    for (int line = 0; line < count; line += STEPS.length) {
+      LongVector.fromArray(Planes.WORDS, STEPS, 0)
+          .add(first + (long) LINE_BYTES * line)
+          .intoArray(lines, size + line);
+    }
+    size += count;
   }
 
   /** Reads a byte of every line. Returns a number to keep. */
