@@ -2,51 +2,109 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * The rows of a run that is being built, unpacked and in no order. A row's fields share a cache
- * line, since leaves pick their rows from all over. One thread uses it.
+ * Rows of a run that is being built, unpacked and in no order. A row's fields share a cache line,
+ * since leaves pick their rows from all over. The slabs of the runs that are being merged are
+ * unpacked only when asked for, the latest first, so a long run takes little more room than one
+ * slab. One thread uses it.
  */
-public final class Draft {
+final class Draft {
   private static final int TIME = 0;
   private static final int PLACE = 1;
   private static final int VALUE = 2;
   private static final int HASH_AND_SENSOR = 3;
   private static final int WORDS = 4;
 
+  /** A slab, and for each sensor of its run the pair of a hash and a new code. */
+  private record Packed(Run run, int slab, long[] renamed) {
+    int rows() {
+      return run.slabs().count(slab);
+    }
+  }
+
   private final Sensors sensors;
-  private final long[] words;
+  private final List<Packed> packed = new ArrayList<>();
+  private long[] words;
   private int size;
 
-  /** The rows of some parts that lie in a box. */
+  /** The rows of some parts that lie in a box. All their sensors are numbered at once. */
   Draft(List<? extends Part> parts, Box kept, Sensors sensors) {
     this.sensors = sensors;
     sensors.expect(parts);
-    words = new long[WORDS * parts.stream().mapToInt(Part::rows).sum()];
+    int loose = 0;
     for (Part part : parts) {
-      if (kept.contains(part.bounds())) {
-        part.copyTo(this);
-      } else {
+      loose += part instanceof Run && kept.contains(part.bounds()) ? 0 : part.rows();
+    }
+    words = new long[WORDS * loose];
+    for (Part part : parts) {
+      if (!kept.contains(part.bounds())) {
         part.scan(kept).forEachRemaining(this::add);
+        continue;
+      }
+      switch (part) {
+        case Tail tail -> add(tail.contents());
+        case Run run -> {
+          long[] renamed = run.sensors().addTo(sensors);
+          for (int slab = 0; slab < run.slabs().size(); slab++) {
+            packed.add(new Packed(run, slab, renamed));
+          }
+        }
+      }
+    }
+    packed.sort(Comparator.comparingLong(one -> one.run.slabs().timeMax(one.slab)));
+  }
+
+  /** The rows that are unpacked, and those to come. */
+  int rowsLeft() {
+    return size + packed.stream().mapToInt(Packed::rows).sum();
+  }
+
+  /** Unpacks slabs until it holds this many rows, or all. */
+  void fill(int rows) {
+    if (size < rows && !packed.isEmpty()) {
+      int largest = packed.stream().mapToInt(Packed::rows).max().orElseThrow();
+      int most = (int) Math.min(rowsLeft(), (long) rows + largest);
+      if (words.length < WORDS * most) {
+        words = Arrays.copyOf(words, WORDS * most);
+      }
+    }
+    while (size < rows && !packed.isEmpty()) {
+      Packed next = packed.removeLast();
+      var leaves = new Leaves(next.run, next.slab);
+      for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
+        add(leaf, next.renamed);
       }
     }
   }
 
-  void add(Rows rows) {
+  /** Drops all but the first so many of these rows, and numbers those anew. */
+  void keep(int[] rows, int count) {
+    var kept = new BitSet(size);
+    for (int i = 0; i < count; i++) {
+      kept.set(rows[i]);
+    }
+    size = 0;
+    for (int row = kept.nextSetBit(0); row >= 0; row = kept.nextSetBit(row + 1)) {
+      System.arraycopy(words, WORDS * row, words, WORDS * size++, WORDS);
+    }
+  }
+
+  int capacity() {
+    return words.length / WORDS;
+  }
+
+  private void add(Rows rows) {
     long[] named = new long[rows.size()];
     sensors.add(rows.sensorBytes(), rows.sensorOffsets(), rows.size(), named, 0);
     for (int row = 0; row < rows.size(); row++) {
       long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
       add(named[row], rows.timeMillis()[row], place, rows.valueE6()[row]);
-    }
-  }
-
-  void add(Run run) {
-    long[] renamed = run.sensors().addTo(sensors);
-    var leaves = new Leaves(run, run.bounds());
-    for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
-      add(leaf, renamed);
     }
   }
 

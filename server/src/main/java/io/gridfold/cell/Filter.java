@@ -1,32 +1,35 @@
 package io.gridfold.cell;
 
-import io.gridfold.reading.Box;
 import java.util.List;
 
 /**
  * A Bloom filter of a run's readings, with all of a reading's bits in one word. It spares the
- * search for about 99 in 100 readings that the run does not hold. It never changes.
+ * search for about 99 in 100 readings that the run does not hold. It never changes once its run has
+ * it.
  */
 public final class Filter {
   private static final int ROWS_PER_WORD = 5;
 
   private final long[] words;
 
-  private Filter(int rows) {
+  Filter(int rows) {
     words = new long[Math.ceilDiv(rows, ROWS_PER_WORD)];
   }
 
   /** Reads the whole run. */
   public static Filter of(Run run) {
-    return of(new Draft(List.of(run), Box.ALL, new Sensors(false)));
+    var draft = new Draft(List.of(run), run.bounds(), new Sensors(false));
+    draft.fill(run.rows());
+    var filter = new Filter(run.rows());
+    filter.add(draft, 0);
+    return filter;
   }
 
-  static Filter of(Draft draft) {
-    var filter = new Filter(draft.size());
-    for (int row = 0; row < draft.size(); row++) {
-      filter.words[filter.word(draft.hash(row))] |= bits(draft.hash(row));
+  /** Adds a draft's rows from one on. */
+  void add(Draft draft, int from) {
+    for (int row = from; row < draft.size(); row++) {
+      words[word(draft.hash(row))] |= bits(draft.hash(row));
     }
-    return filter;
   }
 
   public long bytes() {

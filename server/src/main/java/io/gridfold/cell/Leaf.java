@@ -1,6 +1,5 @@
 package io.gridfold.cell;
 
-
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on

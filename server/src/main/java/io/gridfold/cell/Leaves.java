@@ -21,6 +21,13 @@ final class Leaves {
     }
   }
 
+  /** All the leaves of one slab. */
+  Leaves(Run run, int slab) {
+    this.run = run;
+    box = run.bounds();
+    pending.push(new Pending(run.slabs(), slab));
+  }
+
   /** The next leaf, valid until the next call, or null after the last. */
   @Nullable Leaf next() {
     while (!pending.isEmpty()) {

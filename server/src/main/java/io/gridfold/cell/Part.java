@@ -30,7 +30,4 @@ public sealed interface Part permits Run, Tail {
 
   /** Marks the arrivals that this part holds. Only the tile's writer calls it. */
   void markHeld(Arrivals arrivals);
-
-  /** Adds all the rows to a draft. */
-  void copyTo(Draft draft);
 }

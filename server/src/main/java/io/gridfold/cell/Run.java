@@ -142,11 +142,6 @@ public final class Run implements Part {
   }
 
   @Override
-  public void copyTo(Draft draft) {
-    draft.add(this);
-  }
-
-  @Override
   public Iterator<Rows> scan(Box box) {
     var leaves = new Leaves(this, box);
     var sensor = new Dictionary.Reader();

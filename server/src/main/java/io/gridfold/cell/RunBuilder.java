@@ -16,6 +16,8 @@ public final class RunBuilder {
   /** A search keeps a bit for each in an int. */
   private static final int MAX_SLABS = 32;
 
+  private record Usual(long fromMillis, long untilMillis) {}
+
   private final Draft draft;
   private final Shape shape;
   private final Splitter splitter;
@@ -28,17 +30,12 @@ public final class RunBuilder {
     this.draft = draft;
     this.shape = shape;
     splitter = new Splitter(draft);
+    int rows = draft.rowsLeft();
     Sensors sensors = draft.sensors();
     int sensorWords = sensors.offset(sensors.size()) / 8 + sensors.size() / 4;
-    out =
-        new Image.Writer(
-            draft.size()
-                + draft.size() / 2
-                + sensorWords
-                + 64
-                + (shape.timelines() ? draft.size() / 8 : 0));
-    leaves = new LeafWriter(draft, out, Math.min(shape.pieceRows(), draft.size()));
-    int parentRows = Math.min(shape.fanOut() * shape.leafRows(), draft.size());
+    out = new Image.Writer(rows + rows / 2 + sensorWords + 64);
+    leaves = new LeafWriter(draft, out, Math.min(shape.pieceRows(), rows));
+    int parentRows = Math.min(shape.fanOut() * shape.leafRows(), rows);
     timeline = shape.timelines() ? new Timeline(parentRows) : null;
   }
 
@@ -50,41 +47,55 @@ public final class RunBuilder {
   public static @Nullable Run merge(
       List<? extends Part> parts, Box kept, Shape shape, boolean lasting) {
     var draft = new Draft(parts, kept, new Sensors(lasting));
-    return draft.size() == 0 ? null : new RunBuilder(draft, shape).build();
+    return draft.rowsLeft() == 0 ? null : new RunBuilder(draft, shape).build();
   }
 
+  /** Builds the latest slab first, so that late rows are carried back to the slab of their time. */
   private Run build() {
     var slabs = new Cells(MAX_SLABS);
-    int from = 0;
-    int until = draft.size();
-    if (until > shape.fanOut() * shape.leafRows()) {
-      long[] times = new long[TIME_SAMPLE];
-      Arrays.setAll(times, i -> draft.time((int) ((long) i * draft.size() / TIME_SAMPLE)));
-      Arrays.sort(times);
-      long early = times[TIME_SAMPLE / 32];
-      long late = times[TIME_SAMPLE - 1 - TIME_SAMPLE / 32];
-      long margin = (late - early) / 10;
-      from = splitter.splitAtTime(0, until, early - margin);
-      until = splitter.splitAtTime(from, until, late + margin + 1);
+    var filter = new Filter(draft.rowsLeft());
+    int count =
+        Math.clamp(Math.round((double) draft.rowsLeft() / shape.slabRows()), 1, MAX_SLABS - 2);
+    for (int left = count, carried = 0; left > 0; left--) {
+      int rows = draft.rowsLeft() / left;
+      // Neighbouring slabs overlap a little in time.
+      draft.fill(rows + rows / 16);
+      filter.add(draft, carried);
+      splitter.begin();
+      Usual usual = usualTimes();
+      int until = draft.size();
+      if (left == count) {
+        until = splitter.splitAtTime(0, until, usual.untilMillis);
+        addSlab(until, draft.size(), slabs);
+      }
+      if (left == 1) {
+        int from = splitter.splitAtTime(0, until, usual.fromMillis);
+        addSlab(from, until, slabs);
+        addSlab(0, from, slabs);
+      } else {
+        carried = Math.max(0, until - rows);
+        splitter.splitInTime(0, carried, until);
+        addSlab(carried, until, slabs);
+        draft.keep(splitter.rows(), carried);
+      }
     }
-    addSlab(0, from, slabs);
-    long count = Math.round((double) (until - from) / shape.slabRows());
-    addSlabs(from, until, Math.clamp(count, 1, MAX_SLABS - 2), slabs);
-    addSlab(until, draft.size(), slabs);
     Run run = Run.finish(out, slabs, draft.sensors(), anyTimeline);
-    run.setFilter(Filter.of(draft));
+    run.setFilter(filter);
     return run;
   }
 
-  private void addSlabs(int from, int until, int count, Cells slabs) {
-    if (count == 1) {
-      addSlab(from, until, slabs);
-    } else {
-      int middle = from + (until - from) / count * (count / 2);
-      splitter.splitInTime(from, middle, until);
-      addSlabs(from, middle, count / 2, slabs);
-      addSlabs(middle, until, count - count / 2, slabs);
+  /** The times of the unpacked rows but the stragglers, of which a few rows have none. */
+  private Usual usualTimes() {
+    if (draft.size() <= shape.fanOut() * shape.leafRows()) {
+      return new Usual(0, Box.FOREVER);
     }
+    long[] times = new long[TIME_SAMPLE];
+    Arrays.setAll(times, i -> draft.time((int) ((long) i * draft.size() / TIME_SAMPLE)));
+    Arrays.sort(times);
+    long early = times[TIME_SAMPLE / 32];
+    long late = times[TIME_SAMPLE - 1 - TIME_SAMPLE / 32];
+    long margin = (late - early) / 10;
+    return new Usual(early - margin, late + margin + 1);
   }
 
   private void addSlab(int from, int until, Cells slabs) {

@@ -26,19 +26,25 @@ final class Splitter {
   private static final int WHOLE = 64;
 
   private final Draft draft;
-  private final int[] rows;
-  private final long[] keys;
-  private final int[] laterRows;
-  private final long[] laterKeys;
+  private int[] rows = {};
+  private long[] keys = {};
+  private int[] laterRows = {};
+  private long[] laterKeys = {};
   private final long[] sample = new long[SAMPLE];
 
   Splitter(Draft draft) {
     this.draft = draft;
-    rows = new int[draft.size()];
-    keys = new long[draft.size()];
-    laterRows = new int[draft.size()];
-    laterKeys = new long[draft.size()];
-    for (int row = 0; row < rows.length; row++) {
+  }
+
+  /** Begins to split the rows that the draft now holds, in time. */
+  void begin() {
+    if (rows.length < draft.size()) {
+      rows = new int[draft.capacity()];
+      keys = new long[rows.length];
+      laterRows = new int[rows.length];
+      laterKeys = new long[rows.length];
+    }
+    for (int row = 0; row < draft.size(); row++) {
       rows[row] = row;
       keys[row] = draft.time(row);
     }

@@ -78,9 +78,4 @@ public final class Tail implements Part {
       }
     }
   }
-
-  @Override
-  public void copyTo(Draft draft) {
-    draft.add(rows);
-  }
 }

@@ -25,6 +25,10 @@ final class Gate {
     return true;
   }
 
+  synchronized long room() {
+    return room;
+  }
+
   /** Gives room back. */
   private void leave(long size) {
     List<Job> woken;

@@ -128,6 +128,11 @@ final class NodeStores implements Stores {
     return merging.within(Math.min(weight, settings.segmentRows()), job, task);
   }
 
+  @Override
+  public boolean isBuildingMuch() {
+    return settings.mergingRows() - merging.room() > settings.segmentRows() / 16;
+  }
+
   /** Whether folding may go on. If not, the job is woken when it may. */
   synchronized boolean mayFold(Job job) {
     if (pausing) {

@@ -42,6 +42,9 @@ public interface Stores {
    */
   TileStore install(String folder, byte[] manifest, Consumer<DamagedFileException> onDamage);
 
+  /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
+  boolean isBuildingMuch();
+
   /** For drills: while paused, new rows stay in the tails. */
   void pauseFolding(boolean paused);
 }

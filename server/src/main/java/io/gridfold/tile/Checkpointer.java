@@ -4,6 +4,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +25,7 @@ final class Checkpointer {
 
   private final Context context;
   private final Tiles tiles;
+  private final Stores stores;
   private final Set<Integer> running = new HashSet<>();
   private final LongConsumer timer;
   private final LongConsumer memoryGauge;
@@ -32,7 +34,8 @@ final class Checkpointer {
   private long retryAtNanos;
   private int scrubTurn;
 
-  Checkpointer(Context context, Tiles tiles) {
+  Checkpointer(Context context, Tiles tiles, Stores stores) {
+    this.stores = stores;
     this.context = context;
     this.tiles = tiles;
     retryAtNanos = context.nowNanos();
@@ -56,7 +59,7 @@ final class Checkpointer {
     if (!held.isEmpty()) {
       follower(held.get(Math.floorMod(scrubTurn++, held.size()))).store.scrub(SCRUB_BYTES_PER_TICK);
     }
-    choose();
+    choose(stores.isBuildingMuch());
   }
 
   boolean hurry(Replica replica) {
@@ -70,7 +73,8 @@ final class Checkpointer {
     return old;
   }
 
-  private void choose() {
+  /** While the node is {@code busy} with files, one that is merely due leaves the cores alone. */
+  private void choose(boolean busy) {
     record Dirty(Replica replica, long bytes, long nanos) {}
     var dirty = new ArrayList<Dirty>();
     memoryBytes = 0;
@@ -100,7 +104,7 @@ final class Checkpointer {
         tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
     if (memoryBytes > tuning.memoryBytes() / 5) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
-    } else if (oldest.nanos > dueNanos) {
+    } else if (oldest.nanos > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
       start(oldest.replica);
     }
   }
@@ -117,7 +121,8 @@ final class Checkpointer {
               running.remove(replica.id());
               timer.accept(context.nowNanos() - startedAtNanos);
               follower.onCheckpoint(checkpoint.cut(), startedAtNanos);
-              choose();
+              // A compaction may be about to follow.
+              choose(true);
             },
             failure -> {
               running.remove(replica.id());

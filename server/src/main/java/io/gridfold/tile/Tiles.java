@@ -46,7 +46,7 @@ public final class Tiles {
     this.context = context;
 
     puller = new Puller(context, this, worker);
-    checkpointer = new Checkpointer(context, this);
+    checkpointer = new Checkpointer(context, this, stores);
     acquirer = new Acquirer(context, this, stores, rowSource);
     inbox = new SliceInbox(context, this, puller);
     strain = new Strain(context, stores);
