@@ -21,7 +21,7 @@ export got cut 20 after a reply with cut 36.
 
 ## Why it is enough
 
-Each change of members is stored by two voters of the old group, and a member that starts must hear
+Each change of members is stored by two electors of the old group, and a member that starts must hear
 from both, or be one of them. So it is enough that a disk which has lost the change gets it back
 before the next disk may be lost, that is, before its node is ready.
 
@@ -68,6 +68,7 @@ storms fail.
 | 80bb2ce, before its rebase | the same, with 345,647 | none |
 | the same | `TurnoverTest`, seeds 0 to 9,999 | none |
 | 80bb2ce | the simulation, seeds 1 to 10,000 | none |
+| 4007f6a | storms 100,000 to 199,999 | none |
 
 Seed 86069 was this very hole. A storm's hosts run only consensus, with no ledger to tell them the
 members, and the storm took an emptied former member for recovered as soon as a leader had no seat
