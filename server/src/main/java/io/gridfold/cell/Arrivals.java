@@ -3,6 +3,8 @@ package io.gridfold.cell;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that are being added, and which of them are held already. The tile's writer owns it. */
 public final class Arrivals {
@@ -11,6 +13,9 @@ public final class Arrivals {
   private final boolean[] held;
   private final int[] chosen;
   private final Box bounds;
+
+  /** The rows that {@link #chooseWithin} looks at, or null for all. */
+  private int @Nullable [] suspects;
 
   /** The rows before a time. Parts are asked newest first, so soon only the late rows are left. */
   private final int[] early;
@@ -34,6 +39,32 @@ public final class Arrivals {
 
   public int size() {
     return rows.size();
+  }
+
+  /**
+   * Marks the rows that these parts hold, newest part first, and adds them all to the last filter.
+   * The filters hold every row of the parts.
+   */
+  public void markHeldIn(List<Part> parts, List<Filter> filters) {
+    boolean[] likely = new boolean[size()];
+    filters.forEach(filter -> filter.flagLikely(hashes, likely));
+    Filter newest = filters.getLast();
+    int count = 0;
+    for (int row = 0; row < likely.length; row++) {
+      newest.add(hashes[row]);
+      chosen[count] = row;
+      count += likely[row] ? 1 : 0;
+    }
+    if (count > 0) {
+      lookAt(Arrays.copyOf(chosen, count));
+      parts.forEach(part -> part.markHeld(this));
+      lookAt(null);
+    }
+  }
+
+  private void lookAt(int @Nullable [] some) {
+    suspects = some;
+    earlyUntilMillis = Long.MIN_VALUE;
   }
 
   Rows rows() {
@@ -62,8 +93,11 @@ public final class Arrivals {
       return 0;
     }
     if (box.untilMillis() > earlyUntilMillis) {
-      Arrays.setAll(early, row -> row);
-      earlyCount = early.length;
+      int[] some = suspects;
+      earlyCount = some == null ? early.length : some.length;
+      for (int i = 0; i < earlyCount; i++) {
+        early[i] = some == null ? i : some[i];
+      }
     }
     earlyUntilMillis = box.untilMillis();
     long[] times = rows.timeMillis();

@@ -3,9 +3,8 @@ package io.gridfold.cell;
 import java.util.List;
 
 /**
- * A Bloom filter of a run's readings, with all of a reading's bits in one word. It spares the
- * search for about 99 in 100 readings that the run does not hold. It never changes once its run has
- * it.
+ * A Bloom filter of readings, with all of a reading's bits in one word. It spares the search for
+ * about 99 in 100 readings that it does not hold. That of a run never changes.
  */
 public final class Filter {
   private static final int ROWS_PER_WORD = 5;
@@ -28,7 +27,7 @@ public final class Filter {
   /** Adds a draft's rows from one on. */
   void add(Draft draft, int from) {
     for (int row = from; row < draft.size(); row++) {
-      words[word(draft.hash(row))] |= bits(draft.hash(row));
+      add(draft.hash(row));
     }
   }
 
@@ -45,6 +44,17 @@ public final class Filter {
       kept += (bits(hash) & ~words[word(hash)]) == 0 ? 1 : 0;
     }
     return kept;
+  }
+
+  /** Flags the hashes that it may hold. */
+  void flagLikely(int[] hashes, boolean[] flags) {
+    for (int row = 0; row < hashes.length; row++) {
+      flags[row] |= (bits(hashes[row]) & ~words[word(hashes[row])]) == 0;
+    }
+  }
+
+  void add(int hash) {
+    words[word(hash)] |= bits(hash);
   }
 
   private int word(int hash) {

@@ -1,9 +1,11 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Arrivals;
+import io.gridfold.cell.Filter;
 import io.gridfold.cell.Part;
 import io.gridfold.cell.RowSet;
 import io.gridfold.cell.Run;
+import io.gridfold.cell.Sieve;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
@@ -28,6 +30,7 @@ final class Contents {
   record Mark(
       long cut,
       List<? extends Part> parts,
+      long offeredRows,
       boolean settled,
       CompletableFuture<Checkpoint> result) {}
 
@@ -39,6 +42,7 @@ final class Contents {
 
   private final NodeStores node;
   private final int batchRows;
+  private final Sieve sieve = new Sieve();
   private volatile Version version;
   private volatile Box retained = Box.ALL;
   private long cut;
@@ -75,14 +79,17 @@ final class Contents {
   }
 
   Version add(long newCut, List<Rows> offered) {
-    Version before = beginAdd(newCut);
+    Before before = beginAdd(newCut, offered.stream().mapToInt(Rows::size).sum());
     try {
       // Whatever can meet damage comes first, so that an add is whole or not at all.
       List<Arrivals> batches = batches(offered);
-      List<Part> parts = before.settledParts().reversed();
+      List<Part> parts = before.version.settledParts().reversed();
+      int inMemory = parts.size() - before.version.segments().size();
       for (Arrivals batch : batches) {
+
         DamagedFileException.whileMapped(() -> {
-          parts.forEach(part -> part.markHeld(batch));
+          batch.markHeldIn(parts.subList(0, inMemory), before.filters);
+          parts.subList(inMemory, parts.size()).forEach(part -> part.markHeld(batch));
           return batch;
         });
       }
@@ -101,12 +108,15 @@ final class Contents {
     }
   }
 
-  private synchronized Version beginAdd(long newCut) {
+  /** A version, and as of the same moment the filters that hold its rows in memory. */
+  private record Before(Version version, List<Filter> filters) {}
+
+  private synchronized Before beginAdd(long newCut, int rows) {
     if (newCut < cut) {
       throw new IllegalArgumentException("expected cut " + cut + " or later but got " + newCut);
     }
     adding = true;
-    return version;
+    return new Before(version, sieve.offer(rows));
   }
 
   private synchronized void endAdd() {
@@ -174,7 +184,7 @@ final class Contents {
     expectedRows = tail == null ? 0 : tail.rows() + tail.rows() / 4;
     closeWanted = false;
     if (wanted != null) {
-      mark = new Mark(cut, version.closed(), false, wanted);
+      mark = new Mark(cut, version.closed(), sieve.offered(), false, wanted);
       wanted = null;
     }
   }
@@ -190,7 +200,13 @@ final class Contents {
   synchronized void settle(Mark unsettled) {
     var parts = new ArrayList<Part>(version.runs());
     version.closed().stream().filter(unsettled.parts()::contains).forEach(parts::add);
-    mark = new Mark(unsettled.cut(), parts, true, unsettled.result());
+    mark = new Mark(unsettled.cut(), parts, unsettled.offeredRows(), true, unsettled.result());
+  }
+
+  /** Ends a mark whose rows are all in segments now. */
+  synchronized void clearSealedMark(Mark sealed) {
+    sieve.forget(sealed.offeredRows());
+    mark = null;
   }
 
   synchronized void clearMark() {

@@ -110,7 +110,7 @@ final class DiskWork {
       throw e;
     }
     stalled = false;
-    contents.clearMark();
+    contents.clearSealedMark(mark);
     mark.result().complete(checkpoint);
   }
 

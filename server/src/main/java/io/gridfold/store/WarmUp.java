@@ -12,7 +12,6 @@ import io.gridfold.reading.Totals;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -34,7 +33,7 @@ final class WarmUp {
 
   private WarmUp(Disk disk, String folder, int leafRows) {
     var small = new StoreSettings(leafRows, 2048, 6, 1 << 15, 1 << 17, Long.MAX_VALUE / 2, 1 << 22);
-    store = new NodeStores(disk, tasks::add, new Unrecorded(), small).create(folder, _ -> {});
+    store = new NodeStores(disk, tasks::add, Meters.NONE, small).create(folder, _ -> {});
   }
 
   static void run(Disk disk, String folder, StoreSettings settings) {
@@ -106,22 +105,5 @@ final class WarmUp {
 
   private static int coordinate(SplittableRandom random) {
     return (int) random.nextGaussian(0, SPREAD_E7);
-  }
-
-  private static final class Unrecorded implements Meters {
-    @Override
-    public LongConsumer counter(String name, String help) {
-      return _ -> {};
-    }
-
-    @Override
-    public LongConsumer timer(String name, String help) {
-      return counter(name, help);
-    }
-
-    @Override
-    public LongConsumer gauge(String name, String help) {
-      return counter(name, help);
-    }
   }
 }
