@@ -26,7 +26,7 @@ public final class BackfillPace {
   private static final double MIN_ROWS_PER_SECOND = 30_000;
   private static final double FIRST_ROWS_PER_SECOND = 200_000;
   private static final double RISE = 1.02;
-  private static final double FALL = 0.9;
+  private static final double FALL = 0.7;
 
   private final LongSupplier nanoTime;
   private final InstantSource clock;
