@@ -19,6 +19,22 @@ public sealed interface IntakeMessage extends Message {
     }
   }
 
+  /**
+   * Asks whether a batch may come. It follows any {@link Append} on the same connection. The answer
+   * is {@link Room}, or {@link Appended}: at once to turn it away, or later if the writer has it.
+   *
+   * @param late whether its clients have waited so long that they may give up before it is stored
+   */
+  record AskRoom(long batch, int stream, int bytes, boolean late) implements IntakeMessage {
+    @Override
+    public int bulkBytes() {
+      return 1;
+    }
+  }
+
+  /** The writer keeps room for the batch, for a short while. */
+  record Room(long batch, int stream) implements IntakeMessage {}
+
   /** The cut that added a batch, or 0 if the writer has given it up. */
   record Appended(long batch, int stream, long cut) implements IntakeMessage {}
 

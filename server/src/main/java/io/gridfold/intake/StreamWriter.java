@@ -5,6 +5,8 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.intake.IntakeMessage.Appended;
+import io.gridfold.intake.IntakeMessage.AskRoom;
+import io.gridfold.intake.IntakeMessage.Room;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
@@ -56,6 +58,7 @@ final class StreamWriter {
   private final StreamInfo stream;
   private final Map<Sender, Append> queued = new LinkedHashMap<>();
   private final TreeMap<Long, Unconfirmed> uncommitted = new TreeMap<>();
+  private final WriterRoom<Sender> room;
   private final Pacer chunker;
   private final Pacer repeater;
   private final Map<NodeId, Progress> progress = new HashMap<>();
@@ -66,22 +69,43 @@ final class StreamWriter {
   StreamWriter(Context context, StreamInfo stream) {
     this.context = context;
     this.stream = stream;
+    Tuning tuning = context.tuning();
+    room = new WriterRoom<>(tuning.pageBytes(), tuning.memoryBytes() / 64, context.nowNanos());
     chunker = new Pacer(context.loop(), context.view()::cutGapNanos, this::makeChunk);
     repeater = new Pacer(context.loop(), () -> REPEAT_NANOS / 2, this::repeat);
   }
 
   void append(NodeId gateway, Append append) {
     var sender = new Sender(gateway, append.batch());
-    if (uncommitted.values().stream().anyMatch(chunk -> chunk.senders.contains(sender))) {
+    room.release(sender);
+    if (holds(sender)) {
       return;
     }
-    // The gateways' windows keep this queue short. The bound is only for the heap's sake.
+    // The gateways' windows and the promises keep this queue short. The bound is for the heap.
     if (heldBytes > context.tuning().memoryBytes() / 32) {
       answer(sender, 0);
-    } else if (queued.putIfAbsent(sender, append) == null) {
+    } else {
+      queued.put(sender, append);
       heldBytes += append.bulkBytes();
       chunker.soon();
     }
+  }
+
+  void onAskRoom(NodeId gateway, AskRoom ask) {
+    var sender = new Sender(gateway, ask.batch());
+    if (holds(sender)) {
+      return;
+    }
+    if (room.promise(sender, ask.bytes(), ask.late(), heldBytes, context.nowNanos())) {
+      context.send(gateway, new Room(ask.batch(), stream.id()));
+    } else {
+      answer(sender, 0);
+    }
+  }
+
+  private boolean holds(Sender sender) {
+    return queued.containsKey(sender)
+        || uncommitted.values().stream().anyMatch(chunk -> chunk.senders.contains(sender));
   }
 
   void onStored(NodeId replica, long index) {
@@ -100,6 +124,7 @@ final class StreamWriter {
     while (!uncommitted.isEmpty() && uncommitted.firstKey() < index) {
       Unconfirmed chunk = uncommitted.pollFirstEntry().getValue();
       heldBytes -= chunk.ref.bytes();
+      room.onCommitted(chunk.ref.bytes(), context.nowNanos());
       chunk.senders.forEach(sender -> answer(sender, cut));
     }
   }
@@ -120,9 +145,9 @@ final class StreamWriter {
     var senders = new ArrayList<Sender>();
     var tiles = new BitSet();
     int unknownFromTile = Integer.MAX_VALUE;
-    long room = 4L * context.tuning().pageBytes();
+    long leftBytes = 4L * context.tuning().pageBytes();
     for (var waiting = queued.entrySet().iterator();
-        waiting.hasNext() && room > 0;
+        waiting.hasNext() && leftBytes > 0;
         waiting.remove()) {
       var next = waiting.next();
       Append append = next.getValue();
@@ -130,7 +155,7 @@ final class StreamWriter {
       parts.addAll(append.requests().parts());
       append.tiles().addTo(tiles);
       unknownFromTile = Math.min(unknownFromTile, append.unknownFromTile());
-      room -= append.bulkBytes();
+      leftBytes -= append.bulkBytes();
     }
     if (parts.isEmpty()) {
       return;

@@ -3,6 +3,7 @@ package io.gridfold.intake;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.intake.IntakeMessage.Appended;
+import io.gridfold.intake.IntakeMessage.AskRoom;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -11,6 +12,7 @@ import io.gridfold.ledger.StreamInfo;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +31,23 @@ public final class StreamWriters {
   }
 
   public void onAppend(NodeId gateway, Append append) {
-    StreamInfo stream = context.map().stream(append.stream());
+    withWriter(gateway, append.batch(), append.stream(), writer -> writer.append(gateway, append));
+  }
+
+  public void onAskRoom(NodeId gateway, AskRoom ask) {
+    withWriter(gateway, ask.batch(), ask.stream(), writer -> writer.onAskRoom(gateway, ask));
+  }
+
+  /** Turns the batch away unless this node writes that stream. */
+  private void withWriter(NodeId gateway, long batch, int streamId, Consumer<StreamWriter> then) {
+    StreamInfo stream = context.map().stream(streamId);
     if (stream != null
         && stream.open()
         && stream.writer().equals(context.self())
         && context.view().isRegistered()) {
-      writers
-          .computeIfAbsent(stream.id(), _ -> new StreamWriter(context, stream))
-          .append(gateway, append);
+      then.accept(writers.computeIfAbsent(streamId, _ -> new StreamWriter(context, stream)));
     } else {
-      context.send(gateway, new Appended(append.batch(), append.stream(), 0));
+      context.send(gateway, new Appended(batch, streamId, 0));
     }
   }
 

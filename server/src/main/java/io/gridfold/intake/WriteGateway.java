@@ -98,6 +98,10 @@ public final class WriteGateway {
     dispatcher.onAppended(writer, appended);
   }
 
+  public void onRoom(IntakeMessage.Room room) {
+    dispatcher.onRoom(room);
+  }
+
   private void enqueue(Write write) {
     queued.add(write);
     batcher.soon();

@@ -62,6 +62,8 @@ record Router(
       case MergeMessage.Slices pushed -> roles.tiles.inbox().onSlices(from, pushed);
       case IntakeMessage.Append append -> roles.writers.onAppend(from, append);
       case IntakeMessage.Appended appended -> roles.writes.onAppended(from, appended);
+      case IntakeMessage.AskRoom ask -> roles.writers.onAskRoom(from, ask);
+      case IntakeMessage.Room room -> roles.writes.onRoom(room);
       case IntakeMessage.StoreChunk store -> roles.intake.onStore(from, store);
       case IntakeMessage.ChunkStored stored -> roles.writers.onStored(from, stored);
       case IntakeMessage.FetchChunks fetch -> roles.intake.onFetch(from, fetch);

@@ -31,6 +31,7 @@ public final class SimCommand implements Callable<Integer> {
     CROWD,
     CROWD_WITH_FAULTS,
     SLOW_NETWORK,
+    FULL_WRITERS,
     HISTORY
   }
 
@@ -79,6 +80,7 @@ public final class SimCommand implements Callable<Integer> {
       case CROWD -> CrowdDrills.crowd(world);
       case CROWD_WITH_FAULTS -> CrowdDrills.crowdWithFaults(world);
       case SLOW_NETWORK -> CrowdDrills.slowNetwork(world);
+      case FULL_WRITERS -> CrowdDrills.fullWriters(world);
       case HISTORY -> HistoryDrill.run(world, 30);
     };
   }

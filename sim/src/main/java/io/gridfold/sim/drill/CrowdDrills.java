@@ -4,6 +4,8 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.api.ClusterStatus.TileStatus;
+import io.gridfold.intake.IntakeMessage;
+import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Settings;
@@ -86,6 +88,32 @@ public final class CrowdDrills {
       world.network().setWeather(new Weather(40 * MILLIS, 0, 0, 0, 1));
     }
     world.network().setWeather(Weather.CALM);
+    fleet.finish(report);
+    return report;
+  }
+
+  /** No chunk is committed for ten seconds, while clients keep writing and sending again. */
+  public static Report fullWriters(World world) {
+    Rig rig = start(world, Settings.standard(2 << 20));
+    var fleet = new Fleet(rig, new Load(2_000, 20, 1, 40, 2_000_000, 1), 0);
+    world.runFor(2 * SECONDS);
+    var batches = new AtomicLong();
+    var asks = new AtomicLong();
+    world
+        .network()
+        .setFilter((_, _, message) -> {
+          batches.addAndGet(message instanceof IntakeMessage.Append ? 1 : 0);
+          asks.addAndGet(message instanceof IntakeMessage.AskRoom ? 1 : 0);
+          return !(message instanceof LeaderMessage.Report);
+        });
+    world.runFor(7 * SECONDS);
+    batches.set(0);
+    asks.set(0);
+    world.runFor(3 * SECONDS);
+    var report = new Report();
+    report.put("batches sent to full writers", batches.get());
+    report.put("times that room was asked for", asks.get());
+    world.network().setFilter((_, _, _) -> true);
     fleet.finish(report);
     return report;
   }

@@ -45,6 +45,13 @@ class GrowthDrillsTest {
   }
 
   @Test
+  void fullWritersAreAskedForRoomAndSentNoRows() {
+    Report report = CrowdDrills.fullWriters(new World(1));
+    assertEquals(0, report.get("batches sent to full writers"), report::toString);
+    assertTrue(report.get("times that room was asked for") > 100, report::toString);
+  }
+
+  @Test
   void aSlowNetworkHardlyMultipliesTheShares() {
     Report report = CrowdDrills.slowNetwork(new World(1));
     assertTrue(
