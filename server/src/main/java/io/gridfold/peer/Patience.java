@@ -14,6 +14,7 @@ final class Patience {
   static final long MOST_NANOS = 250 * Tuning.MILLIS;
   static final long HALF_LIFE_NANOS = 3 * Tuning.SECONDS;
 
+  /** The patience with a peer when it last answered a probe. */
   private record Raised(long nanos, long atNanos) {}
 
   private final long leastNanos;
@@ -29,10 +30,19 @@ final class Patience {
         : leastNanos;
   }
 
+  /** Whether a slow peer has answered so lately that another probe would only add to its load. */
+  boolean isResting(NodeId node, long nowNanos) {
+    return raised.get(node) instanceof Raised last
+        && nowNanos - last.atNanos < 2 * (last.nanos - leastNanos);
+  }
+
   void onAnswer(NodeId node, long tookNanos, long nowNanos) {
-    if (tookNanos > leastNanos && tookNanos > nanos(node, nowNanos)) {
+    long nanos = nanos(node, nowNanos);
+    if (tookNanos > nanos) {
       raised.values().removeIf(last -> decayed(last, nowNanos) <= leastNanos);
-      raised.put(node, new Raised(Math.min(MOST_NANOS, nanos(node, nowNanos) * 3 / 2), nowNanos));
+      raised.put(node, new Raised(Math.min(MOST_NANOS, nanos * 3 / 2), nowNanos));
+    } else if (nanos > leastNanos) {
+      raised.put(node, new Raised(nanos, nowNanos));
     }
   }
 

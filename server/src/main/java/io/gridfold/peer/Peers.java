@@ -121,7 +121,9 @@ public final class Peers {
   }
 
   public void probe(NodeId node) {
-    if (!node.equals(self) && probedAtNanos.putIfAbsent(node, loop.nanoTime()) == null) {
+    if (!node.equals(self)
+        && !patience.isResting(node, loop.nanoTime())
+        && probedAtNanos.putIfAbsent(node, loop.nanoTime()) == null) {
       send(node, new Ping());
       prober.later();
     }

@@ -3,6 +3,7 @@ package io.gridfold.peer;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
@@ -30,6 +31,15 @@ class PatienceTest {
     patience.onAnswer(SLOW, 20 * SECONDS, 0);
     assertEquals(24 * MILLIS, patience.nanos(SLOW, 0));
     assertEquals(LEAST, patience.nanos(SLOW, 2 * SECONDS));
+  }
+
+  @Test
+  void onlyASlowPeerGetsARestBetweenProbes() {
+    patience.onAnswer(SLOW, MILLIS, 0);
+    assertFalse(patience.isResting(SLOW, 0));
+    patience.onAnswer(SLOW, SECONDS, 0);
+    assertTrue(patience.isResting(SLOW, 15 * MILLIS));
+    assertFalse(patience.isResting(SLOW, 16 * MILLIS));
   }
 
   @Test
