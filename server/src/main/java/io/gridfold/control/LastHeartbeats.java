@@ -23,6 +23,8 @@ final class LastHeartbeats {
 
   private static final double HANDICAP_DOWN = 0.002;
 
+  private static final double HANDICAP_FREE = 0.5;
+
   /** A replica's size, and its smoothed rates. */
   record Activity(Holdings.Load load, double rowsPerSecond, double queryCores) {}
 
@@ -43,6 +45,8 @@ final class LastHeartbeats {
   /** A clock that stands still while this node does, so that its own pause blames nobody. */
   private long watchedNanos;
 
+  private double usualHandicap;
+
   LastHeartbeats(Context context) {
     this.context = context;
   }
@@ -60,11 +64,22 @@ final class LastHeartbeats {
               0,
               1);
     }
+    double[] holders =
+        nodes.values().stream()
+            .filter(known -> !known.activity.isEmpty())
+            .mapToDouble(known -> known.handicap)
+            .sorted()
+            .toArray();
+    usualHandicap = holders.length == 0 ? 0 : holders[(holders.length - 1) / 2];
   }
 
-  /** From 0 to 1. It rises while the node is strained, and falls slowly after. */
+  /**
+   * From 0 to 1. It rises while the node is strained, and falls slowly after. It counts only what
+   * is well above most holders': every node is slow with its first tile, until its code is
+   * compiled, and under a general overload a move only adds work.
+   */
   double handicap(NodeId node) {
-    return known(node).handicap;
+    return Math.max(0, known(node).handicap - usualHandicap - HANDICAP_FREE) / (1 - HANDICAP_FREE);
   }
 
   /** Takes a heartbeat, and says whether it is news. */

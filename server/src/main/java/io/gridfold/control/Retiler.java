@@ -31,6 +31,7 @@ final class Retiler implements Policy {
   /** Queries follow a crowd, so each replica of a piece is expected to take this much. */
   private static final double CORES_PER_PIECE = 1;
 
+  private static final int FEW_TILES = 12;
   private static final int TOO_FINE = 3;
   private static final int PATIENT_LOOKS = 60;
 
@@ -84,7 +85,7 @@ final class Retiler implements Policy {
     }
     Box span = sheet.span();
     List<Shape> layer = sheet.shapes();
-    int count = Math.min(most, wantedTiles(sheet.weight()));
+    int count = Math.min(Math.min(most, wantedTiles(sheet.weight())), mostEarned(layer));
     var weighed =
         sheet.points().entrySet().stream()
             .map(entry -> weighQueries(entry.getKey(), entry.getValue()))
@@ -200,6 +201,20 @@ final class Retiler implements Policy {
     return (int) Math.max(1, Math.ceil(rowsPerSecond / context.tuning().tileRowsPerSecond()));
   }
 
+  /**
+   * The sample counts a row each time that it is sent, so a backlog that is retried looks like a
+   * huge feed. More than a few tiles help only if those that there are really store that much.
+   */
+  private int mostEarned(List<Shape> shapes) {
+    double stored =
+        shapes.stream()
+            .mapToDouble(shape -> heartbeats.activity(tile(shape)).rowsPerSecond())
+            .sum();
+    return shapes.size() == 1
+        ? Integer.MAX_VALUE
+        : Math.max(Math.max(FEW_TILES, shapes.size()), wantedTiles(2 * stored));
+  }
+
   /** Enough replicas to keep every core writing. More would add messages and no speed. */
   private int mostTiles() {
     int cores =
@@ -207,7 +222,7 @@ final class Retiler implements Policy {
             .filter(NodeInfo::isUp)
             .mapToInt(node -> Math.min(node.cores(), 8))
             .sum();
-    return Math.max(Math.clamp(cores, 4, 12), cores / 2);
+    return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 2);
   }
 
   private Tile tile(Shape shape) {
