@@ -104,15 +104,18 @@ final class Connections {
             new Receiver());
   }
 
-  /** The body, which is CSV, is made on the event loop once a connection is free. */
+  /**
+   * The body, which is CSV, is made on the event loop once a connection is free. A write's time-out
+   * starts then, since it says when to try another node; a query's includes the wait.
+   */
   CompletableFuture<Response> send(
       HttpMethod method, String path, Supplier<ByteBuf> body, Duration timeout) {
     var response = new CompletableFuture<Response>();
     loop.execute(() -> {
-      Runnable expire =
-          () -> response.completeExceptionally(new TimeoutException("no reply in time"));
-      var timer = loop.schedule(expire, timeout.toNanos(), TimeUnit.NANOSECONDS);
-      var _ = response.whenComplete((_, _) -> timer.cancel(false));
+      boolean write = method.equals(HttpMethod.POST);
+      if (!write) {
+        expire(response, timeout);
+      }
       var acquired = pool.acquire();
       var _ =
           acquired.addListener(_ -> {
@@ -121,11 +124,21 @@ final class Connections {
             } else if (response.isDone()) {
               var _ = pool.release(acquired.getNow());
             } else {
+              if (write) {
+                expire(response, timeout);
+              }
               exchange(acquired.getNow(), request(method, path, body.get()), response);
             }
           });
     });
     return response;
+  }
+
+  private void expire(CompletableFuture<Response> response, Duration timeout) {
+    Runnable expire =
+        () -> response.completeExceptionally(new TimeoutException("no reply in time"));
+    var timer = loop.schedule(expire, timeout.toNanos(), TimeUnit.NANOSECONDS);
+    var _ = response.whenComplete((_, _) -> timer.cancel(false));
   }
 
   private DefaultFullHttpRequest request(HttpMethod method, String path, ByteBuf body) {
