@@ -168,7 +168,10 @@ public final class EntryFeed {
       return;
     }
     long now = env.loop().nanoTime();
-    if (view.cut() < overdueCut && now - fetchedAtNanos > Tuning.HEDGE_NANOS / 3) {
+    // The longer the wait has been, the likelier it is that asking again only adds to a queue.
+    long waitedNanos = now - (waiters.element().deadlineNanos - Tuning.REQUEST_NANOS);
+    long gapNanos = Math.clamp(waitedNanos / 3, Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
+    if (view.cut() < overdueCut && now - fetchedAtNanos > gapNanos) {
       fetchedAtNanos = now;
       NodeId parent = relays.parent();
       peers.probe(knowsMore);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Freshness {
   private static final long IN_TOUCH_NANOS = 2_500 * Tuning.MILLIS;
+  private static final long MOST_PATIENCE_NANOS = 500 * Tuning.MILLIS;
 
   /**
    * A relayed waiter needs a round with the seats themselves, or two relays could ask each other.
@@ -44,6 +45,7 @@ public final class Freshness {
   private boolean viaRelay;
   private int attempts;
   private long askedAtNanos;
+  private long meanRoundNanos;
   private long confirmedCut;
   private long confirmedAtNanos;
 
@@ -169,13 +171,28 @@ public final class Freshness {
     if (current == null) {
       return;
     }
-    long patience = viaRelay || attempts > 0 ? Tuning.HEDGE_NANOS : Tuning.HEDGE_NANOS / 6;
-    if (loop.nanoTime() - askedAtNanos >= patience) {
+    if (loop.nanoTime() - askedAtNanos >= patienceNanos(current)) {
       askedFor.keySet().forEach(peers::probe);
       attempts++;
       ask(current);
     }
     widener.later();
+  }
+
+  /**
+   * It grows while rounds are slow. Otherwise a thousand nodes would each ask a busy relay, and
+   * then the seats, thirty times a second.
+   */
+  private long patienceNanos(Round current) {
+    if (!viaRelay && attempts == 0) {
+      return Tuning.HEDGE_NANOS / 6;
+    }
+    long soFarNanos = askedAtNanos - current.startedAtNanos;
+    long usualNanos = viaRelay ? 2 * meanRoundNanos : 0;
+    return Math.clamp(
+        Math.max(usualNanos, soFarNanos / 2),
+        Tuning.HEDGE_NANOS,
+        viaRelay ? MOST_PATIENCE_NANOS : MOST_PATIENCE_NANOS / 5);
   }
 
   private void check() {
@@ -227,7 +244,9 @@ public final class Freshness {
     round = null;
     confirmedCut = Math.max(confirmedCut, cut);
     confirmedAtNanos = loop.nanoTime();
-    roundTimer.accept(confirmedAtNanos - ended.startedAtNanos);
+    long tookNanos = confirmedAtNanos - ended.startedAtNanos;
+    roundTimer.accept(tookNanos);
+    meanRoundNanos += (Math.min(tookNanos, MOST_PATIENCE_NANOS) - meanRoundNanos) / 4;
     for (Waiter waiter; (waiter = served.poll()) != null; ) {
       waiter.then.accept(cut);
     }
