@@ -30,18 +30,22 @@ final class Draft {
 
   private final Sensors sensors;
   private final List<Packed> packed = new ArrayList<>();
-  private long[] words;
+  private long[] words = {};
   private int size;
 
-  /** The rows of some parts that lie in a box. All their sensors are numbered at once. */
-  Draft(List<? extends Part> parts, Box kept, Sensors sensors) {
+  Draft(Sensors sensors) {
     this.sensors = sensors;
-    sensors.expect(parts);
+  }
+
+  /** Becomes the rows of some parts that lie in a box. All their sensors are numbered at once. */
+  void begin(List<? extends Part> parts, Box kept) {
+    size = 0;
+    sensors.begin(parts);
     int loose = 0;
     for (Part part : parts) {
       loose += part instanceof Run && kept.contains(part.bounds()) ? 0 : part.rows();
     }
-    words = new long[WORDS * loose];
+    makeRoom(loose);
     for (Part part : parts) {
       if (!kept.contains(part.bounds())) {
         part.scan(kept).forEachRemaining(this::add);
@@ -69,10 +73,7 @@ final class Draft {
   void fill(int rows) {
     if (size < rows && !packed.isEmpty()) {
       int largest = packed.stream().mapToInt(Packed::rows).max().orElseThrow();
-      int most = (int) Math.min(rowsLeft(), (long) rows + largest);
-      if (words.length < WORDS * most) {
-        words = Arrays.copyOf(words, WORDS * most);
-      }
+      makeRoom((int) Math.min(rowsLeft(), (long) rows + largest));
     }
     while (size < rows && !packed.isEmpty()) {
       Packed next = packed.removeLast();
@@ -92,6 +93,13 @@ final class Draft {
     size = 0;
     for (int row = kept.nextSetBit(0); row >= 0; row = kept.nextSetBit(row + 1)) {
       System.arraycopy(words, WORDS * row, words, WORDS * size++, WORDS);
+    }
+  }
+
+  private void makeRoom(int rows) {
+    if (capacity() < rows) {
+      // Once it has been used, it grows in steps, so as to grow seldom.
+      words = Arrays.copyOf(words, WORDS * Math.max(rows, capacity() + capacity() / 4));
     }
   }
 

@@ -17,7 +17,8 @@ public final class Filter {
 
   /** Reads the whole run. */
   public static Filter of(Run run) {
-    var draft = new Draft(List.of(run), run.bounds(), new Sensors(false));
+    var draft = new Draft(new Sensors(false));
+    draft.begin(List.of(run), run.bounds());
     draft.fill(run.rows());
     var filter = new Filter(run.rows());
     filter.add(draft, 0);

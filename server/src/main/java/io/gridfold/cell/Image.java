@@ -73,11 +73,21 @@ record Image(String name, MemorySegment bytes, int words, long address) {
 
   /** Builds an image in memory. One thread uses it at a time. */
   static final class Writer {
-    private long[] words;
+    private final boolean kept;
+    private long[] words = {};
     private int size;
 
-    Writer(int expectedWords) {
-      words = new long[expectedWords];
+    /** An image that will be {@code kept} gives back the room that it did not need. */
+    Writer(boolean kept) {
+      this.kept = kept;
+    }
+
+    /** Starts a new image, in place of the last. */
+    void begin(int expectedWords) {
+      size = 0;
+      if (words.length < expectedWords) {
+        words = new long[expectedWords];
+      }
     }
 
     /** Where the next word goes. */
@@ -100,8 +110,10 @@ record Image(String name, MemorySegment bytes, int words, long address) {
     }
 
     Image finish() {
-      long[] kept = size < words.length - words.length / 4 ? Arrays.copyOf(words, size) : words;
-      return new Image("a run in memory", MemorySegment.ofArray(kept).asSlice(0, 8L * size));
+      if (kept && size < words.length - words.length / 4) {
+        words = Arrays.copyOf(words, size);
+      }
+      return new Image("a run in memory", MemorySegment.ofArray(words).asSlice(0, 8L * size));
     }
   }
 }

@@ -26,28 +26,25 @@ public final class RunBuilder {
   private final @Nullable Timeline timeline;
   private boolean anyTimeline;
 
-  private RunBuilder(Draft draft, Shape shape) {
-    this.draft = draft;
+  private RunBuilder(Workspace space, Shape shape) {
     this.shape = shape;
-    splitter = new Splitter(draft);
+    draft = space.draft;
+    splitter = space.splitter;
+    out = space.out;
     int rows = draft.rowsLeft();
     Sensors sensors = draft.sensors();
     int sensorWords = sensors.offset(sensors.size()) / 8 + sensors.size() / 4;
-    out = new Image.Writer(rows + rows / 2 + sensorWords + 64);
+    out.begin(rows + rows / 2 + sensorWords + 64);
     leaves = new LeafWriter(draft, out, Math.min(shape.pieceRows(), rows));
     int parentRows = Math.min(shape.fanOut() * shape.leafRows(), rows);
     timeline = shape.timelines() ? new Timeline(parentRows) : null;
   }
 
-  /**
-   * The parts' rows that lie in a box, or null if there are none.
-   *
-   * @param lasting whether the run is for a file, and so worth listing each sensor only once
-   */
+  /** The parts' rows that lie in a box, or null if there are none. */
   public static @Nullable Run merge(
-      List<? extends Part> parts, Box kept, Shape shape, boolean lasting) {
-    var draft = new Draft(parts, kept, new Sensors(lasting));
-    return draft.rowsLeft() == 0 ? null : new RunBuilder(draft, shape).build();
+      List<? extends Part> parts, Box kept, Shape shape, Workspace space) {
+    space.draft.begin(parts, kept);
+    return space.draft.rowsLeft() == 0 ? null : new RunBuilder(space, shape).build();
   }
 
   /** Builds the latest slab first, so that late rows are carried back to the slab of their time. */

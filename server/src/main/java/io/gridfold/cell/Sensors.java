@@ -11,7 +11,7 @@ final class Sensors {
   private static final int BATCH = 64;
 
   private final boolean distinct;
-  private final HashIndex index = new HashIndex();
+  private HashIndex index = new HashIndex();
   private int[] offsets = new int[16];
   private byte[] bytes = new byte[128];
   private int size;
@@ -97,12 +97,16 @@ final class Sensors {
     }
   }
 
-  /** Makes room for what some parts will probably add. */
-  void expect(List<? extends Part> parts) {
-    var counts = parts.stream().mapToInt(Part::sensorCount);
-    var texts = parts.stream().mapToLong(Part::sensorBytes);
+  /** Forgets all sensors, and makes room for what some parts will probably add. */
+  void begin(List<? extends Part> parts) {
+    var counts = parts.stream().mapToInt(Part::sensorCount).summaryStatistics();
+    var texts = parts.stream().mapToLong(Part::sensorBytes).summaryStatistics();
+    // The last run's sensors are the best guess at how many are distinct.
+    long likely = Math.clamp(size, Math.max(0, counts.getMax()), counts.getSum());
+    size = 0;
+    index = new HashIndex();
     makeRoom(
-        distinct ? counts.max().orElse(0) : counts.sum(),
-        Math.toIntExact(distinct ? texts.max().orElse(0) : texts.sum()));
+        Math.toIntExact(distinct ? likely : counts.getSum()),
+        Math.toIntExact(distinct ? Math.max(0, texts.getMax()) : texts.getSum()));
   }
 }

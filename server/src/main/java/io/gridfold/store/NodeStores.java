@@ -5,6 +5,7 @@ import io.gridfold.cell.Partials;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.RunBuilder;
 import io.gridfold.cell.Shape;
+import io.gridfold.cell.Workspace;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Meters;
@@ -33,6 +34,7 @@ final class NodeStores implements Stores {
   private final LongConsumer builtRows;
   private final LongConsumer cellSplits;
   private final Disk disk;
+  private final Workspaces workspaces = new Workspaces();
 
   /** Counts the weight of the rows that merges have unpacked, which take much memory. */
   private final Gate merging;
@@ -93,15 +95,26 @@ final class NodeStores implements Stores {
     return new Store(this, folder, manifest, segments, onDamage);
   }
 
-  /** Builds a run of the parts' rows in a box, for a file or for memory; null if there are none. */
-  @Nullable Run merge(List<? extends Part> parts, Box kept, boolean lasting) {
+  /** Builds a run in memory of the parts' rows in a box; null if there are none. */
+  @Nullable Run merge(List<? extends Part> parts, Box kept) {
+    return merge(parts, kept, false, new Workspace(false));
+  }
+
+  /** Builds a segment of the parts' rows in a box; null if there are none. */
+  @Nullable Segment mergeInto(Folder folder, List<? extends Part> parts, Box kept) {
+    return workspaces.<@Nullable Segment>lend(
+        space -> merge(parts, kept, true, space) instanceof Run run ? folder.write(run) : null);
+  }
+
+  private @Nullable Run merge(
+      List<? extends Part> parts, Box kept, boolean lasting, Workspace space) {
     boolean old = parts.stream().allMatch(this::isOld);
     var shape =
         new Shape(
             settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), lasting && !old);
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(
-            () -> RunBuilder.merge(parts, kept, shape, lasting));
+            () -> RunBuilder.merge(parts, kept, shape, space));
     if (run != null) {
       builtRows.accept(run.rows());
       cellSplits.accept((run.rows() - 1) / settings.leafRows());

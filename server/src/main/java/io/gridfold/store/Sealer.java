@@ -56,10 +56,9 @@ final class Sealer {
     try {
       List<? extends Part> wanted = parts.stream().filter(p -> p.bounds().overlaps(kept)).toList();
       for (var group : node.policy.groupsToSeal(wanted)) {
-        Run run = node.merge(group, kept, true);
-        if (run != null) {
-          segments.add(folder.write(run));
-          node.partials.enroll(segments.getLast().run());
+        if (node.mergeInto(folder, group, kept) instanceof Segment segment) {
+          segments.add(segment);
+          node.partials.enroll(segment.run());
         }
       }
       manifest = new Manifest(cut, segments.stream().map(Segment::file).toList());

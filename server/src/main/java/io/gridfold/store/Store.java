@@ -124,7 +124,7 @@ final class Store implements TileStore {
   }
 
   private void merge(List<? extends Part> parts) {
-    Run run = node.merge(parts, contents.retained(), false);
+    Run run = node.merge(parts, contents.retained());
     if (run != null) {
       node.partials.enroll(run);
     }
