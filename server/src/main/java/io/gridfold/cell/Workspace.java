@@ -1,6 +1,5 @@
 package io.gridfold.cell;
 
-
 /**
  * The large arrays that building a run takes. Using them again spares the collector the search for
  * so much room in one piece. A run that was built here is valid until the next one is. One thread
@@ -9,7 +8,7 @@ package io.gridfold.cell;
 public final class Workspace {
   final Draft draft;
   final Splitter splitter;
-  final Image.Writer out ;
+  final Image.Writer out;
 
   /** A {@code lasting} run is for a file, and so worth listing each sensor only once. */
   public Workspace(boolean lasting) {
