@@ -41,6 +41,9 @@ public interface Service {
   /** Whether a write would now be refused as overload, so that its body is not worth keeping. */
   boolean isFullOfWrites();
 
+  /** Says that a client left before its write was answered. The write goes on. */
+  void onWriteAbandoned();
+
   /** Answers at a fresh cut. A box across the antimeridian is two parts. */
   CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts);
 

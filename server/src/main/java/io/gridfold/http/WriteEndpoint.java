@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
 record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
@@ -82,10 +83,17 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
 
   private void store(Exchange exchange, String dataset, Parsed parsed, boolean skipping) {
     Rows rows = parsed.rows();
-    exchange.await(
+    CompletableFuture<Long> stored =
         rows.size() == 0
             ? service.datasets().thenApply(Service.Catalog::cut)
-            : service.write(dataset, rows),
+            : service.write(dataset, rows);
+    exchange.onEnd(() -> {
+      if (!stored.isDone()) {
+        service.onWriteAbandoned();
+      }
+    });
+    exchange.await(
+        stored,
         cut -> {
           meters.acceptedRows.accept(rows.size());
           meters.skippedRows.accept(parsed.rejected());

@@ -81,6 +81,10 @@ public final class WriteGateway {
     return full;
   }
 
+  public void onAbandoned() {
+    window.onAbandoned(context.nowNanos());
+  }
+
   private void admit(Write write) {
     String pressure = context.map().header().pressure();
     if (!pressure.isEmpty() && context.freshness().isInTouch()) {

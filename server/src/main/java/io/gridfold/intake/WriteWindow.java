@@ -6,14 +6,15 @@ import java.util.List;
 
 /**
  * The writes that a gateway has admitted and not yet answered. When even the quickest of them is
- * slow, they stand in a queue, and it admits only what the cluster gets through in about a second.
- * Otherwise writes would outlast their clients' patience, and the cluster would spend all its time
- * on rows that are sent again. It refuses no sooner than that, because a refused write comes back
- * out of order, which makes it dearer to store. One slow prefix does not narrow it. Owned by the
- * main loop.
+ * slow, they stand in a queue, and it admits only what the cluster stores in about a second. It
+ * refuses no sooner, because a refused write comes back out of order and is then dearer to store.
+ * But while clients give up waiting it keeps the queue much shorter, or the cluster would spend all
+ * its time on rows that are sent again. One slow prefix does not narrow it. Owned by the main loop.
  */
 final class WriteWindow {
   private static final long SLOW_NANOS = 1_250 * Tuning.MILLIS;
+  private static final long HURRIED_SLOW_NANOS = 200 * Tuning.MILLIS;
+  private static final long HURRY_NANOS = 5 * Tuning.SECONDS;
   private static final long ADJUST_NANOS = 250 * Tuning.MILLIS;
   private static final long LEAST_BYTES = 2 << 20;
 
@@ -25,6 +26,7 @@ final class WriteWindow {
   private long limitBytes;
   private long heldBytes;
   private long adjustedAtNanos;
+  private long hurryUntilNanos;
 
   /** The widest limit that an answer since the last adjustment speaks for, or 0 if none came. */
   private long wantedBytes;
@@ -33,6 +35,11 @@ final class WriteWindow {
     this.mostBytes = mostBytes;
     limitBytes = mostBytes;
     adjustedAtNanos = nowNanos;
+    hurryUntilNanos = nowNanos;
+  }
+
+  void onAbandoned(long nowNanos) {
+    hurryUntilNanos = nowNanos + HURRY_NANOS;
   }
 
   /** A write of any size fits while there is no other. */
@@ -66,7 +73,7 @@ final class WriteWindow {
       boolean answered = one.write.done().isDone();
       if (answered) {
         heldBytes -= one.write.bytes();
-        wantedBytes = Math.max(wantedBytes, limitAfter(one, nowNanos - one.atNanos));
+        wantedBytes = Math.max(wantedBytes, limitAfter(one, nowNanos));
       }
       return answered;
     });
@@ -78,9 +85,11 @@ final class WriteWindow {
   }
 
   /** All that was held before a slow write was stored in its time, which gives the pace. */
-  private long limitAfter(Admitted answered, long tookNanos) {
-    return tookNanos <= SLOW_NANOS
+  private long limitAfter(Admitted answered, long nowNanos) {
+    long tookNanos = nowNanos - answered.atNanos;
+    long slowNanos = nowNanos - hurryUntilNanos < 0 ? HURRIED_SLOW_NANOS : SLOW_NANOS;
+    return tookNanos <= slowNanos
         ? limitBytes + limitBytes / 5
-        : Math.ceilDiv(answered.heldBytes * SLOW_NANOS, tookNanos);
+        : Math.ceilDiv(answered.heldBytes * slowNanos, tookNanos);
   }
 }

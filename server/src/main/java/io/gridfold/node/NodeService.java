@@ -54,6 +54,11 @@ final class NodeService implements Service {
   }
 
   @Override
+  public void onWriteAbandoned() {
+    var _ = onLoop((node, _) -> node.roles.writes.onAbandoned());
+  }
+
+  @Override
   public CompletableFuture<Answer> aggregate(String dataset, List<Buckets> buckets) {
     return onLoop((node, done) -> node.roles.queries.aggregate(dataset, buckets, done));
   }

@@ -106,6 +106,7 @@ class ConnectionTest {
       eventually("the query arrives", () -> node.service.held.size() == 2);
     }
     eventually("the query is cancelled", () -> node.service.held.getLast().isCancelled());
+    eventually("the service is told", () -> node.service.calls.contains("abandoned"));
     assertFalse(node.service.held.getFirst().isDone());
     assertTrue(node.server.memoryInUseBytes() > 0);
     node.service.gate.complete(null);

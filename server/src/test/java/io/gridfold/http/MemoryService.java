@@ -235,6 +235,11 @@ final class MemoryService implements Service {
   }
 
   @Override
+  public void onWriteAbandoned() {
+    calls.add("abandoned");
+  }
+
+  @Override
   public boolean isFullOfWrites() {
     return false;
   }

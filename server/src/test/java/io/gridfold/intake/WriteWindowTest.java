@@ -54,6 +54,14 @@ class WriteWindowTest {
   }
 
   @Test
+  void itIsNarrowerWhileClientsGiveUp() {
+    int widest = round(1_000);
+    window.onAbandoned(nanos);
+    assertEquals(widest, round(1_000));
+    assertEquals(Math.ceilDiv(widest, 5), round(1_000));
+  }
+
+  @Test
   void oneStuckWriteDoesNotHoldUpTheOthers() {
     assertTrue(window.admit(write(), nanos));
     int widest = round(300);
