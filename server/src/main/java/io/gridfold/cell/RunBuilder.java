@@ -65,13 +65,13 @@ public final class RunBuilder {
         until = splitter.splitAtTime(0, until, usual.untilMillis);
         addSlab(until, draft.size(), slabs);
       }
+      int from = splitter.splitAtTime(0, until, usual.fromMillis);
       if (left == 1) {
-        int from = splitter.splitAtTime(0, until, usual.fromMillis);
         addSlab(from, until, slabs);
         addSlab(0, from, slabs);
       } else {
-        carried = Math.max(0, until - rows);
-        splitter.splitInTime(0, carried, until);
+        carried = Math.max(from, until - rows);
+        splitter.splitInTime(from, carried, until);
         addSlab(carried, until, slabs);
         draft.keep(splitter.rows(), carried);
       }
@@ -89,8 +89,17 @@ public final class RunBuilder {
     long[] times = new long[TIME_SAMPLE];
     Arrays.setAll(times, i -> draft.time((int) ((long) i * draft.size() / TIME_SAMPLE)));
     Arrays.sort(times);
-    long early = times[TIME_SAMPLE / 32];
-    long late = times[TIME_SAMPLE - 1 - TIME_SAMPLE / 32];
+    int first = TIME_SAMPLE / 32;
+    int last = TIME_SAMPLE - 1 - first;
+    long early = times[first];
+    long late = times[last];
+    // A backfill beside the live feed leaves a gap, and all that lies before it is set apart.
+    for (int i = first; i < last; i++) {
+      if (times[i + 1] - times[i] > (late - early) / 2) {
+        early = times[i + 1 + (last - i) / 32];
+        break;
+      }
+    }
     long margin = (late - early) / 10;
     return new Usual(early - margin, late + margin + 1);
   }

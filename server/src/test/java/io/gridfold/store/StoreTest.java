@@ -8,6 +8,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -111,13 +112,16 @@ class StoreTest {
     var rig = new Rig(new StoreSettings(16, 16, 3, 500, 9000, 60_000, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(10_000);
     rig.checkpoint();
-    long scannedWhileRecent = ask(rig, EAST).rowsScanned();
+    // An edge along the first split would cross few leaves in any slab.
+    var offCentre = new Box(300_000, 1 << 30, 0, 1 << 30, 0, Box.FOREVER);
+    long scannedWhileRecent = ask(rig, offCentre).rowsScanned();
     rig.add(
         rig.held.stream()
             .map(old -> new Reading("west", old.time() + 3_600_000, old.lat(), -1, old.value()))
             .toList());
     rig.checkpoint();
-    assertTrue(ask(rig, EAST).rowsScanned() < scannedWhileRecent / 2);
+    long scanned = ask(rig, offCentre).rowsScanned();
+    assertTrue(scanned < scannedWhileRecent / 2, scanned + " against " + scannedWhileRecent);
     rig.verify();
   }
 
@@ -160,6 +164,35 @@ class StoreTest {
                 all.lonFromE7(), all.lonUntilE7(), all.latFromE7(), all.latUntilE7(), 0, middle));
     assertEquals(rig.held.stream().filter(row -> row.time() < middle).count(), totals.count(0));
     assertTrue(totals.rowsScanned() < 40_000 / 6, totals.rowsScanned() + " scanned");
+  }
+
+  @Example
+  void aBackfillSharesNoCellWithTheLiveFeed() {
+    for (int slabRows : new int[] {1 << 20, 3000}) {
+      var rig =
+          new Rig(
+              new StoreSettings(16, 512, 3, slabRows, 1 << 20, 1L << 40, 0), Feed.Kind.TRAFFIC, 1);
+      long now = 1_800_000_000_000L;
+      rig.add(
+          IntStream.range(0, 10_000)
+              .mapToObj(i ->
+                  new Reading("car", now + i - (i % 3 == 0 ? 172_800_000 : 0), i % 97, i % 89, 1))
+              .toList());
+      rig.checkpoint();
+      Box all = Box.ALL;
+      Totals live =
+          ask(
+              rig,
+              new Box(
+                  all.lonFromE7(),
+                  all.lonUntilE7(),
+                  all.latFromE7(),
+                  all.latUntilE7(),
+                  now - 600_000,
+                  Box.FOREVER));
+      assertEquals(6_666, live.count(0));
+      assertEquals(0, live.rowsScanned());
+    }
   }
 
   @Example
