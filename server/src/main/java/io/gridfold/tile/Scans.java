@@ -10,6 +10,7 @@ import io.gridfold.reading.RowsCodec;
 import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.ScanPage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,13 @@ final class Scans {
       this.pinned = pinned;
       this.openedAtNanos = openedAtNanos;
       this.memoryBytes = memoryBytes;
+    }
+
+    boolean sharesRowsWith(Scan other) {
+      return pinned != null
+          && other.pinned != null
+          && pinned.share().tile() == other.pinned.share().tile()
+          && Math.abs(openedAtNanos - other.openedAtNanos) < Tuning.REQUEST_NANOS;
     }
   }
 
@@ -111,14 +119,20 @@ final class Scans {
 
   /**
    * Slow reads of different cuts each keep other rows in the heap. The oldest may finish, and so
-   * may those that fit beside it in an eighth of the heap or are small, as a hand-over is.
+   * may those that fit beside it in an eighth of the heap or are small, as a hand-over is. Scans of
+   * a tile that were opened together pin the same rows, which count once.
    */
   private void shed() {
     long[] keptBytes = {0};
     long heapBytes = context.tuning().memoryBytes();
+    var counted = new ArrayList<Scan>();
     reads.endIf(scans -> {
       shedder.later();
-      long bytes = scans.values().stream().mapToLong(this::lingeringBytes).sum();
+      var own =
+          scans.values().stream()
+              .filter(scan -> isLingering(scan) && counted.stream().noneMatch(scan::sharesRowsWith))
+              .toList();
+      long bytes = own.stream().mapToLong(scan -> scan.memoryBytes).sum();
       long limitBytes = bytes > heapBytes / 32 ? heapBytes / 8 : heapBytes / 4;
       if (bytes > 0 && keptBytes[0] > 0 && keptBytes[0] + bytes > limitBytes) {
         LOG.warn(
@@ -126,14 +140,13 @@ final class Scans {
         return true;
       }
       keptBytes[0] += bytes;
+      counted.addAll(own);
       return false;
     });
   }
 
-  private long lingeringBytes(Scan scan) {
-    return scan.pinned != null && context.nowNanos() - scan.openedAtNanos > Tuning.REQUEST_NANOS
-        ? scan.memoryBytes
-        : 0;
+  private boolean isLingering(Scan scan) {
+    return scan.pinned != null && context.nowNanos() - scan.openedAtNanos > Tuning.REQUEST_NANOS;
   }
 
   private void reply(NodeId to, Scan scan) {
