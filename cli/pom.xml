@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.gridfold</groupId>
     <artifactId>gridfold</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>gridfold-cli</artifactId>
   <dependencies>
@@ -65,6 +65,28 @@
         <executions>
           <execution>
             <id>clear-lib</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/lib</directory>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- The launcher takes every jar in lib, so those of an earlier version must go. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <id>empty-lib</id>
             <phase>prepare-package</phase>
             <goals>
               <goal>clean</goal>
