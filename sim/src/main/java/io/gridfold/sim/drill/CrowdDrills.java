@@ -6,6 +6,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.merge.MergeMessage;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Settings;
@@ -15,6 +16,7 @@ import io.gridfold.sim.world.SimNetwork.Weather;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Traffic that piles up in one place, and a cluster in which everything is slow at once. */
@@ -65,18 +67,19 @@ public final class CrowdDrills {
     return report;
   }
 
-  /** Every message takes up to 40 ms, so every peer is late and every replica behind. */
+  /** Messages take up to 40 ms and most slices are lost, so every replica is behind at once. */
   public static Report slowNetwork(World world) {
     Rig rig = start(world, Settings.standard(256 << 20));
     var fleet = new Fleet(rig, new Load(1_000, 10, 4_000, 40, 2_000_000, 1), 0);
     var shares = new AtomicLong();
+    var slow = new AtomicBoolean();
     world
         .network()
         .setFilter((_, _, message) -> {
           if (message instanceof TileMessage.Read read) {
             shares.addAndGet(read.shares().size());
           }
-          return true;
+          return !(slow.get() && message instanceof MergeMessage.Slices && world.chance(0.7));
         });
     var report = new Report();
     for (String when : List.of("calm", "slow")) {
@@ -85,8 +88,10 @@ public final class CrowdDrills {
       long asked = fleet.asked();
       world.runFor(SECONDS);
       report.put(when + ": shares for 100 queries", 100 * shares.get() / (fleet.asked() - asked));
+      slow.set(true);
       world.network().setWeather(new Weather(40 * MILLIS, 0, 0, 0, 1));
     }
+    slow.set(false);
     world.network().setWeather(Weather.CALM);
     fleet.finish(report);
     return report;

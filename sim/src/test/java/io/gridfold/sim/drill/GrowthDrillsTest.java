@@ -54,9 +54,11 @@ class GrowthDrillsTest {
   @Test
   void aSlowNetworkHardlyMultipliesTheShares() {
     Report report = CrowdDrills.slowNetwork(new World(1));
+    // The budget allows a tenth, and 50 a second for each node, which is a sixth more at this rate.
+    // Without it the shares double.
     assertTrue(
         report.get("slow: shares for 100 queries")
-            < 1.3 * report.get("calm: shares for 100 queries"),
+            < 1.5 * report.get("calm: shares for 100 queries"),
         report::toString);
     assertEquals(0, report.get("queries refused"));
   }
