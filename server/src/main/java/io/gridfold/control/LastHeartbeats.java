@@ -150,8 +150,25 @@ final class LastHeartbeats {
    */
   boolean isPressed() {
     return context.map().nodes().size() <= 2 * Placement.COPIES
-        && withBehind.values().stream()
-            .anyMatch(known -> isRecent(known) && known.beat != null && known.beat.ready());
+        && withBehind.entrySet().stream().anyMatch(one -> isPressed(one.getKey(), one.getValue()));
+  }
+
+  /** No query waits for a replica that is incoming or planned, however far behind it is. */
+  private boolean isPressed(NodeId node, Known known) {
+    return isRecent(known)
+        && known.beat instanceof Heartbeat beat
+        && beat.ready()
+        && (beat.holdings().strained()
+            || known.behind.stream().anyMatch(id -> served(id, node) != null));
+  }
+
+  /** The tile, if this node answers for it. */
+  private @Nullable Tile served(int id, NodeId node) {
+    return context.map().tile(id) instanceof Tile tile
+            && !tile.isPlanned()
+            && tile.replicas().contains(node)
+        ? tile
+        : null;
   }
 
   private boolean isRecent(Known known) {
@@ -166,9 +183,7 @@ final class LastHeartbeats {
         continue;
       }
       for (int id : entry.getValue().behind) {
-        if (context.map().tile(id) instanceof Tile tile
-            && !tile.isPlanned()
-            && tile.replicas().contains(entry.getKey())
+        if (served(id, entry.getKey()) instanceof Tile tile
             && behind.merge(id, 1, Integer::sum) >= Seats.majority(tile.replicas().size())) {
           return true;
         }
