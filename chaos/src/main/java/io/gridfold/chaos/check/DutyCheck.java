@@ -32,6 +32,7 @@ final class DutyCheck {
       case TAKE_WRITES -> checkWritesGoOn(duty, requests, verdict);
       case REFUSE_ALL -> begun.forEach(request -> checkRefused(duty, request, verdict));
       case SHED_WRITES -> begun.forEach(request -> checkShed(duty, request, verdict));
+      case FIND_ROOM -> begun.forEach(request -> checkRoomFound(duty, request, verdict));
     }
   }
 
@@ -77,11 +78,19 @@ final class DutyCheck {
   private static void checkShed(Duty duty, Request request, Verdict verdict) {
     Call call = request.call();
     if (request instanceof Write && call.status() != 400 && call.endMicros() <= duty.toMicros()) {
-      verdict.check(
-          Promise.FULL_DISKS_REFUSE_WRITES,
-          call.status() == 429 && call.error().contains("disk"),
-          evidence(duty, request));
+      verdict.check(Promise.FULL_DISKS_REFUSE_WRITES, blamesADisk(call), evidence(duty, request));
     }
+  }
+
+  /** A trickle of acknowledgements between refusals would pass {@link #checkWritesGoOn}. */
+  private static void checkRoomFound(Duty duty, Request request, Verdict verdict) {
+    if (request instanceof Write) {
+      verdict.check(Promise.WRITES_GO_ON, !blamesADisk(request.call()), evidence(duty, request));
+    }
+  }
+
+  private static boolean blamesADisk(Call call) {
+    return call.status() == 429 && call.error().contains("disk");
   }
 
   private static Supplier<String> evidence(Duty duty, Request request) {

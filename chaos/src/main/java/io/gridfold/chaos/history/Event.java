@@ -69,7 +69,8 @@ public sealed interface Event {
     ANSWER_QUERIES,
     TAKE_WRITES,
     REFUSE_ALL,
-    SHED_WRITES
+    SHED_WRITES,
+    FIND_ROOM
   }
 
   /** What the status page said, to show which mechanisms ran. */

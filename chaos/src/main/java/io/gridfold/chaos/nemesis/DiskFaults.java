@@ -91,14 +91,22 @@ final class DiskFaults {
     stage.waitSeconds(6, 7);
   }
 
-  /** Something else takes the last byte of one disk, the reserve included. */
+  /**
+   * Something else takes the last byte of one disk, the reserve included. If three other machines
+   * have room, every node owes writes throughout, and may not blame the disk.
+   */
   static void fillOneToTheBrim(Stage stage) throws IOException {
     NodeProcess victim = stage.victim();
     stage.oweService(stage.allBut());
-    stage.owe(Owed.TAKE_WRITES, List.of());
+    if (stage.allBut(victim).size() >= 3) {
+      stage.owe(Owed.FIND_ROOM, stage.allBut());
+    } else {
+      stage.owe(Owed.TAKE_WRITES, List.of());
+    }
     stage.note("fill the disk of " + victim);
     victim.folder.fill(0);
     stage.waitSeconds(4, 10);
+    stage.owe(Owed.FIND_ROOM, List.of());
     stage.note("make room");
     victim.folder.makeRoom();
     stage.owe(Owed.TAKE_WRITES, stage.allBut());

@@ -235,6 +235,14 @@ class CheckerTest {
   }
 
   @Test
+  void aFullDiskMayNotBeBlamedWhileOthersHaveRoom() {
+    long from = story.micros;
+    story.write(story.batch(60, false), story.call(429, 0, 10, "the disk of node b is full"));
+    story.duty(Owed.FIND_ROOM, from);
+    assertBroken(Promise.WRITES_GO_ON);
+  }
+
+  @Test
   void anIncidentIsAViolation() {
     story.events.add(new Event.Incident(0, Promise.NODES_STAY_UP, "a exited"));
     assertBroken(Promise.NODES_STAY_UP);
