@@ -52,8 +52,9 @@ final class FullDisks {
     var needed = new TreeSet<>(neededForStreams(placement));
     for (Tile tile : written) {
       List<NodeId> stuck = tile.replicas().stream().filter(full::contains).toList();
+      // A plan needs only a majority of its replicas, and its tiles move once they serve.
       boolean moving =
-          !stuck.isEmpty() && !tile.isPlanned() && move(tile, stuck.getFirst(), placement);
+          !stuck.isEmpty() && (tile.isPlanned() || move(tile, stuck.getFirst(), placement));
       if (!moving || stuck.size() > 1) {
         needed.addAll(stuck);
       }
