@@ -42,8 +42,8 @@ public final class Arrivals {
   }
 
   /**
-   * Marks the rows that these parts hold, newest part first, and adds them all to the last filter.
-   * The filters hold every row of the parts.
+   * Marks the rows that these parts hold, newest part first, and adds every arrival to the last
+   * filter. The filters must hold every row of the parts.
    */
   public void markHeldIn(List<Part> parts, List<Filter> filters) {
     boolean[] likely = new boolean[size()];

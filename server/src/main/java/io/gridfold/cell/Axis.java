@@ -2,7 +2,6 @@ package io.gridfold.cell;
 
 /** The intervals along one axis of a search, cut down to its clip. One thread uses it. */
 final class Axis {
-
   private final long[] edges;
 
   /** The interval last found, which is usually the next one too. */

@@ -85,7 +85,6 @@ final class LeafScan {
 
   /** Divides the leaf's masked rows among the intervals of one axis, then of those before it. */
   private void divide(int axis, long[] rest, int outerBucket, long leafMax) {
-
     Axis edges = axes[axis];
     for (int interval = firsts[axis]; interval <= lasts[axis]; interval++) {
       long[] rows = rest;

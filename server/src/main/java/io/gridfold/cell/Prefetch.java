@@ -23,6 +23,7 @@ final class Prefetch {
   private final long[] lines = new long[8192];
   private int size;
 
+  /** Takes what was read from the heap, so that the compiler keeps the reads. */
   private long seen;
 
   /** A block on the heap has no address, and is read at once. One out of range is left out. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges parts into a run. Rows are divided in time into slabs, and each slab in place into a tree
  * of full leaves. Stragglers, far earlier or later than the rest, get slabs of their own, so that
- * they do not stretch every cell's time range. One thread uses it.
+ * they do not stretch every cell's time range. If the shape asks for it, each parent of leaves gets
+ * a {@link Timeline}. One thread uses it.
  */
 public final class RunBuilder {
   private static final int TIME_SAMPLE = 256;

@@ -8,7 +8,8 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
- * Divides the world into boxes of about equal weight, by a k-d tree over sampled points.
+ * Divides the world, or one tile's place, into boxes of about equal weight, by a k-d tree over
+ * sampled points.
  *
  * @param heaviest the weight of the heaviest box; points that coincide cannot be parted
  */

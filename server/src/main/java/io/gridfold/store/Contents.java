@@ -26,6 +26,8 @@ final class Contents {
    * A checkpoint that has been asked for. It holds the segments and, at first, the runs and these
    * parts. Once it is {@code settled} it holds only the segments and these parts, and nothing else
    * may merge them.
+   *
+   * @param offeredRows the {@link Sieve}'s count at the mark, up to which it forgets after the seal
    */
   record Mark(
       long cut,
@@ -86,7 +88,6 @@ final class Contents {
       List<Part> parts = before.version.settledParts().reversed();
       int inMemory = parts.size() - before.version.segments().size();
       for (Arrivals batch : batches) {
-
         DamagedFileException.whileMapped(() -> {
           batch.markHeldIn(parts.subList(0, inMemory), before.filters);
           parts.subList(inMemory, parts.size()).forEach(part -> part.markHeld(batch));
