@@ -48,3 +48,41 @@ The storms that ran after these changes found a rival ledger: see seed 55753 in
   of cuts is 10 billion turns, on that member's consensus loop alone.
 - A seed's link and its node's link share a socket. A frame of one can cut into a split frame of the
   other; the checksum then closes the connection.
+
+## The second reading, for 0.2.0
+
+It covered the server's changes since d218743. It found no way to lose a reading, count one twice or
+give a wrong answer.
+
+| fault | evidence | now | test |
+| --- | --- | --- | --- |
+| The pace of cuts fell for any replica that was behind, also one that was incoming or planned. On six nodes or fewer, each move or new layer slowed writes by 4% a tick, though no query waited. | by reading | Only a strained node or a serving replica slows it. | none |
+| Direct memory was capped at 320 MiB, while connections and the replies' budget grew with the heap. Each stalled reply holds 64 KiB of it. | by reading; not reproduced | Above 4 GiB it is a thirteenth of the memory. | none |
+| Only mapped segments are prefetched by address, and the store's tests and the simulation map to the heap. | by reading | Real files are compared with brute force. | `MappedFilesTest` |
+
+The reading missed that a planned tile with a full replica refused all writes. A run with real
+processes found that.
+
+What the new code rests on:
+
+- `Prefetch` reads by address, with no check of its own at the read. A mapping goes only when the
+  collector finds it unreachable, and the search's batch holds each run until after the reads. A
+  mapping that is closed by hand would make this a crash.
+- A run that is built in a kept workspace is written to its file and dropped. Only its filter, which is
+  new each time, lives on. A workspace whose build failed is not kept.
+- The sieve forgets a filter only after its rows' segments are in the version, and an add takes the
+  version and the filters under one lock.
+- The vector search for an extreme reads lanes past a leaf's last strip. They count for nothing
+  because `Planes.first` clears whole vectors.
+
+The store's tests and `ShortFileTest` pass with `-XX:MaxVectorSize=16`, with 32, and with
+`-XX:UseAVX=2`. Four nodes of d218743 took 1.2 million readings, the last 200,000 with no checkpoint
+due, and were killed. 9bf752c gave the same export and series from their folders, also after every
+reading was sent again, and after a founder's folder was emptied.
+
+Left:
+
+- The two kept workspaces are outside the limit on merges. By their arrays' sizes each can reach
+  about 70 bytes for each of `segment-rows`. They are softly held, so they cost collections, not the node.
+- A plan is dropped only when its nodes are down. If two replicas of one planned tile have no byte
+  left, by the code it waits for room and refuses writes meanwhile. This was not staged.

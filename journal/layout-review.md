@@ -39,3 +39,16 @@ refused after 0.7 and 1.8 core-seconds, the latter the worst of nine kinds. `imp
 - `bench` and `chaos` each have their own launcher, HTTP calls and oracle, so that no mistake is
   shared with what they check.
 - The module `peers` (other databases) and the package `peer` (other nodes) are too alike in name.
+
+## The second review, for 0.2.0
+
+The changes since d218743 repeat no logic, and a search for names that are used only once found no
+dead code. Comments that had fallen behind were mended. Left:
+
+- `control.Retiler` has 277 lines and three jobs: judging a sheet, dividing hot tiles, and choosing the
+  time of a take-over. Its `look` has about 60 lines and six flags.
+- `control.LastHeartbeats` keeps the heartbeats, and also judges handicaps and the pace of cuts.
+- `http.Rehearsal` is a client within the process, and also the script that it plays.
+- `consensus.Patience` and `peer.Patience` are different rules under one name. A *piece* is a leaf of a
+  timeline, a part of a hot tile and a slice of a reply.
+- Whether a run is for a file is said twice, to `Workspace` and to `NodeStores.merge`.
