@@ -38,7 +38,7 @@ The wrong guess for the bulk limit was the disk, which was 29% busy. It is the b
 so the bound now grows with the heap instead (d013523). Segments of half the size did not hold 3 million
 either, and took 11.9 bytes a reading for 10.6.
 
-## Not understood
+## A regression that was not one
 
 Just before 95951df, with 16 MiB regions and 8 minutes preloaded, 10,000 queries a second had p99 16.5 ms on
 7.7 cores. At d013523 they had p99 102-142 on 10 cores of another machine, and 1,070 on 10.8 cores with 19
@@ -49,3 +49,6 @@ A repeat of d013523 with 8 minutes preloaded, on the first machine, gave p99 729
 cores. So the length of the history is not the cause, and huge pages were in use. The foreground pool took
 2.3 cores of a node where it had taken 1.45, and all other threads 1.3 for 1.1. Still to be told apart: the
 changes to the cells in between, the shorter fold interval, the region size, and the machine's neighbours.
+
+It was the neighbours. d218743, with the same store, later gave p99 14-63 ms on 7.5-8.3 cores in four steps of
+10,000 a second. See [timelines](timelines.md).

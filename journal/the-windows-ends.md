@@ -64,8 +64,7 @@ mean is 423, and it is missed. New boxes are 59% of that, and series 38%.
 
 - **Values kept again in time order in mid-sized cells.** By arithmetic it would cut an end's cost about
   five times, and add 2.5 bytes a reading, past the limit of 12. Dropping the leaves' own times in favour
-  of a leaf number in that order would just fit. It is the next thing to try: an end still costs by
-  area, and a series over a region takes tens of milliseconds.
+  of a leaf number in that order would just fit. It was built later, as [timelines](timelines.md).
 - **Summaries for each second.** An end falls inside a second, whose rows lie in every leaf.
 
 ## Wrong guesses
