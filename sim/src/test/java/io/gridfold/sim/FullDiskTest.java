@@ -7,16 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk of one machine fills while it holds the one tile that is being written. */
 class FullDiskTest {
@@ -66,10 +70,37 @@ class FullDiskTest {
     assertEquals(replicas, status().tiles().getLast().replicas());
   }
 
+  /** Tiles are so small that a new layer is planned every few seconds. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void writesGoOnWhileALayerIsPlanned(int victim) {
+    start(4, 4, 100);
+    var handingOver = new AtomicBoolean();
+    world
+        .network()
+        .setFilter((_, _, message) -> {
+          handingOver.compareAndSet(false, message instanceof TileMessage.ScanPage);
+          return true;
+        });
+    for (int i = 0; !handingOver.get(); i++) {
+      assertTrue(i < 30 * WRITES_PER_SECOND, "no layer is planned");
+      writeOne(_ -> {});
+    }
+    long layers = world.meters().count("gridfold_tile_splits_total");
+    rig.cluster().members().get(victim).host().disk().fill(0);
+    assertEquals(15 * WRITES_PER_SECOND, write(15));
+    assertTrue(world.meters().count("gridfold_tile_splits_total") > layers);
+    checkAnswers();
+  }
+
   private void start(int nodes, int machines) {
+    start(nodes, machines, 1L << 20);
+  }
+
+  private void start(int nodes, int machines, long tileMaxRows) {
     Settings settings =
         Settings.tiny()
-            .with("tileMaxRows", 1L << 20)
+            .with("tileMaxRows", tileMaxRows)
             .with("tileRowsPerSecond", 1_000)
             .with("checkpointNanos", 2 * SECONDS)
             .with("reserveBytes", RESERVE_BYTES);
@@ -93,13 +124,17 @@ class FullDiskTest {
   private int write(int seconds) {
     var outcomes = new ArrayList<Boolean>();
     for (int i = 0; i < seconds * WRITES_PER_SECOND; i++) {
-      var reading = new Reading("car", world.nowMillis(), 0, 0, 1);
-      var batch = rig.history().dataset("d").newBatch(List.of(reading));
-      rig.client().write(rig.anyNode(), batch, outcomes::add);
-      world.runFor(SECONDS / WRITES_PER_SECOND);
+      writeOne(outcomes::add);
     }
     world.runUntil(() -> outcomes.size() == seconds * WRITES_PER_SECOND, 5 * SECONDS);
     return Collections.frequency(outcomes, true);
+  }
+
+  private void writeOne(Outcome outcome) {
+    var reading = new Reading("car", world.nowMillis(), 0, 0, 1);
+    var batch = rig.history().dataset("d").newBatch(List.of(reading));
+    rig.client().write(rig.anyNode(), batch, outcome);
+    world.runFor(SECONDS / WRITES_PER_SECOND);
   }
 
   private void checkAnswers() {
