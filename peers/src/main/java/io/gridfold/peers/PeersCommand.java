@@ -60,8 +60,15 @@ public final class PeersCommand implements Callable<Integer> {
   @Option(
       names = "--peer-queries",
       paramLabel = "RATE",
-      description = "Where QuestDB's search starts (120).")
+      description = "QuestDB's rate in the warm-up, where its search starts (120).")
   private double firstRate = 120;
+
+  @Option(
+      names = "--peer-rates",
+      split = ",",
+      paramLabel = "RATE",
+      description = "Instead of searching, give QuestDB these rates until one has p99 over 2 s.")
+  private List<Double> fixedRates = new ArrayList<>();
 
   @Option(names = "--peer-clients", paramLabel = "N", description = "SQL connections (10).")
   private int clients = 10;
@@ -139,10 +146,7 @@ public final class PeersCommand implements Callable<Integer> {
     Step.Event noteLag =
         queries -> usual.event().happen(queries) + target.commitsBehind() + " commits behind";
     var step = new Step(usual.name(), firstRate, usual.readingsPerSecond(), noteLag);
-    var steps = new ArrayList<StepResult>();
-    for (Goal goal : GOALS) {
-      steps.addAll(run.search(step, goal, steps));
-    }
+    List<StepResult> steps = fixedRates.isEmpty() ? search(run, step) : climb(run, step);
 
     run.stopFeed();
     long nowMillis = Clock.millis();
@@ -167,6 +171,25 @@ public final class PeersCommand implements Callable<Integer> {
         List.of(),
         verdict,
         checkSeconds);
+  }
+
+  private static List<StepResult> search(Run run, Step first) throws Exception {
+    var steps = new ArrayList<StepResult>();
+    for (Goal goal : GOALS) {
+      steps.addAll(run.search(first, goal, steps));
+    }
+    return steps;
+  }
+
+  private List<StepResult> climb(Run run, Step step) throws Exception {
+    var steps = new ArrayList<StepResult>();
+    for (double rate : fixedRates) {
+      steps.add(run.step(step.at(rate)));
+      if (steps.getLast().latency(Tally.QUERIES).p99Ms() > ANSWERING.p99Ms()) {
+        break;
+      }
+    }
+    return steps;
   }
 
   private static double rate(Report report, Goal goal) {
