@@ -2,14 +2,11 @@ package io.gridfold.control;
 
 import io.gridfold.control.Traffic.Point;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +28,14 @@ final class Retiler implements Policy {
   /** Queries follow a crowd, so each replica of a piece is expected to take this much. */
   private static final double CORES_PER_PIECE = 1;
 
-  private static final int FEW_TILES = 12;
   private static final int TOO_FINE = 3;
   private static final int PATIENT_LOOKS = 60;
 
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Traffic traffic;
+  private final TileCounts counts;
+  private final TakeOver takeOver;
   private final LongConsumer hotCounter;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
   private final Map<Integer, Integer> looksAmiss = new HashMap<>();
@@ -46,6 +44,8 @@ final class Retiler implements Policy {
     this.context = context;
     this.heartbeats = heartbeats;
     this.traffic = traffic;
+    counts = new TileCounts(context, heartbeats);
+    takeOver = new TakeOver(context, traffic);
     hotCounter =
         context.counter(
             "gridfold_hot_tiles_total", "Tiles that this node has planned to divide on their own.");
@@ -76,16 +76,19 @@ final class Retiler implements Policy {
     if (tiling.shapes().stream().anyMatch(shape -> tile(shape).isPlanned())) {
       return false;
     }
-    int most = mostTiles();
+    int most = counts.most();
     int sampled =
-        Math.max(2_048, 128 * Math.min(most, wantedTiles(traffic.rowsPerSecond(dataset))));
+        Math.max(2_048, 128 * Math.min(most, counts.wanted(traffic.rowsPerSecond(dataset))));
     Sheet sheet = Sheet.busiest(tiling, traffic.points(dataset, sampled));
     if (sheet == null) {
       return false;
     }
     Box span = sheet.span();
     List<Shape> layer = sheet.shapes();
-    int count = Math.min(Math.min(most, wantedTiles(sheet.weight())), mostEarned(layer));
+    int count =
+        Math.min(
+            Math.min(most, counts.wanted(sheet.weight())),
+            counts.earned(layer.stream().map(this::tile).toList()));
     var weighed =
         sheet.points().entrySet().stream()
             .map(entry -> weighQueries(entry.getKey(), entry.getValue()))
@@ -123,7 +126,7 @@ final class Retiler implements Policy {
         && splitHotTiles(draft, dataset, count)) {
       return true;
     }
-    long from = onlyUneven && small ? span.fromMillis() : takeOverMillis(dataset, span);
+    long from = onlyUneven && small ? span.fromMillis() : takeOver.millis(dataset, span);
     if (from == span.fromMillis() && large) {
       // All the rows move, so only more tiles make them smaller.
       count = Math.max(count, Math.min(2 * layer.size(), 4 * most));
@@ -160,7 +163,7 @@ final class Retiler implements Policy {
       double weight = now.weight(shape);
       if (weight >= hot) {
         Box box = shape.box();
-        Box rest = box.during(takeOverMillis(dataset, box), box.untilMillis());
+        Box rest = box.during(takeOver.millis(dataset, box), box.untilMillis());
         int pieces = (int) Math.max(2, Math.round(weight / share));
         var drawing = LayerDrawing.of(rest, now.pointsIn(shape), pieces);
         if (!rest.isEmpty() && drawing.heaviest() * WORTHWHILE < weight) {
@@ -197,34 +200,6 @@ final class Retiler implements Policy {
         });
   }
 
-  private int wantedTiles(double rowsPerSecond) {
-    return (int) Math.max(1, Math.ceil(rowsPerSecond / context.tuning().tileRowsPerSecond()));
-  }
-
-  /**
-   * The sample counts a row each time that it is sent, so a backlog that is retried looks like a
-   * huge feed. More than a few tiles help only if those that there are really store that much.
-   */
-  private int mostEarned(List<Shape> shapes) {
-    double stored =
-        shapes.stream()
-            .mapToDouble(shape -> heartbeats.activity(tile(shape)).rowsPerSecond())
-            .sum();
-    return shapes.size() == 1
-        ? Integer.MAX_VALUE
-        : Math.max(Math.max(FEW_TILES, shapes.size()), wantedTiles(2 * stored));
-  }
-
-  /** Enough replicas to keep every core writing. More would add messages and no speed. */
-  private int mostTiles() {
-    int cores =
-        context.map().nodes().stream()
-            .filter(NodeInfo::isUp)
-            .mapToInt(node -> Math.min(node.cores(), 8))
-            .sum();
-    return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 2);
-  }
-
   private Tile tile(Shape shape) {
     return Objects.requireNonNull(context.map().tile(shape.tile()));
   }
@@ -246,32 +221,5 @@ final class Retiler implements Policy {
         .map(point ->
             new Point(point.lonE7(), point.latE7(), point.timeMillis(), point.weight() * factor))
         .toList();
-  }
-
-  /**
-   * For rows that come in time order, just ahead of them, so that few must be handed over.
-   * Otherwise their median, which halves the layer.
-   */
-  private long takeOverMillis(int dataset, Box span) {
-    long[] times =
-        traffic.points(dataset, 1_024).stream()
-            .mapToLong(Point::timeMillis)
-            .filter(time -> time >= span.fromMillis() && time < span.untilMillis())
-            .toArray();
-    int count = times.length;
-    if (count < 4) {
-      return span.untilMillis();
-    }
-    boolean advancing =
-        quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
-    return advancing
-        ? quantile(times, count * 3 / 4, count, 0.8)
-            + context.tuning().retileNanos() / 5 / Tuning.MILLIS
-        : quantile(times, 0, count, 0.5);
-  }
-
-  private static long quantile(long[] values, int from, int until, double share) {
-    long[] sorted = Arrays.stream(values, from, until).sorted().toArray();
-    return sorted[(int) (sorted.length * share)];
   }
 }

@@ -1,0 +1,37 @@
+package io.gridfold.control;
+
+import io.gridfold.control.Traffic.Point;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.reading.Box;
+import java.util.Arrays;
+
+/** The time from which new tiles take over from old ones. Owned by the main loop. */
+record TakeOver(Context context, Traffic traffic) {
+  /**
+   * For rows that come in time order, just ahead of them, so that few must be handed over.
+   * Otherwise their median, which halves the layer.
+   */
+  long millis(int dataset, Box span) {
+    long[] times =
+        traffic.points(dataset, 1_024).stream()
+            .mapToLong(Point::timeMillis)
+            .filter(time -> time >= span.fromMillis() && time < span.untilMillis())
+            .toArray();
+    int count = times.length;
+    if (count < 4) {
+      return span.untilMillis();
+    }
+    boolean advancing =
+        quantile(times, count * 3 / 4, count, 0.3) > quantile(times, 0, count / 4, 0.7);
+    return advancing
+        ? quantile(times, count * 3 / 4, count, 0.8)
+            + context.tuning().retileNanos() / 5 / Tuning.MILLIS
+        : quantile(times, 0, count, 0.5);
+  }
+
+  private static long quantile(long[] values, int from, int until, double share) {
+    long[] sorted = Arrays.stream(values, from, until).sorted().toArray();
+    return sorted[(int) (sorted.length * share)];
+  }
+}
