@@ -60,6 +60,7 @@ lost leader doubles the time-out, up to 3 s, and each quiet half minute halves i
 their pace, and so does the judgement of who may be reseated. In the simulation, with one member
 stopped for up to 0.9 s of every second, two minutes take 21 terms without this and 3 with it. The
 price is that a second failover within half a minute of the first takes 0.6 s.
+[The failure tail](the-failure-tail.md) later removed that price.
 
 **No refounding from one survivor.** An offline step that made one member the only voter was built
 (24f5e66) and removed unused: `gridfold recover` reads the readings themselves into a backup, which
