@@ -1,0 +1,56 @@
+# A cold start under load
+
+## The problem
+
+A new dataset has one tile, and a new JVM is slow. Hundreds of small nodes that were put straight under
+400,000 readings and 2,000 queries a second never caught up. Such runs had been excused by warming the
+nodes first, but a cluster that restarts after a power cut meets the same thing, with a backlog on top.
+
+## 306 nodes on nine machines
+
+Each row is one run, and keeps the changes above it. 400,000 rows a second are needed.
+
+| change | what was seen |
+| --- | --- |
+| none | 550 MB/s between nodes, six times the usual, and nothing acknowledged in time. Each gateway's least window of 2 MiB was sent six times to a few writers that turned it away |
+| a gateway asks for room before it sends rows again | 25 MB/s, and almost no rows: half of all CPU was the C2 compiler, mostly on gateways' code. Retries looked like a feed for 42 tiles, on 126 more cold nodes |
+| C2's thresholds times 20; tiles beyond the first draw must be earned by stored rows | 200,000 a second, a third of them repeats. Every cold holder was strained, so its tile was moved to the next cold node |
+| thresholds times 6; strain counts only above the other holders'; a writer promises a second of its own pace | 500,000 to 800,000 after 80 s, half of them repeats |
+| half a second, and late batches yield to fresh ones | worse, by chance: the first draw had 3 tiles, they stored too little to earn more, and queries came early |
+| 12 tiles need not be earned; slow peers are probed less | the 12 tiles took 65 s to take over. Their 36 hand-overs each counted the same unsealed rows against the source's heap, and broke each other off. A share took 3 ms, because the raised thresholds kept the vector code slow |
+| the store's packages are compiled early | 0.5 ms a share, 380,000 a second, but clients saw only 130,000 acknowledged |
+
+**A wrong guess, for three of those runs.** The repeats were blamed on queues in the writers, and the room
+was cut twice for it. Much of it was the load tool. Its connections had just been bounded, and a write's
+2 s ran while it waited for one, so it was given up just after it was sent. The time-out now starts at
+sending. Whether a writer's room needs to be as short as it is now was not measured again.
+
+**Not built:** answering 429 for a batch that found no room. It is allowed, as no writer has seen the rows,
+but clients would come back sooner, and each return is parsed again.
+
+## 1,008 nodes on 28 machines
+
+| code | result |
+| --- | --- |
+| all of the above | no rows for a minute, and half of the queries missed. Fresh-cut rounds took 0.5 to 2.4 s, because each node asked a slow relay again every 30 ms and then the seats. The leader changed eight times. It was catching up after 200 s |
+| rounds and fetches back off; the load tool is mended (1289d56, with the two changes below) | no query missed; p99 2,030 ms in the first 20 s, 65 in the next, then 35 to 42 |
+| the same without the compiler's settings and the hand-over's count (71f4423, e682a9b) | nearly every query missed for 200 s, on one tile that could not be handed over |
+
+The last two changes were not tried apart, and each row is one run of something that tips one way or the
+other. [Scaling](../docs/scaling.md) has the later runs, which include bad ones.
+
+## The pattern
+
+Five places asked again after a fixed time: reads, probes, batches, rounds and fetches of entries. Each is
+right for one dead peer and wrong for a thousand nodes and one slow one. All now keep their first, quick
+retry and slow down after it.
+
+Relayed slices and prefixes by district were again not built. Under this overload a writer sent 2,500
+messages a second, and about 1,300 of those answered asks for room and probes. A holder took 160 slices a
+second.
+
+## Left open
+
+A small node skips the store's warm-up, so each new layer lands on JVMs that have never searched. At 306
+nodes a later redraw coincided with 1,124 missed queries. A warm-up when a node gets its first planned tile
+should cure that; placing new layers on the old holders would too, but history would then not spread.
