@@ -45,7 +45,7 @@ on the collector. No one method has 5%. In a seal the largest part is looking up
 size has 15 million of them. [Timelines](timelines.md) added 7% to the background work for a row.
 
 A bulk load has become slower, not faster: 2.8 million a second before these changes and the new
-[limits on writes](overload.md), and 2.2-2.7 after, on the same noisy machine.
+[limits on writes](writes-past-the-limit.md), and 2.2-2.7 after, on the same noisy machine.
 
 Not built: copying leaves when compacting, which would keep more and thinner slabs and so cost queries about
 a fifth; and runs outside the heap, whose room would come back only after a collection.
