@@ -4,11 +4,102 @@ The promises of the design, the API, the README and the docs were listed and com
 checks of `gridfold chaos`, by a reader who wrote none of the code. No run gave a wrong or stale
 answer, or lost a reading. The misses are all in availability.
 
-## Separate machines, at 9d207ce
+## Release 0.2.0
+
+856c703 was checked in full. Code then moved out of `Retiler`, so the machines, the simulation and
+the storms were run again at 88aebd8.
+
+### Separate machines
+
+Each run had the load and the faults of [0.1.0's](#separate-machines-at-9d207ce), at the same seconds.
+The last also paused one node from 97 to 101. What each node owed under each fault was added to the
+record from the faults' times, and `chaos check` judged that too. Nothing was owed between the power
+loss of all and second 305, nor by a node from its own fault until the next one.
+
+| commit | seed | readings read back | exact, undecided | result |
+| --- | --- | --- | --- | --- |
+| 1ca60bc | 238347618 | 136,426,607 | 688,103, 0 | passed; **one founder gave 2 writes 503 at second 15** |
+| 856c703 | 694840344 | 136,042,927 | 690,621, 0 | passed; the backup of second 171 broke during the one-way partition, as it may |
+| 88aebd8 | 917834673 | 137,167,498 | 693,184, 0 | passed |
+
+The join, the full disk, the emptied disk and the drain no longer cost the other nodes a refusal in the
+last two runs. **After the power loss of all, writes failed for 10, 16 and 13 s from the restart, and 3,
+24 and 17 refusals took just over 5 s.** No node exited by itself. In each run the last backup was
+restored and read back.
+
+### One machine, on four cores
+
+| commit | seed | run | result |
+| --- | --- | --- | --- |
+| f313d23 | 279652434 | 4 nodes, `brimming-disk`, beside a build | **failed `writes-go-on`**: 244 writes got 429 for the full disk, though three others had room |
+| 856c703 | the same | the same, alone | passed; **about 12% of the write attempts failed, all in the first 15 s**, and none for the disk |
+| 856c703 | 469922360 | 3 nodes and a join, every fault but `drain`, 420 s | passed all 21 checks: 47,479 exact answers, 24 undecided |
+| 88aebd8 | 426311735 | 4 nodes, TLS, drains, joins, full and old disks, 240 s | passed: 31,118 exact answers. **Writes failed on all nodes in most of the first 46 s, and a 503 took 7.9 s**, with five cold nodes and a kill |
+
+The failure was found by a new check (94bd495), which forbids a write to blame a full disk while
+three other machines have room. A split had been planned 0.6 s before the disk filled, and `FullDisks`
+took a planned tile for one with nowhere to go. 9663b8d fixed it. A seed does not fix that timing, so
+`FullDiskTest` stages it (ab17562); two of its four cases fail without the fix. Two full replicas of
+one planned tile still refuse writes (by reading; not run), so the promise is for one full disk.
+
+### Seeded runs
+
+| commit | run | failed |
+| --- | --- | --- |
+| 1ca60bc | the simulation, seeds 1 to 20,000 | none |
+| 856c703 | the simulation, seeds 1 to 100,000: 8,627,238 answers equal to a scan, 11,421 not scanned | none |
+| 856c703 | storms 0 to 99,999, and 10,000 turnovers | none |
+| 856c703 | `CrowdDrills.crowdWithFaults`, seeds 1 to 500, which divided 1,528 hot tiles | none |
+| 856c703 | the eight planted bugs, 300 seeds each | all were caught, each by 27 seeds or more |
+| 88aebd8 | the simulation, seeds 1 to 100,000, with every count the same | none |
+| 88aebd8 | storms 200,000 to 299,999 | none |
+
+The main sweep divides a hot tile in only 2 of its 100,000 seeds, hence the drill.
+
+### Promises that no named check covers
+
+| promise | trial at 88aebd8 | result |
+| --- | --- | --- |
+| `/readyz` means that the node can serve. | it was polled through the run on separate machines, with a query after each change to 200 | all 9 returns were answered, within 221 ms; an emptied node took about 39 s |
+| A rehearsal stores nothing. | every listing of that run | only the clients' datasets |
+| The API's rounding, formats, times, boxes and limits | 33 cases on three local nodes | as documented |
+
+The trials of 0.1.0 with damaged files under a running node, several nodes on a machine and paused
+merging were not repeated by hand, and what was not tried then was not tried now.
+
+### Seed 86069 and the storm's change
+
+80bb2ce changed the storm after a seed had failed, and [its reason](groups-that-are-over.md) holds.
+
+| experiment | result |
+| --- | --- |
+| the seed, on the consensus code and storm of 00ccec4 | fails. At 5.25 s the emptied n4 counts as recovered while it knows no members, and at 7.8 s n2 is rolled back |
+| the same, but n4 stores the members at 5.25 s, with no draw from the seed | the trace is the same until n4's answer at 7.84 s names the newer members; the run passes |
+| `OldLedgerTest`, with a `Witness` that stores nothing | all 5 cases fail, 4 of them with a cut that goes back |
+| the same, with one that stores but does not hold back readiness | 1 case fails |
+
+The storm no longer harms a second disk before the first has stored the members. That is fewer
+histories, but a real node is not ready by then, so none of them is promised. The storm's hosts only
+imitate `Witness`; the class itself is tested by `OldLedgerTest`.
+
+### Other changes to tests
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 6a5633a | Storms may no longer end waiting, and the simulation harms disks before every founder was up. | Stricter. |
+| 8ade9f8 | The slow-network drill loses slices too, and its limit rose from 1.3 to 1.5 times the shares. | Stricter in effect. The old drill gives 1.02 with or without the retry budget; the new one 1.38 with and 2.03 without. |
+| f3198b6 | A test of thick slabs asks for another box. | The old box would now just fail, with 630 rows scanned against a limit of 626. The new one fails without thick slabs. It tests cost, not faults. |
+| bbf0adb, f95ba4a | `WriteWindowTest` follows the new window. | Not comparable: it expects a half where it expected a sixteenth, as the design changed. It tests no fault. |
+| 15acc43, 0e62728 | `bench` bounds its connections, and times a write out from its sending. | More patient with writes. No check of an answer changes. |
+| the others | added tests, and new signatures | Nothing is loosened. |
+
+## Release 0.1.0
+
+### Separate machines, at 9d207ce
 
 Seed 886097023 passed every check of the answers. It had four virtual machines of four cores, TLS, 400,000 readings and 2,000 queries a second
-for 365 s, with splits, moves and retention throughout. It was run once. The counts are in
-[the guarantees](../docs/guarantees.md#on-separate-machines).
+for 365 s, with splits, moves and retention throughout. It was run once. It read back 131,200,416
+readings; 686,925 answers were exact, and 20 undecided.
 
 | second | fault | what clients saw from the other nodes |
 | --- | --- | --- |
@@ -26,7 +117,7 @@ for 365 s, with splits, moves and retention throughout. It was run once. The cou
 
 No node exited by itself. At the end every tile had three healthy copies.
 
-## One machine
+### One machine
 
 | commit | seed | cores | result |
 | --- | --- | --- | --- |
@@ -35,7 +126,7 @@ No node exited by itself. At the end every tile had three healthy copies.
 | 9d207ce | 18234450 | 8; disks that fill | passed: 996,528 readings, 23,653 exact answers, 3 undecided |
 | 9d207ce | 769162019 | the same 6, less busy | passed: 0 of 752 refusals were late. The load differed too, so this does not isolate the fix |
 
-## Promises that no named check covers
+### Promises that no named check covers
 
 These were tried by hand at 018af94, whose server differs only in a request's deadline.
 
@@ -50,7 +141,7 @@ Not tried here: a failed fsync, zones, `recover` and `--absent`, Kafka, the Java
 and the limits on connections, slow clients and datasets. That an acknowledged reading is on two
 disks is shown only by its surviving the faults.
 
-## Changes to tests and checks
+### Changes to tests and checks
 
 | commit | change | verdict |
 | --- | --- | --- |
