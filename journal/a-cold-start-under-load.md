@@ -33,11 +33,14 @@ but clients would come back sooner, and each return is parsed again.
 | code | result |
 | --- | --- |
 | all of the above | no rows for a minute, and half of the queries missed. Fresh-cut rounds took 0.5 to 2.4 s, because each node asked a slow relay again every 30 ms and then the seats. The leader changed eight times. It was catching up after 200 s |
-| rounds and fetches back off; the load tool is mended (1289d56, with the two changes below) | no query missed; p99 2,030 ms in the first 20 s, 65 in the next, then 35 to 42 |
+| rounds and fetches back off; the load tool is mended (1289d56, with 71f4423 and e682a9b) | no query missed; p99 2,030 ms in the first 20 s, 65 in the next, then 35 to 42 |
 | the same without the compiler's settings and the hand-over's count (71f4423, e682a9b) | nearly every query missed for 200 s, on one tile that could not be handed over |
+| with both again, 1,014 nodes on 26 machines (8a9df6e) | nearly every query missed for four minutes, on the same one tile. Three minutes after the load it was still behind, and a new dataset stored nothing |
 
-The last two changes were not tried apart, and each row is one run of something that tips one way or the
-other. [Scaling](../docs/scaling.md) has the later runs, which include bad ones.
+After the third row those two changes were believed to be the cure. The fourth shows that the start still
+tips one way or the other, so their worth at this size is not known. In both bad runs the first tile was
+30 to 60 s behind while chunks kept being cut, and a hand-over needs that tile at a fresh cut, so the new
+layer could not be filled.
 
 ## The pattern
 
@@ -50,6 +53,10 @@ messages a second, and about 1,300 of those answered asks for room and probes. A
 second.
 
 ## Left open
+
+The leader should have held chunks back from that first tile. By reading, it does not because it believes a
+heartbeat for 300 ms, those of swamped nodes come later through the relays, and every gap lets out all that
+was held. The pacing of cuts that small clusters have would close the gaps. It was not tried.
 
 A small node skips the store's warm-up, so each new layer lands on JVMs that have never searched. At 306
 nodes a later redraw coincided with 1,124 missed queries. A warm-up when a node gets its first planned tile

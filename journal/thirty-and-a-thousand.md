@@ -30,7 +30,7 @@ of one node showed 1.2 cores in the JVM on a machine that was 56% busy, so about
 the tunnel. The figures in docs/scaling.md are from machines where the node has four cores to itself.
 
 On those, 10 x held at p99 42 ms. Then the crowd drill, run there for the first time, overloaded the
-cluster and it stayed overloaded, and the load tool ran out of sockets again. That is open.
+cluster and it stayed overloaded, and the load tool ran out of sockets again. [The crowd](the-crowd.md) goes on from there.
 
 Relayed slices, and prefixes grouped by district, were not built. Slices are about 1,200 of a node's 5,000
 messages a second at 30 nodes, and the ledger's leader was never the busiest node for CPU, so neither would
@@ -44,3 +44,4 @@ up, the backlog was tiled as 47 tiles, and each prefix's writer then had 141 hol
 load machine was near its limit too. The same nodes, warm, with four load machines, got 12 tiles and a p99
 of 37 ms. Which of the two changes mattered more was not separated. Layers now coarsen at three times the
 needed tiles instead of four; that was not measured at this size.
+[A cold start under load](a-cold-start-under-load.md) goes on from there.
