@@ -40,9 +40,9 @@ public final class Filter {
   int keepLikely(int[] hashes, int[] rows, int count) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      int hash = hashes[rows[i]];
-      rows[kept] = rows[i];
-      kept += (bits(hash) & ~words[word(hash)]) == 0 ? 1 : 0;
+      int row = rows[i];
+      rows[kept] = row;
+      kept += mayHold(hashes[row]) ? 1 : 0;
     }
     return kept;
   }
@@ -50,12 +50,16 @@ public final class Filter {
   /** Flags the hashes that it may hold. */
   void flagLikely(int[] hashes, boolean[] flags) {
     for (int row = 0; row < hashes.length; row++) {
-      flags[row] |= (bits(hashes[row]) & ~words[word(hashes[row])]) == 0;
+      flags[row] |= mayHold(hashes[row]);
     }
   }
 
   void add(int hash) {
     words[word(hash)] |= bits(hash);
+  }
+
+  private boolean mayHold(int hash) {
+    return (bits(hash) & ~words[word(hash)]) == 0;
   }
 
   private int word(int hash) {

@@ -97,21 +97,22 @@ final class NodeStores implements Stores {
 
   /** Builds a run in memory of the parts' rows in a box; null if there are none. */
   @Nullable Run merge(List<? extends Part> parts, Box kept) {
-    return merge(parts, kept, false, new Workspace(false));
+    return merge(parts, kept, new Workspace(false));
   }
 
   /** Builds a segment of the parts' rows in a box; null if there are none. */
   @Nullable Segment mergeInto(Folder folder, List<? extends Part> parts, Box kept) {
     return workspaces.<@Nullable Segment>lend(
-        space -> merge(parts, kept, true, space) instanceof Run run ? folder.write(run) : null);
+        space -> merge(parts, kept, space) instanceof Run run ? folder.write(run) : null);
   }
 
-  private @Nullable Run merge(
-      List<? extends Part> parts, Box kept, boolean lasting, Workspace space) {
+  private @Nullable Run merge(List<? extends Part> parts, Box kept, Workspace space) {
     boolean old = parts.stream().allMatch(this::isOld);
     var shape =
         new Shape(
-            settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), lasting && !old);
+            settings.leafRows(),
+            old ? Integer.MAX_VALUE : settings.slabRows(),
+            space.lasting && !old);
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(
             () -> RunBuilder.merge(parts, kept, shape, space));
