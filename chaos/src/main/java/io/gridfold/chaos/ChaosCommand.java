@@ -48,6 +48,11 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--queries", description = "Queries a second.")
   int queries = 100;
 
+  @Option(
+      names = "--crowd-every",
+      description = "Seconds between the moves of a crowd of readings and queries; 0 for none.")
+  int crowdSeconds = 15;
+
   @Option(names = "--backup-every", description = "Seconds between backups; 0 for none.")
   int backupSeconds = 20;
 
@@ -79,7 +84,10 @@ public final class ChaosCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException {
     if (local.nodes < 3 || local.nodes > LocalCluster.MAX_NODES || readings < 1 || queries < 1) {
       throw new ParameterException(
-          spec.commandLine(), "--nodes must be 3 to 6, and --readings and --queries at least 1");
+          spec.commandLine(), "--nodes must be 3 to 8, and --readings and --queries at least 1");
+    }
+    if (crowdSeconds < 0) {
+      throw new ParameterException(spec.commandLine(), "--crowd-every must be 0 or more");
     }
     Path folder = dir == null ? Files.createTempDirectory("gridfold-chaos-") : dir.toAbsolutePath();
     Path record = Files.createDirectories(folder).resolve("record.jsonl.gz");
@@ -89,7 +97,7 @@ public final class ChaosCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.printf("seed %d, recording to %s%n", seed, record);
     out.flush();
-    var rates = new Workload.Rates(readings, queries, backupSeconds);
+    var rates = new Workload.Rates(readings, queries, crowdSeconds, backupSeconds);
     String launcher = Objects.requireNonNull(System.getProperty("gridfold.launcher"));
     var setting =
         new Run.Setting(

@@ -2,6 +2,7 @@ package io.gridfold.chaos;
 
 import io.gridfold.chaos.check.Availability;
 import io.gridfold.chaos.check.Checker;
+import io.gridfold.chaos.check.Coverage;
 import io.gridfold.chaos.check.Verdict;
 import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.History;
@@ -32,6 +33,7 @@ final class CheckCommand implements Callable<Integer> {
   static int check(Path record, PrintWriter out) throws IOException {
     List<Event> events = History.read(record);
     Availability.print(events, out);
+    Coverage.print(events, out);
     out.flush();
     Verdict verdict = Checker.check(events);
     verdict.print(out);

@@ -22,7 +22,9 @@ import picocli.CommandLine.Option;
 final class LocalRun implements Run {
   private static final long SKEW_MS = 100;
 
-  @Option(names = "--nodes", description = "Nodes at the start, 3 to 6.")
+  @Option(
+      names = "--nodes",
+      description = "Nodes at the start, 3 to 8. From six on, some go through relays.")
   int nodes = 3;
 
   @Option(

@@ -61,6 +61,8 @@ public final class Fleet {
         rows.add(twin(rows.getLast(), random));
       } else if (batch.awkward()) {
         rows.add(awkward(car, batch.timeMs(), random));
+      } else if (batch.crowd() instanceof Crowd crowd && random.nextInt(100) < crowd.percent()) {
+        rows.add(crowd.gather(traffic(car, batch.timeMs(), random), random));
       } else {
         rows.add(traffic(car, batch.timeMs(), random));
       }

@@ -78,6 +78,14 @@ public sealed interface Event {
       long atMicros, String leader, int newestTile, int moving, int givenUp, long sealedRows)
       implements Event {}
 
+  /**
+   * What one node's metrics said.
+   *
+   * @param startedMs when its process started, and so when the counts were 0
+   */
+  record Counters(long atMicros, String node, long startedMs, Map<Mechanism, Long> counts)
+      implements Event {}
+
   /** A broken promise that was plain on the spot, such as a node that never came back. */
   record Incident(long atMicros, Promise promise, String text) implements Event {}
 

@@ -3,11 +3,13 @@ package io.gridfold.chaos.load;
 import static io.gridfold.chaos.fleet.Box.DEGREE;
 
 import io.gridfold.chaos.fleet.Box;
+import io.gridfold.chaos.fleet.Crowd;
 import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.fleet.Row;
 import io.gridfold.chaos.history.Query;
 import io.gridfold.chaos.history.Query.Kind;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Draws queries: dispatchers' boxes over city traffic, and boxes whose edges meet awkward rows. */
 record Questions(Fleet fleet, long seed) {
@@ -16,8 +18,9 @@ record Questions(Fleet fleet, long seed) {
   private static final long TEN_MINUTES_MS = 600_000;
 
   /** Mostly the trailing ten minutes, but also spans short enough to cut through a short run. */
-  Query draw(String dataset, boolean awkward, long nowMs, SplittableRandom random) {
-    Box box = awkward ? roundBox(random) : cityBox(random);
+  Query draw(
+      String dataset, boolean awkward, @Nullable Crowd crowd, long nowMs, SplittableRandom random) {
+    Box box = awkward ? roundBox(random) : cityBox(crowd, random);
     long spanMs =
         random.nextInt(10) < 7 ? TEN_MINUTES_MS : (long) logUniform(100, TEN_MINUTES_MS, random);
     long toMs = awkward && random.nextBoolean() ? nowMs - nowMs % 1_000 : nowMs;
@@ -38,14 +41,18 @@ record Questions(Fleet fleet, long seed) {
     return random.nextInt(4) == 0 ? query.endingNow() : query;
   }
 
-  Box cityBox(SplittableRandom random) {
-    if (random.nextInt(10) >= 7) {
-      return newCityBox(random);
+  /** While there is a crowd, half of the boxes follow it. */
+  Box cityBox(@Nullable Crowd crowd, SplittableRandom random) {
+    if (crowd != null && random.nextBoolean()) {
+      return newCityBox(crowd, random);
     }
-    return newCityBox(new SplittableRandom(seed + (long) logUniform(1, SAVED_BOXES, random)));
+    if (random.nextInt(10) >= 7) {
+      return newCityBox(null, random);
+    }
+    return newCityBox(null, new SplittableRandom(seed + (long) logUniform(1, SAVED_BOXES, random)));
   }
 
-  private Box newCityBox(SplittableRandom random) {
+  private Box newCityBox(@Nullable Crowd crowd, SplittableRandom random) {
     int size = random.nextInt(100);
     double sideKm =
         size < 50
@@ -53,7 +60,8 @@ record Questions(Fleet fleet, long seed) {
             : size < 85
                 ? logUniform(1, 5, random)
                 : size < 99 ? logUniform(5, 40, random) : logUniform(100, 1_000, random);
-    Row car = fleet.traffic(0, 150_000, random);
+    Row anyCar = fleet.traffic(0, 150_000, random);
+    Row car = crowd == null ? anyCar : crowd.gather(anyCar, random);
     int upE7 = (int) (sideKm * E7_PER_KM / 2);
     int acrossE7 = (int) (upE7 / Math.cos(Math.toRadians((double) car.latE7() / DEGREE)));
     // Some boxes have the car, which may be a heap of parked ones, exactly on their edge.

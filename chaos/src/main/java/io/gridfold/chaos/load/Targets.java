@@ -40,16 +40,25 @@ public final class Targets {
     List<Target> all = all();
     int first = ThreadLocalRandom.current().nextInt(all.size());
     for (int i = 0; i < all.size(); i++) {
-      Target node = all.get((first + i) % all.size());
-      Semaphore lane = lanes.computeIfAbsent(new Lane(node, kind), _ -> new Semaphore(limit));
-      if (lane.tryAcquire()) {
-        try {
-          request.accept(node);
-        } finally {
-          lane.release();
-        }
+      if (with(all.get((first + i) % all.size()), kind, limit, request)) {
         return;
       }
     }
+  }
+
+  /**
+   * Runs {@code request} if the node has fewer than {@code limit} of its kind, and says whether.
+   */
+  boolean with(Target node, String kind, int limit, Consumer<Target> request) {
+    Semaphore lane = lanes.computeIfAbsent(new Lane(node, kind), _ -> new Semaphore(limit));
+    if (!lane.tryAcquire()) {
+      return false;
+    }
+    try {
+      request.accept(node);
+    } finally {
+      lane.release();
+    }
+    return true;
   }
 }

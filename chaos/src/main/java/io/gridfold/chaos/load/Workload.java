@@ -1,6 +1,7 @@
 package io.gridfold.chaos.load;
 
 import io.gridfold.chaos.fleet.Box;
+import io.gridfold.chaos.fleet.Crowd;
 import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.History;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All the clients, each kind at a fixed rate whatever the cluster does, each request on a virtual
@@ -28,20 +30,26 @@ public final class Workload {
   private static final String DOOMED = "chaos-doomed-";
   private static final int QUERIES_WAITING_PER_NODE = 256;
 
-  /** The size of the city traffic, and the seconds between backups, where 0 means none. */
-  public record Rates(int readingsPerSecond, int queriesPerSecond, int backupSeconds) {}
+  /**
+   * The size of the city traffic, and the seconds between crowds and between backups, where 0 means
+   * none.
+   */
+  public record Rates(
+      int readingsPerSecond, int queriesPerSecond, int crowdSeconds, int backupSeconds) {}
 
   private final History history;
   private final Targets targets;
   private final Writers writers;
   private final Readers readers;
   private final Operator operator;
+  private final Metrics metrics;
   private final Backups backups;
   private final Questions questions;
   private final SplittableRandom seeds;
   private final ExecutorService tasks = Executors.newVirtualThreadPerTaskExecutor();
   private final Phaser running = new Phaser(1);
   private final AtomicInteger doomed = new AtomicInteger();
+  private volatile Tour tour;
   private volatile boolean stopped;
 
   public Workload(Api api, Targets targets, History history, Backups backups) {
@@ -52,8 +60,10 @@ public final class Workload {
     writers = new Writers(api, targets, history, fleet, this::spawn);
     readers = new Readers(api, history);
     operator = new Operator(api, history);
+    metrics = new Metrics(api, history);
     this.backups = backups;
     questions = new Questions(fleet, seed);
+    tour = new Tour(fleet, seed, 0, 0);
     seeds = new SplittableRandom(~seed);
   }
 
@@ -68,13 +78,14 @@ public final class Workload {
   }
 
   public void start(Rates rates) {
+    tour = new Tour(tour.fleet(), tour.seed(), history.nowMs(), rates.crowdSeconds());
     int rows = Math.clamp(rates.readingsPerSecond() / 40, 1, 1_000);
     every(
         (double) rates.readingsPerSecond() / rows,
-        random -> writers.write(TRAFFIC, rows, false, true, random));
-    every(5, random -> writers.write(AWKWARD, random.nextInt(1, 80), true, true, random));
-    every(5, random -> writers.write(RETAINED, random.nextInt(1, 200), false, true, random));
-    every(5, random -> writers.write(doomed(), random.nextInt(1, 40), true, false, random));
+        random -> writers.write(TRAFFIC, rows, false, crowd(), true, random));
+    every(5, random -> writers.write(AWKWARD, random.nextInt(1, 80), true, null, true, random));
+    every(5, random -> writers.write(RETAINED, random.nextInt(1, 200), false, null, true, random));
+    every(5, random -> writers.write(doomed(), random.nextInt(1, 40), true, null, false, random));
     onAnyNode(
         "query",
         rates.queriesPerSecond(),
@@ -91,6 +102,12 @@ public final class Workload {
     onAnyNode("watch", 1, 4, this::watch);
     onAnyNode("listing", 8, 8, (node, _) -> readers.list(node));
     onAnyNode("status", 1, 1, (node, _) -> operator.sample(node));
+    every(
+        1,
+        _ ->
+            targets
+                .all()
+                .forEach(node -> spawn(() -> targets.with(node, "metrics", 1, metrics::sample))));
     onAnyNode(
         "retention",
         0.1,
@@ -122,6 +139,10 @@ public final class Workload {
         .fromBackup(restored, backup, datasets);
   }
 
+  private @Nullable Crowd crowd() {
+    return tour.at(history.nowMs());
+  }
+
   private String doomed() {
     return DOOMED + doomed.get();
   }
@@ -142,6 +163,7 @@ public final class Workload {
     return questions.draw(
         dataset,
         !dataset.equals(TRAFFIC) && (!dataset.equals(RETAINED) || random.nextBoolean()),
+        dataset.equals(TRAFFIC) ? crowd() : null,
         history.nowMs(),
         random);
   }
@@ -161,13 +183,17 @@ public final class Workload {
     String dataset = anyDataset(random);
     return dataset.equals(TRAFFIC)
         ? Query.of(
-            Kind.EXPORT, dataset, questions.cityBox(random), history.nowMs() - 2_000, Query.OPEN)
+            Kind.EXPORT,
+            dataset,
+            questions.cityBox(crowd(), random),
+            history.nowMs() - 2_000,
+            Query.OPEN)
         : Query.of(Kind.EXPORT, dataset, Questions.roundBox(random), 0, Query.OPEN);
   }
 
   private void watch(Target node, SplittableRandom random) {
     long windowMs = random.nextInt(1, 60) * 1_000L;
-    Query query = Query.of(Kind.WATCH, TRAFFIC, questions.cityBox(random), 0, windowMs);
+    Query query = Query.of(Kind.WATCH, TRAFFIC, questions.cityBox(crowd(), random), 0, windowMs);
     readers.watch(node, query.endingNow(), 1_000, random.nextInt(1, 6));
   }
 

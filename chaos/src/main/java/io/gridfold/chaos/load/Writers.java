@@ -1,6 +1,7 @@
 package io.gridfold.chaos.load;
 
 import io.gridfold.chaos.fleet.Batch;
+import io.gridfold.chaos.fleet.Crowd;
 import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.fleet.Row;
 import io.gridfold.chaos.history.Event;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes as careless clients do: they retry through other nodes or give up, send one batch through
@@ -52,9 +54,15 @@ final class Writers {
    * @param mixIn whether to add rows of an older batch, which the checker takes to change nothing;
    *     not so where the dataset may have been deleted since
    */
-  void write(String dataset, int rows, boolean awkward, boolean mixIn, SplittableRandom random) {
+  void write(
+      String dataset,
+      int rows,
+      boolean awkward,
+      @Nullable Crowd crowd,
+      boolean mixIn,
+      SplittableRandom random) {
     int id = nextIds.computeIfAbsent(dataset, _ -> new AtomicInteger()).getAndIncrement();
-    var batch = new Batch(dataset, id, history.nowMs(), rows, awkward);
+    var batch = new Batch(dataset, id, history.nowMs(), rows, awkward, crowd);
     List<Row> body = new ArrayList<>(fleet.rows(batch));
     // Half of the slots turn over at once, and the others keep batches for much longer.
     var slot = new Slot(dataset, random.nextInt(REMEMBERED));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements Closeable {
   /** The most nodes that a run starts, those that join included. */
-  public static final int MAX_NODES = 6;
+  public static final int MAX_NODES = 8;
 
   /** A run uses this many ports from its first. */
   public static final int PORTS = MAX_NODES * (MAX_NODES + 2);
@@ -42,7 +42,8 @@ public final class LocalCluster implements Closeable {
           Map.entry("checkpoint", "2s"),
           Map.entry("retile", "3s"),
           Map.entry("snapshot-every", "300"),
-          Map.entry("tile-rows-per-second", "2000"),
+          Map.entry("tile-rows-per-second", "200"),
+          Map.entry("fan-out", "3"),
           Map.entry("tile-max-rows", "50000"),
           Map.entry("prefix-rows-per-second", "2000"),
           Map.entry("buffer-bytes", Integer.toString(64 << 20)),
