@@ -6,6 +6,7 @@ import io.gridfold.sim.drill.CrowdDrills;
 import io.gridfold.sim.drill.HistoryDrill;
 import io.gridfold.sim.drill.MergeDrills;
 import io.gridfold.sim.drill.ScaleDrill;
+import io.gridfold.sim.drill.SlowTileDrill;
 import io.gridfold.sim.world.TraceLogs;
 import io.gridfold.sim.world.World;
 import java.util.concurrent.Callable;
@@ -32,6 +33,7 @@ public final class SimCommand implements Callable<Integer> {
     CROWD_WITH_FAULTS,
     SLOW_NETWORK,
     FULL_WRITERS,
+    SLOW_TILE,
     HISTORY
   }
 
@@ -81,6 +83,7 @@ public final class SimCommand implements Callable<Integer> {
       case CROWD_WITH_FAULTS -> CrowdDrills.crowdWithFaults(world);
       case SLOW_NETWORK -> CrowdDrills.slowNetwork(world);
       case FULL_WRITERS -> CrowdDrills.fullWriters(world);
+      case SLOW_TILE -> SlowTileDrill.run(world, 60);
       case HISTORY -> HistoryDrill.run(world, 30);
     };
   }

@@ -26,6 +26,8 @@ public enum Invariant {
   RETENTION_IS_KEPT,
   /** Every request on a running node ends within 5 seconds, with an answer or a refusal. */
   ENDS_IN_TIME,
+  /** Under more load than a tile can take, its lag is bounded and a new layer takes over. */
+  KEEPS_UP,
   /** Without faults, all nodes get ready, tiles get three replicas and the buffer is trimmed. */
   HEALS;
 

@@ -180,6 +180,21 @@ public final class Host {
     stallNanos = Math.max(1, maxNanos);
   }
 
+  /**
+   * Makes the running task take fake time, if it is on one of this host's pools: what it hands to a
+   * loop from now on arrives once the work is done. All of a host's work shares one core.
+   */
+  public void charge(long nanos) {
+    if (process != null) {
+      process.charge(nanos);
+    }
+  }
+
+  /** Gives that core work that belongs to no task, and says how long it is until that is done. */
+  public long queueWork(long nanos) {
+    return process == null ? 0 : process.queueWork(nanos);
+  }
+
   @Override
   public String toString() {
     return id.name();

@@ -23,6 +23,10 @@ final class SimLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
+    if (process.taskNanos > 0) {
+      deliver(process.taskNanos, task);
+      return;
+    }
     tasks.add(task);
     if (!awake) {
       awake = true;

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Carries messages between hosts, late, twice or not at all. The world owns it. */
@@ -29,12 +30,19 @@ public final class SimNetwork {
     boolean passes(Host from, Host to, Message message);
   }
 
+  /** Holds chosen messages up, on top of the weather. */
+  public interface Delay {
+    long nanos(Host from, Host to, Message message);
+  }
+
   private final World world;
   private final Map<String, Host> byName = new HashMap<>();
   private final Map<String, Host> byAddress = new HashMap<>();
   private final List<BitSet> blocked = new ArrayList<>();
   private Weather weather = Weather.CALM;
   private Filter filter = (_, _, _) -> true;
+  private Delay delay = (_, _, _) -> 0;
+  private BiFunction<Host, Message, Message> wrapper = (_, message) -> message;
   private boolean encodes;
   private long openings;
 
@@ -60,6 +68,15 @@ public final class SimNetwork {
 
   public void setFilter(Filter newFilter) {
     filter = newFilter;
+  }
+
+  public void setDelay(Delay newDelay) {
+    delay = newDelay;
+  }
+
+  /** A host is handed what this makes of each message for it, its own included. */
+  public void setWrapper(BiFunction<Host, Message, Message> newWrapper) {
+    wrapper = newWrapper;
   }
 
   /** Passes every message through {@link Wire}, which is slower and finds what does not encode. */
@@ -110,11 +127,12 @@ public final class SimNetwork {
       return;
     }
     Message copy = encodes ? Wire.decode(Wire.encode(message), message.getClass()) : message;
+    long heldNanos = delay.nanos(from, to, message);
     do {
       long most = world.chance(weather.late) ? weather.lateNanos : weather.delayNanos;
       long delayNanos = most / 10 + world.random().nextLong(most - most / 10);
       // A message in flight can reach a process that starts after it was sent.
-      world.after(delayNanos, () -> arrive(from, to, copy));
+      world.after(heldNanos + delayNanos, () -> arrive(from, to, copy));
     } while (world.chance(weather.repeat));
   }
 
@@ -173,7 +191,7 @@ public final class SimNetwork {
     private void receive(Host from, Message message) {
       if (receiver != null) {
         world.trace(() -> "<- " + from + " " + message);
-        receiver.receive(from.id(), message);
+        receiver.receive(from.id(), wrapper.apply(process.host, message));
       }
     }
   }

@@ -34,6 +34,12 @@ final class SimProcess {
   private final long clockStartNanos;
   private final double clockRate;
   private boolean paused;
+  private boolean inPoolTask;
+  private long coreFreeAtNanos;
+
+  /** How long it is until the running pool task has done the work that it was charged. */
+  long taskNanos;
+
   private int stepsToCrash;
   private Step counted = Step.ANY;
   private Runnable crash = () -> {};
@@ -63,7 +69,26 @@ final class SimProcess {
   }
 
   private Executor pool(long usualNanos) {
-    return task -> submit(delayNanos(usualNanos, host.stallNanos), () -> run(task));
+    return task -> submit(delayNanos(usualNanos, host.stallNanos), () -> runOnPool(task));
+  }
+
+  private void runOnPool(Runnable task) {
+    inPoolTask = true;
+    run(task);
+    inPoolTask = false;
+    taskNanos = 0;
+  }
+
+  /** Queues work for the one core that does it, and says how long it is until that is done. */
+  long queueWork(long nanos) {
+    coreFreeAtNanos = Math.max(coreFreeAtNanos, world.nowNanos()) + nanos;
+    return coreFreeAtNanos - world.nowNanos();
+  }
+
+  void charge(long nanos) {
+    if (inPoolTask) {
+      taskNanos = queueWork(nanos);
+    }
   }
 
   long delayNanos(long usualNanos, long stallNanos) {
