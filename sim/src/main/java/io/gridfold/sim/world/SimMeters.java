@@ -7,8 +7,13 @@ import java.util.function.LongConsumer;
 
 /** Adds up each counter, and counts each timer's records, over all hosts. The world owns it. */
 public final class SimMeters implements Meters {
+  private static final class Gauge {
+    long peak;
+    long last;
+  }
+
   private final Map<String, long[]> counts = new TreeMap<>();
-  private final Map<String, long[]> peaks = new TreeMap<>();
+  private final Map<String, Gauge> gauges = new TreeMap<>();
 
   @Override
   public LongConsumer counter(String name, String help) {
@@ -24,8 +29,11 @@ public final class SimMeters implements Meters {
 
   @Override
   public LongConsumer gauge(String name, String help) {
-    long[] peak = peaks.computeIfAbsent(name, _ -> new long[1]);
-    return value -> peak[0] = Math.max(peak[0], value);
+    Gauge gauge = gauges.computeIfAbsent(name, _ -> new Gauge());
+    return value -> {
+      gauge.peak = Math.max(gauge.peak, value);
+      gauge.last = value;
+    };
   }
 
   /** The counts so far, by name. */
@@ -41,6 +49,11 @@ public final class SimMeters implements Meters {
 
   /** The highest value that any host gave a gauge or a timer. */
   public long peak(String name) {
-    return peaks.getOrDefault(name, new long[1])[0];
+    return gauges.getOrDefault(name, new Gauge()).peak;
+  }
+
+  /** The value that a gauge was last given, by any host. */
+  public long last(String name) {
+    return gauges.getOrDefault(name, new Gauge()).last;
   }
 }

@@ -1,0 +1,136 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Export;
+import io.gridfold.api.Refusal;
+import io.gridfold.reading.Box;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Exports that are opened and then left unread keep the rows of their cuts in the node's heap. */
+class SlowExportsTest {
+  private static final long HEAP_BYTES = 4 << 20;
+
+  private static final long BROKEN_OFF = -1;
+
+  private final World world = new World(1);
+  private final Rig rig =
+      Rig.start(
+          world, Settings.standard(HEAP_BYTES).with("checkpointNanos", 3_600 * SECONDS), 1, 1);
+  private final Member node = rig.anyNode();
+
+  @Test
+  void theNewestAreBrokenOffOnceTheyHoldOverAnEighthOfTheHeap() {
+    long rows = writeMany();
+    assertEquals(List.of(rows, BROKEN_OFF, BROKEN_OFF), lingerAtThreeCuts());
+    assertEquals(rows + 6, count(open()));
+  }
+
+  @Test
+  void thoseOpenedTogetherShareTheirRowsAndAllFinish() {
+    long rows = writeMany();
+    var exports = new ArrayList<Export>();
+    while (exports.size() < 12) {
+      exports.add(open());
+      world.runFor(100 * MILLIS);
+    }
+    assertEquals(Collections.nCopies(12, rows), readLate(exports));
+  }
+
+  @Test
+  void thoseThatHoldLittleAllFinish() {
+    write(100);
+    assertEquals(List.of(100L, 102L, 104L), lingerAtThreeCuts());
+  }
+
+  @Test
+  void oneThatIsReadInTimeFinishesBesideASlowOne() {
+    long rows = writeMany();
+    Export slow = open();
+    world.runFor(6 * SECONDS);
+    Export quick = open();
+    world.runFor(2 * SECONDS);
+    assertEquals(rows, count(quick));
+    assertEquals(rows, count(slow));
+  }
+
+  private List<Long> lingerAtThreeCuts() {
+    var exports = new ArrayList<Export>();
+    while (exports.size() < 3) {
+      exports.add(open());
+      write(2);
+      world.runFor(4 * SECONDS);
+    }
+    return readLate(exports);
+  }
+
+  private List<Long> readLate(List<Export> exports) {
+    world.runFor(7 * SECONDS);
+    return exports.stream().map(this::count).toList();
+  }
+
+  /** One export's rows then fit in an eighth of the heap, and those of two do not. */
+  private long writeMany() {
+    long rows = 0;
+    while (world.meters().last("gridfold_unsealed_bytes") < HEAP_BYTES / 15) {
+      assertTrue(rows < 50_000, "the rows do not stay in the heap");
+      write(500);
+      rows += 500;
+    }
+    return rows;
+  }
+
+  /** The batch's marker is the last of the rows. */
+  private void write(int rows) {
+    rig.health().await();
+    Batch batch =
+        rig.history()
+            .dataset("speed")
+            .newBatch(
+                IntStream.range(1, rows)
+                    .mapToObj(i -> new Reading("car-" + i, world.nowMillis(), i, i, i))
+                    .toList());
+    rig.insist("a write", outcome -> rig.client().write(node, batch, outcome));
+    world.runFor(SECONDS);
+  }
+
+  private Export open() {
+    return await(() -> node.service().orElseThrow().export("speed", List.of(Box.ALL))).join();
+  }
+
+  private long count(Export export) {
+    for (long rows = 0; ; ) {
+      CompletableFuture<Optional<Export.Page>> page = await(export::next);
+      if (page.isCompletedExceptionally()) {
+        assertInstanceOf(Refusal.class, page.exceptionNow());
+        return BROKEN_OFF;
+      } else if (page.join().isEmpty()) {
+        return rows;
+      }
+      rows += page.join().orElseThrow().rows().size();
+    }
+  }
+
+  private <T> CompletableFuture<T> await(Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> future = call.get();
+    assertTrue(world.runUntil(future::isDone, 5 * SECONDS));
+    return future;
+  }
+}
