@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 /** {@code gridfold sim}. */
 @Command(name = "sim", description = "Run whole clusters under seeded faults, and check them.")
 public final class SimCommand implements Callable<Integer> {
-  private static final Pattern RANGE = Pattern.compile("(\\d{1,18})\\.\\.(\\d{1,18})");
+  private static final Pattern RANGE = Pattern.compile("(-?\\d{1,18})\\.\\.(-?\\d{1,18})");
 
   private static final int FEED_ROWS_PER_SECOND = 400_000;
 
@@ -40,7 +40,8 @@ public final class SimCommand implements Callable<Integer> {
   @Option(
       names = "--seeds",
       paramLabel = "A..B",
-      description = "The seeds to run, both ends included (default: ${DEFAULT-VALUE}).")
+      description =
+          "The seeds to run, both ends included. Negative ones have a crowd, and every twentieth seed brings its negative along (default: ${DEFAULT-VALUE}).")
   private String seeds = "1..1000";
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one for each core).")
@@ -124,7 +125,7 @@ public final class SimCommand implements Callable<Integer> {
             System.out.printf("%-56s %,16d %,10d%n", name, count.total(), count.seeds()));
     System.out.printf(
         "%,d seeds, %,d failed, in %.0f s%n",
-        last - first + 1, sweep.failures().size(), (System.nanoTime() - startNanos) / 1e9);
+        sweep.seeds(), sweep.failures().size(), (System.nanoTime() - startNanos) / 1e9);
     return sweep.failures().isEmpty() ? 0 : 1;
   }
 }

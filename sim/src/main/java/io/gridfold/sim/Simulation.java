@@ -1,23 +1,26 @@
 package io.gridfold.sim;
 
+import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Report;
+import io.gridfold.sim.client.Crowd;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.fault.Faults;
+import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.world.World;
 import java.util.List;
 
 /**
- * One seed: a cluster under clients and faults, then left to heal, then checked. The calling thread
- * owns it.
+ * One seed: a cluster under clients and faults, then left to heal, then checked. A negative seed
+ * also has a {@link Crowd}. The calling thread owns it.
  */
 public final class Simulation {
 
@@ -30,7 +33,12 @@ public final class Simulation {
     int nodes = world.pick(List.of(1, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9));
     int machines = world.random().nextInt(Math.min(3, nodes), nodes + 1);
     world.network().setEncoding(world.chance(0.1));
-    rig = Rig.start(world, Settings.vary(world), nodes, machines);
+    rig =
+        Rig.start(
+            world,
+            isCrowded() ? Settings.varyForACrowd(world) : Settings.vary(world),
+            nodes,
+            machines);
     cluster = rig.cluster();
   }
 
@@ -42,8 +50,16 @@ public final class Simulation {
     return new Simulation(world).run();
   }
 
+  private boolean isCrowded() {
+    return world.seed() < 0;
+  }
+
   private Report run() {
     var workload = new Workload(cluster, rig.client(), rig.history());
+    if (isCrowded()) {
+      new Crowd(world, workload);
+      SlowSearches.start(world, Crowd.WIDTH_E7, world.pick(List.of(0L, 10L, 25L)) * MILLIS);
+    }
     var faults = new Faults(cluster, rig.health(), rig.client());
     var counts = new Report();
     try {

@@ -8,7 +8,10 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Runs a range of seeds on several threads, each seed on one. */
+/**
+ * Runs a range of seeds on several threads, each seed on one. Every twentieth positive seed brings
+ * its negative along, which has a crowd.
+ */
 final class Sweep {
   /**
    * One counter over all the seeds that passed.
@@ -21,6 +24,7 @@ final class Sweep {
     }
   }
 
+  private static final int SEEDS_PER_CROWD = 20;
   private static final int SEEDS_PER_NEWS = 2_000;
 
   private final AtomicLong done = new AtomicLong();
@@ -35,6 +39,9 @@ final class Sweep {
         pool.execute(() -> {
           for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
             run(seed, news);
+            if (seed > 0 && seed % SEEDS_PER_CROWD == 0) {
+              run(-seed, news);
+            }
           }
         });
       }
@@ -54,6 +61,10 @@ final class Sweep {
     if (count % SEEDS_PER_NEWS == 0) {
       news.accept(count + " seeds so far");
     }
+  }
+
+  long seeds() {
+    return done.get();
   }
 
   Map<String, Count> counts() {

@@ -12,15 +12,11 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 
 class SimulationTest {
   private static final int SEEDS = 40;
+  private static final int CROWD_SEEDS = 12;
 
   @Test
   void thePromisesHoldWhileEveryMechanismMeetsFaults() {
-    var sweep = new Sweep(1, SEEDS, 2, _ -> {});
-    sweep
-        .failures()
-        .forEach((seed, failure) -> {
-          throw new AssertionError("replay with: gridfold sim --trace --seed " + seed, failure);
-        });
+    Sweep sweep = sweep(1, SEEDS);
     for (String mechanism :
         List.of(
             "cell_splits",
@@ -39,6 +35,22 @@ class SimulationTest {
     assertTrue(answers > 20 * SEEDS && exact > answers * 0.95, exact + " of " + answers);
   }
 
+  @Test
+  void thePromisesHoldWhileACrowdHasItsTilesDivided() {
+    long seeds = sweep(-CROWD_SEEDS, -1).counts().get("gridfold_hot_tiles_total").seeds();
+    assertTrue(seeds >= CROWD_SEEDS / 6, "hot tiles were divided in only " + seeds + " seeds");
+  }
+
+  private static Sweep sweep(long first, long last) {
+    var sweep = new Sweep(first, last, 2, _ -> {});
+    sweep
+        .failures()
+        .forEach((seed, failure) -> {
+          throw new AssertionError("replay with: gridfold sim --trace --seed " + seed, failure);
+        });
+    return sweep;
+  }
+
   @ParameterizedTest(name = "{0}: {1}")
   @CsvFileSource(resources = "/seeds-that-failed.csv")
   void aSeedThatOnceFailedPasses(long seed, String cause) {
@@ -47,7 +59,7 @@ class SimulationTest {
 
   @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
-    for (long seed = 1; seed <= 3; seed++) {
+    for (long seed : List.of(1, 2, 3, -1)) {
       var plain = new World(seed);
       var traced = new World(seed);
       var lines = new ArrayList<String>();

@@ -7,6 +7,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Dataset;
 import io.gridfold.sim.check.History;
+import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Cluster;
@@ -51,10 +52,26 @@ public final class Workload {
 
   private void tick() {
     if (!stopped) {
-      act(oneDataset || world.chance(0.5) ? kept : world.pick(List.of(expiring, deleted)));
+      act(anyDataset());
       // Bursts make requests share chunks, cuts and rounds.
       world.after(world.random().nextLong(world.chance(0.3) ? 2 * MILLIS : gapNanos), this::tick);
     }
+  }
+
+  Dataset anyDataset() {
+    return oneDataset || world.chance(0.5) ? kept : world.pick(List.of(expiring, deleted));
+  }
+
+  /** Runs the action after each period, until this is stopped. */
+  void every(long periodNanos, Runnable action) {
+    world.after(
+        periodNanos,
+        () -> {
+          if (!stopped) {
+            action.run();
+            every(periodNanos, action);
+          }
+        });
   }
 
   private void act(Dataset dataset) {
@@ -90,6 +107,10 @@ public final class Workload {
     return newBatch(kept);
   }
 
+  void write(Dataset dataset, List<Reading> rows) {
+    write(anyNode(), dataset.newBatch(rows), 2);
+  }
+
   private void write(Member node, Batch batch, int retries) {
     client.write(
         node,
@@ -113,6 +134,14 @@ public final class Workload {
         world.chance(0.1)
             ? List.of(questions.next(dataset), questions.next(dataset))
             : List.of(questions.next(dataset));
+    ask(node, dataset, parts);
+  }
+
+  void ask(Dataset dataset, List<Buckets> parts) {
+    ask(anyNode(), dataset, parts);
+  }
+
+  private void ask(Member node, Dataset dataset, List<Buckets> parts) {
     client.aggregate(
         node,
         dataset,

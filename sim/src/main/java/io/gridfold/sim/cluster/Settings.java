@@ -41,6 +41,14 @@ public record Settings(Tuning tuning, StoreSettings store) {
         .with("segmentRows", world.pick(List.of(24, 96, 1_000)));
   }
 
+  /** Varied too, but a layer has as many tiles as it may, and lasts until a crowd finds one. */
+  public static Settings varyForACrowd(World world) {
+    return vary(world)
+        .with("tileRowsPerSecond", world.pick(List.of(5, 15)))
+        .with("tileMaxRows", world.pick(List.of(400L, 1_500L, 8_000L)))
+        .with("bufferBytes", 1L << 20);
+  }
+
   /** These settings with another value for one component of either record. */
   public Settings with(String component, Object value) {
     return new Settings(replace(tuning, component, value), replace(store, component, value));

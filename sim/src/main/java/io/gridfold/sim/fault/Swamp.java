@@ -11,7 +11,6 @@ import io.gridfold.reading.RowsCodec;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.ScanPage;
-import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,41 +62,22 @@ public final class Swamp {
     return burstAtNanos.getOrDefault(from, now) - now;
   }
 
+  /** The only pool task that reads a slice's rows is the tile's writer. */
   private Message wrap(Host to, Message message) {
     return message instanceof Slices slices && slow.contains(to)
         ? new Slices(
             slices.mapCut(),
             slices.slices().stream()
-                .map(slice -> new Slice(slice.chunk(), slice.tile(), new Parts(to, slice.parts())))
+                .map(slice ->
+                    new Slice(
+                        slice.chunk(),
+                        slice.tile(),
+                        new Costly<>(to, slice.parts(), this::costNanos)))
                 .toList())
         : message;
   }
 
   private long costNanos(byte[] rows) {
     return rowNanos * RowsCodec.decode(rows).size();
-  }
-
-  /** The rows of a slice. The only pool task that reads them is the tile's writer, which pays. */
-  private final class Parts extends AbstractList<byte[]> {
-    private final Host host;
-    private final List<byte[]> parts;
-    private final long[] nanos;
-
-    Parts(Host host, List<byte[]> parts) {
-      this.host = host;
-      this.parts = parts;
-      nanos = parts.stream().mapToLong(Swamp.this::costNanos).toArray();
-    }
-
-    @Override
-    public byte[] get(int index) {
-      host.charge(nanos[index]);
-      return parts.get(index);
-    }
-
-    @Override
-    public int size() {
-      return parts.size();
-    }
   }
 }

@@ -181,8 +181,9 @@ public final class Host {
   }
 
   /**
-   * Makes the running task take fake time, if it is on one of this host's pools: what it hands to a
-   * loop from now on arrives once the work is done. All of a host's work shares one core.
+   * Makes the running task take fake time, if it is on one of this host's pools: its clock jumps,
+   * and what it sends or hands on from now on leaves once the work is done. All of a host's work
+   * shares one core.
    */
   public void charge(long nanos) {
     if (process != null) {

@@ -127,7 +127,7 @@ public final class SimNetwork {
       return;
     }
     Message copy = encodes ? Wire.decode(Wire.encode(message), message.getClass()) : message;
-    long heldNanos = delay.nanos(from, to, message);
+    long heldNanos = sender.taskNanos + delay.nanos(from, to, message);
     do {
       long most = world.chance(weather.late) ? weather.lateNanos : weather.delayNanos;
       long delayNanos = most / 10 + world.random().nextLong(most - most / 10);

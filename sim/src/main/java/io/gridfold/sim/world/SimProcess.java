@@ -69,7 +69,8 @@ final class SimProcess {
   }
 
   private Executor pool(long usualNanos) {
-    return task -> submit(delayNanos(usualNanos, host.stallNanos), () -> runOnPool(task));
+    return task ->
+        submit(taskNanos + delayNanos(usualNanos, host.stallNanos), () -> runOnPool(task));
   }
 
   private void runOnPool(Runnable task) {
@@ -150,7 +151,7 @@ final class SimProcess {
   }
 
   long nanoTime() {
-    return clockStartNanos + (long) (world.nowNanos() * clockRate);
+    return clockStartNanos + (long) ((world.nowNanos() + taskNanos) * clockRate);
   }
 
   /** The true time in which this process's clock advances by at least so much. */

@@ -41,6 +41,7 @@ public final class World {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<Host> hosts = new ArrayList<>();
+  private final long seed;
   private final SplittableRandom random;
   private final SimNetwork network;
   private final SimMeters meters = new SimMeters();
@@ -56,6 +57,7 @@ public final class World {
   long largestSkewMillis;
 
   public World(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
     network = new SimNetwork(this);
   }
@@ -71,6 +73,10 @@ public final class World {
     hosts.add(host);
     network.attach(host);
     return host;
+  }
+
+  public long seed() {
+    return seed;
   }
 
   public List<Host> hosts() {

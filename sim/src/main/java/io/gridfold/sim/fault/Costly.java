@@ -1,0 +1,35 @@
+package io.gridfold.sim.fault;
+
+import io.gridfold.sim.world.Host;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * A list in a message, whose items take a pool task fake time to read. That is how production code,
+ * unchanged, is charged for the work that it does on them.
+ */
+final class Costly<T> extends AbstractList<T> {
+  private final Host host;
+  private final List<T> items;
+  private final long[] nanos;
+
+  Costly(Host host, List<T> items, ToLongFunction<T> costNanos) {
+    this.host = host;
+    this.items = items;
+    nanos = items.stream().mapToLong(costNanos).toArray();
+  }
+
+  @Override
+  public T get(int index) {
+    if (nanos[index] > 0) {
+      host.charge(nanos[index]);
+    }
+    return items.get(index);
+  }
+
+  @Override
+  public int size() {
+    return items.size();
+  }
+}
