@@ -13,6 +13,9 @@ import jdk.incubator.vector.VectorSpecies;
  * whatever the column's width.
  *
  * <p>A mask has one bit for each row. Every array needs {@link #PADDING} spare words at its end.
+ *
+ * <p>No method takes or returns a vector. The compiler does not always inline one, and then puts
+ * each vector on the heap.
  */
 final class Planes {
   static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
@@ -108,6 +111,20 @@ final class Planes {
   /** Moves the first so many rows of a mask to another. */
   static void takeFirst(int rows, int strips, long[] from, long[] to) {
     first(rows, strips, to);
+    take(strips, from, to);
+  }
+
+  /**
+   * Moves the rows whose number is below a positive limit, which fits the bits, to another mask.
+   */
+  static void takeBelow(long[] planes, int strips, int bits, long limit, long[] from, long[] to) {
+    first(64 * strips, strips, to);
+    keepBetween(planes, strips, bits, 0, limit - 1, to);
+    take(strips, from, to);
+  }
+
+  /** Leaves in {@code to} the rows that are in both masks, and in {@code from} its others. */
+  private static void take(int strips, long[] from, long[] to) {
     for (int strip = 0; strip < strips; strip += WORDS.length()) {
       LongVector all = LongVector.fromArray(WORDS, from, strip);
       LongVector taken = all.and(LongVector.fromArray(WORDS, to, strip));
@@ -116,37 +133,22 @@ final class Planes {
     }
   }
 
-  /** Moves the rows whose number is below a limit, which fits the bits, to another mask. */
-  static void takeBelow(long[] planes, int strips, int bits, long limit, long[] from, long[] to) {
-    for (int strip = 0; strip < strips; strip += WORDS.length()) {
-      LongVector below = LongVector.zero(WORDS);
-      for (int bit = 0; bit < bits; bit++) {
-        LongVector zeros = LongVector.fromArray(WORDS, planes, bit * strips + strip).not();
-        below = borrow(below, zeros, limit >>> bit);
-      }
-      LongVector rows = LongVector.fromArray(WORDS, from, strip);
-      rows.and(below).intoArray(to, strip);
-      rows.and(below.not()).intoArray(from, strip);
-    }
-  }
-
   /** Keeps the rows whose number lies between two others, or on one. Both fit the bits. */
   static void keepBetween(long[] planes, int strips, int bits, long least, long most, long[] mask) {
     for (int strip = 0; strip < strips; strip += WORDS.length()) {
-      LongVector below = LongVector.zero(WORDS);
-      LongVector above = below;
+      LongVector reached = LongVector.broadcast(WORDS, -1);
+      LongVector passed = LongVector.zero(WORDS);
       for (int bit = 0; bit < bits; bit++) {
+        // The carries of two subtractions, each the majority of three bits.
         LongVector ones = LongVector.fromArray(WORDS, planes, bit * strips + strip);
-        below = borrow(below, ones.not(), least >>> bit);
-        above = borrow(above, ones, ~most >>> bit);
+        reached = ones.and(reached).or(ones.or(reached).and(((least >>> bit) & 1) - 1));
+        passed = ones.and(passed).or(ones.or(passed).and(((most >>> bit) & 1) - 1));
       }
-      LongVector.fromArray(WORDS, mask, strip).and(below.or(above).not()).intoArray(mask, strip);
+      LongVector.fromArray(WORDS, mask, strip)
+          .and(reached)
+          .and(passed.not())
+          .intoArray(mask, strip);
     }
-  }
-
-  /** One step of a subtraction: the majority of three bits. */
-  private static LongVector borrow(LongVector borrow, LongVector bits, long lowestBit) {
-    return bits.and(borrow).or(bits.or(borrow).and(-(lowestBit & 1)));
   }
 
   static int count(long[] mask, int strips) {
