@@ -8,7 +8,7 @@ import io.gridfold.reading.Totals;
  */
 final class LeafScan {
   /** A leaf that spreads over more buckets than this is unpacked instead of masked for each. */
-  private static final int MAX_MASKED_BUCKETS = 32;
+  private static final int MAX_MASKED_BUCKETS = 128;
 
   private static final int[] COLUMNS = {Leaf.LON, Leaf.LAT, Leaf.TIME};
 
