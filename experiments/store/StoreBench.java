@@ -84,6 +84,9 @@ public final class StoreBench {
             Integer.getInteger("segmentRows", base.segmentRows()),
             Long.getLong("recentMillis", base.recentMillis()),
             base.cacheBytes());
+    if (Boolean.getBoolean("crowd")) {
+      WORLD.crowdFrom(0);
+    }
     var disk = new FileDisk(Path.of(args[0]));
     if (Boolean.getBoolean("warmUp")) {
       Stores.warmUp(disk, "warm-up", settings);
@@ -267,7 +270,7 @@ public final class StoreBench {
               ? stores.open("" + number, System.out::println)
               : stores.create("" + number, System.out::println);
       var area = new io.gridfold.bench.workload.Box(box.lonFromE7(), box.latFromE7(), box.lonUntilE7(), box.latUntilE7());
-      indexes = IntStream.range(0, CARS).filter(i -> FLEET.car(WORLD, i).reach().getFirst().overlaps(area)).toArray();
+      indexes = IntStream.range(0, CARS).filter(i -> FLEET.car(WORLD, i).reach().getLast().overlaps(area)).toArray();
       cars = Arrays.stream(indexes).mapToObj(i -> FLEET.car(WORLD, i)).toArray(Car[]::new);
     }
 
