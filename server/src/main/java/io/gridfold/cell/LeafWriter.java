@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes what {@link Leaf} reads. One thread uses it. */
 final class LeafWriter {
+  /** The order of a piece's rows, which arrive sorted. */
+  private static final int[] UNMOVED = IntStream.range(0, Shape.MAX_LEAF_ROWS).toArray();
+
   private final Draft draft;
   private final Image.Writer out;
   private final int sensorBits;
@@ -14,7 +17,6 @@ final class LeafWriter {
   private final LeafOrder sorter;
   private final long[] numbers;
   private final long[] planes;
-  private final int[] unmoved;
 
   LeafWriter(Draft draft, Image.Writer out, int leafRows) {
     this.draft = draft;
@@ -23,7 +25,6 @@ final class LeafWriter {
     fields = new long[Leaf.COLUMNS][leafRows];
     hashes = new int[leafRows];
     sorter = new LeafOrder(leafRows);
-    unmoved = IntStream.range(0, leafRows).toArray();
     numbers = new long[64 * Planes.strips(leafRows)];
     planes = Image.buffer(numbers.length + 4);
   }
@@ -59,7 +60,7 @@ final class LeafWriter {
     // A point's coordinates take no planes.
     out.block(planes, 0);
     out.block(planes, 0);
-    siblings.addLeaf(summary, offset, valuesAndTimes(unmoved, rows, summary));
+    siblings.addLeaf(summary, offset, valuesAndTimes(UNMOVED, rows, summary));
   }
 
   /** Returns the values' width. */

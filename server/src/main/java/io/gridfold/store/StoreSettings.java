@@ -39,7 +39,10 @@ public record StoreSettings(
         1024, segmentRows / 64, 16, 1 << 20, segmentRows, 3_600_000, cacheBytes);
   }
 
-  /** The most rows that all merges at once unpack, at 70 bytes each. It grows with the heap. */
+  /**
+   * The most rows in all merges at once. Each merge holds its output and one unpacked slab, which
+   * for old rows is all of them. It grows with the heap.
+   */
   long mergingRows() {
     return Math.max(segmentRows, cacheBytes / CACHE_BYTES_A_ROW) * 3 / 2;
   }
