@@ -2,23 +2,21 @@ package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
@@ -49,6 +47,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Shared shared;
   private final Router router;
+  private final ClientPipeline pipeline;
   private final long openedNanos = System.nanoTime();
   private final ArrayDeque<HttpObject> parked = new ArrayDeque<>(1);
   private final MemoryBudget.Lease parkedLease;
@@ -57,13 +56,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean overLimit;
   private boolean resuming;
   private boolean closing;
+  private boolean holding;
   private long deadlineNanos;
 
-  Connection(Channel channel, Shared shared, Router router) {
+  Connection(Channel channel, @Nullable SslContext tls, Shared shared, Router router) {
     this.channel = channel;
     this.shared = shared;
     this.router = router;
     parkedLease = shared.memory.new Lease();
+    pipeline = new ClientPipeline(channel, tls, this::onInput);
   }
 
   void install() {
@@ -77,25 +78,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
             .scheduleWithFixedDelay(
                 this::checkDeadline, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
     channel.closeFuture().addListener(_ -> closed(timer));
-    var config =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(HttpLimits.LINE_BYTES)
-            .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
-            .setMaxChunkSize(Integer.MAX_VALUE);
-    var decoder =
-        new HttpRequestDecoder(config) {
-          @Override
-          public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-            if (betweenRequests) {
-              betweenRequests = false;
-              allow(shared.limits.patience());
-            }
-            super.channelRead(context, bytes);
-          }
-        };
-    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), new ChunkedWriteHandler(), this);
+    channel.pipeline().addLast(this);
     if (excess > COURTESY_CONNECTIONS) {
       channel.close();
+    }
+  }
+
+  private void onInput() {
+    if (betweenRequests) {
+      betweenRequests = false;
+      allow(shared.limits.patience());
     }
   }
 
@@ -108,9 +100,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       // Reading stays on until now so that a client's leaving is noticed.
       channel.config().setAutoRead(false);
-      parked.add((HttpObject) message);
+      parked.add(onHeap((HttpObject) message));
       parkedLease.grow(parkedBytes(parked.getLast()));
     }
+  }
+
+  /** A piece of a body would hold on to the whole direct buffer in which it arrived. */
+  private static HttpObject onHeap(HttpObject message) {
+    if (message instanceof HttpContent content && content.content().isReadable()) {
+      HttpContent copy = content.replace(Unpooled.copiedBuffer(content.content()));
+      content.release();
+      return copy;
+    }
+    return message;
   }
 
   private static long parkedBytes(HttpObject message) {
@@ -199,6 +201,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
         .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    countBuffers();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    countBuffers();
+  }
+
+  /** Reports what waits for this client, and drops the slowest clients if that is too much. */
+  void countBuffers() {
+    long bytes = pipeline.heldBytes();
+    if (bytes > 0 || holding) {
+      holding = bytes > 0;
+      for (Channel slow : shared.buffers.hold(channel, bytes)) {
+        shared.meters.slowClients.accept(1);
+        ClientPipeline.drop(slow);
+      }
+    }
+  }
+
   /** The client has this long for its next step. */
   void allow(Duration time) {
     deadlineNanos = System.nanoTime() - openedNanos + time.toNanos();
@@ -258,6 +282,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     parked.forEach(ReferenceCountUtil::release);
     parked.clear();
     parkedLease.resize(0);
+    countBuffers();
     if (current != null) {
       current.end();
     }

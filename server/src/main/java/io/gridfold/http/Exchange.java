@@ -207,6 +207,7 @@ final class Exchange {
     channel
         .writeAndFlush(message)
         .addListener(write -> {
+          connection.countBuffers();
           if (!write.isSuccess()) {
             channel.close();
           } else if (!ended) {
@@ -216,6 +217,7 @@ final class Exchange {
             attempt(next);
           }
         });
+    connection.countBuffers();
   }
 
   private void fail(Throwable failure) {

@@ -72,7 +72,7 @@ final class Rehearsal implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new Connection(channel, shared, router).install();
+                    new Connection(channel, null, shared, router).install();
                   }
                 })
             .bind(LocalAddress.ANY)

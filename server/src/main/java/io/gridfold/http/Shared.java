@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import io.gridfold.env.Meters;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.internal.PlatformDependent;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,6 +23,7 @@ final class Shared implements AutoCloseable {
 
   final HttpLimits limits;
   final MemoryBudget memory;
+  final HeldBuffers buffers;
   final HttpMeters meters;
   final AtomicInteger connections = new AtomicInteger();
   final AtomicInteger watches = new AtomicInteger();
@@ -34,6 +36,7 @@ final class Shared implements AutoCloseable {
   Shared(long memoryBytes, Meters recorder, HttpLimits limits) {
     this.limits = limits;
     memory = new MemoryBudget(memoryBytes);
+    buffers = new HeldBuffers(Math.min(memoryBytes / 3, PlatformDependent.maxDirectMemory() / 3));
     meters = new HttpMeters(recorder);
     int cores = Runtime.getRuntime().availableProcessors();
     quickPool = pool("http-quick", cores);

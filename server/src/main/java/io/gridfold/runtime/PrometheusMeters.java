@@ -3,6 +3,7 @@ package io.gridfold.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.env.Meters;
+import io.netty.util.internal.PlatformDependent;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -42,6 +43,12 @@ public final class PrometheusMeters implements Meters {
         .name("gridfold_memory_anonymous_bytes")
         .help("Resident memory that is not page cache")
         .callback(gauge -> gauge.call((double) anonymousBytes()))
+        .register(registry);
+    // Netty allocates past the JDK, so the JVM's buffer pools do not show this.
+    GaugeWithCallback.builder()
+        .name("gridfold_memory_socket_buffer_bytes")
+        .help("Direct memory that the sockets' buffers have taken")
+        .callback(gauge -> gauge.call((double) PlatformDependent.usedDirectMemory()))
         .register(registry);
   }
 
