@@ -1,7 +1,6 @@
 package io.gridfold.cli.data;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -61,12 +60,8 @@ final class KafkaCommand implements Callable<Integer> {
   }
 
   private Properties properties() throws IOException {
-    var properties = new Properties();
-    if (propertiesFile != null) {
-      try (var in = Files.newBufferedReader(propertiesFile)) {
-        properties.load(in);
-      }
-    }
+    var properties =
+        propertiesFile == null ? new Properties() : KafkaProperties.read(propertiesFile);
     if (brokers != null) {
       properties.setProperty("bootstrap.servers", brokers);
     }

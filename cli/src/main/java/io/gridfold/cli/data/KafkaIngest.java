@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.input.Parsed;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -70,12 +71,30 @@ final class KafkaIngest implements ConsumerRebalanceListener {
       }
       System.out.println("Ingested " + counts() + ".");
     } catch (KafkaException e) {
-      String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
-      throw new IOException(
-          "Kafka at " + properties.get("bootstrap.servers") + ": " + e.getMessage() + cause, e);
+      throw new IOException(explain(e, properties), e);
     } finally {
       stopped.complete(true);
     }
+  }
+
+  /**
+   * Kafka puts a wrong password or path several causes deep, and takes a listener of another
+   * protocol for one that does not answer.
+   */
+  private static String explain(KafkaException failure, Properties properties) {
+    var text = new StringBuilder("Kafka at " + properties.get("bootstrap.servers"));
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      String message = cause instanceof FileSystemException ? cause.toString() : cause.getMessage();
+      if (message != null && text.indexOf(message) < 0) {
+        text.append(": ").append(message);
+      }
+    }
+    if (failure instanceof TimeoutException) {
+      text.append(". Check that a broker listens there, and that its listener's protocol is ")
+          .append(properties.getProperty(KafkaProperties.PROTOCOL, "PLAINTEXT").strip())
+          .append(", or set " + KafkaProperties.PROTOCOL + " in --properties");
+    }
+    return text.toString();
   }
 
   @Override
@@ -94,7 +113,8 @@ final class KafkaIngest implements ConsumerRebalanceListener {
     long nowMillis = System.currentTimeMillis();
     polled.forEach(record -> store(record, nowMillis));
     packer.flush();
-    uncommitted |= !polled.isEmpty();
+    // The markers of transactions move the offsets on too, with no record.
+    uncommitted |= !polled.nextOffsets().isEmpty();
     if (uncommitted && assigned) {
       try {
         consumer.commitSync(BROKER_PATIENCE);

@@ -7,15 +7,38 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 
 /** A real Kafka broker on loopback, in a process of its own so that a test can kill it. */
 final class KafkaBroker implements AutoCloseable {
-  private final int port = Gridfold.freePorts(2);
+  private final int port = Gridfold.freePorts(4);
   private final Path dir;
   private final Path config;
   private Process process;
 
   KafkaBroker(Path dir) throws Exception {
+    this(dir, false, "");
+  }
+
+  /** Also listens for mutual TLS, and for SASL over TLS with the user ann and the password pw. */
+  static KafkaBroker secured(Path dir, Path keyAndCertificate, Path authority) throws Exception {
+    return new KafkaBroker(
+        dir,
+        true,
+        """
+        ssl.keystore.type=PEM
+        ssl.keystore.location=%s
+        ssl.truststore.type=PEM
+        ssl.truststore.location=%s
+        ssl.client.auth=required
+        sasl.enabled.mechanisms=PLAIN
+        listener.name.sasl_ssl.plain.sasl.jaas.config=%s required user_ann="pw";
+        """
+            .formatted(keyAndCertificate, authority, PlainLoginModule.class.getName()));
+  }
+
+  private KafkaBroker(Path dir, boolean secured, String settings) throws Exception {
+    String more = secured ? ",SSL://" + tlsAddress() + ",SASL_SSL://" + saslAddress() : "";
     this.dir = Files.createDirectories(dir);
     config =
         Files.writeString(
@@ -23,19 +46,24 @@ final class KafkaBroker implements AutoCloseable {
             """
             node.id=1
             process.roles=broker,controller
-            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d%4$s
+            listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SSL:SSL,SASL_SSL:SASL_SSL
             controller.listener.names=CONTROLLER
             controller.quorum.voters=1@127.0.0.1:%2$d
             log.dirs=%3$s/data
             offsets.topic.replication.factor=1
             offsets.topic.num.partitions=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
             group.initial.rebalance.delay.ms=0
             group.min.session.timeout.ms=1000
             broker.heartbeat.interval.ms=500
             broker.session.timeout.ms=3000
             log.cleaner.dedupe.buffer.size=2097152
             """
-                .formatted(port, port + 1, dir));
+                    .formatted(port, port + 1, dir, more)
+                + settings);
     String id = "--cluster-id=" + Uuid.randomUuid();
     Gridfold.run(java("kafka.tools.StorageTool", "format", id, "-c", config.toString()), "")
         .succeeded();
@@ -44,6 +72,14 @@ final class KafkaBroker implements AutoCloseable {
 
   String address() {
     return "127.0.0.1:" + port;
+  }
+
+  String tlsAddress() {
+    return "127.0.0.1:" + (port + 2);
+  }
+
+  String saslAddress() {
+    return "127.0.0.1:" + (port + 3);
   }
 
   /** Does not wait, since Kafka's clients do. */

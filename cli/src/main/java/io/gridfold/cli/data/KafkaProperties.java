@@ -1,0 +1,40 @@
+package io.gridfold.cli.data;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.TreeSet;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+
+/**
+ * Reads a file of consumer settings. Kafka passes over a key that it does not know, and a mistyped
+ * {@code security.protocol} would then mean plain text.
+ */
+final class KafkaProperties {
+  static final String PROTOCOL = "security.protocol";
+
+  private KafkaProperties() {}
+
+  static Properties read(Path file) throws IOException {
+    var properties = new Properties();
+    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    properties.load(new StringReader(text.replace("\uFEFF", "")));
+    var keys = new TreeSet<>(properties.stringPropertyNames());
+    if (!keys.contains(PROTOCOL) && keys.stream().anyMatch(key -> key.matches("(ssl|sasl)\\..*"))) {
+      throw new IOException(
+          file
+              + " has settings for TLS or SASL, which Kafka ignores without "
+              + PROTOCOL
+              + ". Set that to SSL, SASL_SSL, SASL_PLAINTEXT or PLAINTEXT");
+    }
+    keys.removeAll(ConsumerConfig.configNames());
+    if (!keys.isEmpty()) {
+      // Plug-ins have keys of their own, so this is no error.
+      Progress.say(file + " has keys that Kafka's consumer does not know: " + keys);
+    }
+    return properties;
+  }
+}
