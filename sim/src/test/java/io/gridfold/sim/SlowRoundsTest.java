@@ -53,7 +53,7 @@ class SlowRoundsTest {
     assertTrue(asks <= 20, asks + " asks");
   }
 
-  /** Backing off afresh in each round, it would be 6 times a round. */
+  /** Backing off afresh in each round, it would be 5 times a round. */
   @Test
   void aLeafWhoseRoundsAreAllSlowAsksOnceInEach() {
     slowDown(leaf, 200 * MILLIS);
