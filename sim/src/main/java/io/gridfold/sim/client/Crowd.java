@@ -28,6 +28,8 @@ public final class Crowd {
   private final double share;
   private Box district = Box.ALL;
   private boolean gathered;
+  private boolean backfilling;
+  private long arrivedMillis;
 
   /** Starts at once, and stops with the workload. */
   public Crowd(World world, Workload workload) {
@@ -42,7 +44,13 @@ public final class Crowd {
     workload.every(world.pick(List.of(15L, 100L)) * MILLIS, this::ask);
   }
 
+  /** Or it stays, and sends rows from before it came, which fall in tiles that it has closed. */
   private void move() {
+    backfilling = gathered && !backfilling && world.chance(0.5);
+    if (backfilling) {
+      return;
+    }
+    arrivedMillis = world.nowMillis();
     int lonE7 = anywhere();
     int latE7 = anywhere();
     int side = world.pick(List.of(4, WIDTH_E7));
@@ -64,7 +72,7 @@ public final class Crowd {
     boolean crowded = gathered && world.chance(share);
     return new Reading(
         row.sensor(),
-        row.timeMillis(),
+        crowded && backfilling ? arrivedMillis - random.nextLong(300) : row.timeMillis(),
         crowded ? random.nextInt(district.latFromE7(), district.latUntilE7()) : anywhere(),
         crowded ? random.nextInt(district.lonFromE7(), district.lonUntilE7()) : anywhere(),
         row.valueE6());
