@@ -77,8 +77,8 @@ public final class HttpServer implements AutoCloseable {
    */
   public void warmUp(Thread other) throws InterruptedException {
     shared.warmingUp = true;
-    try (var rehearsal = new Rehearsal(settings, service)) {
-      rehearsal.run(other);
+    try (var client = new LocalClient(settings, service)) {
+      new Rehearsal(service, client).run(other);
     } finally {
       shared.warmingUp = false;
     }
