@@ -87,6 +87,7 @@ record BodyParser(
             Rows rows = batch.rows();
             lease.grow((long) rows.heapBytes() - sensorBytes(batch) + rows.sensorBytes().length);
             batches.add(batch);
+            requireFit(batches);
           });
     } catch (BadInputException e) {
       // Damage or excess in the rest is the truer cause.
@@ -95,6 +96,22 @@ record BodyParser(
     }
     in.transferTo(OutputStream.nullOutputStream());
     return batches;
+  }
+
+  /** Refuses rows that this node could never store at once, without parsing the rest. */
+  private void requireFit(List<Parsed> batches) {
+    long mostBytes = lease.mostBytes() / COPIES_WHILE_STORING;
+    long bytes = heapBytes(batches);
+    if (bytes > mostBytes) {
+      long rows = batches.stream().mapToLong(batch -> batch.rows().size()).sum();
+      throw new HttpError(
+          HttpError.Code.TOO_LARGE,
+          "this node's memory takes "
+              + mostBytes
+              + " bytes of rows in one request, at 28 bytes a row plus its sensor, which is "
+              + rows * mostBytes / bytes
+              + " rows like these; send it in parts, or raise --memory");
+    }
   }
 
   /** Makes one of the batches, and leases for it and for the copies that the service will make. */

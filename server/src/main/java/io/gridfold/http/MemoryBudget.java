@@ -19,6 +19,11 @@ final class MemoryBudget {
   final class Lease {
     private long bytes;
 
+    /** The largest share that there can ever be room for. */
+    long mostBytes() {
+      return limitBytes;
+    }
+
     /** Throws a 429 now if there is no room for an estimated share. It takes nothing. */
     void expect(long estimatedBytes) {
       long shareBytes = Math.min(estimatedBytes, limitBytes);

@@ -123,6 +123,18 @@ class WriteTest {
   }
 
   @Test
+  void aSmallNodeTakesExactlyTheRowsThatItsRefusalNames() {
+    String row = "12345678,1799136000000,1,2,3\n";
+    int fitting = (24 << 20) / 6 / (28 + 8);
+    try (var small = new TestNode(TestNode.LIMITS, 24 << 20)) {
+      small.write(row.repeat(fitting + 1)).refused(413, "is " + fitting + " rows like these");
+      small.write(row.repeat(5 * fitting)).refused(413, "is " + fitting + " rows like these");
+      assertEquals(Map.of(), small.service.readings);
+      assertEquals(fitting, small.write(row.repeat(fitting)).ok().get("accepted").asInt());
+    }
+  }
+
+  @Test
   void passesOnTheServicesRefusals() {
     node.service.refusal = new Refusal(Refusal.Reason.OVERLOADED, "the disk is full");
     TestNode.Reply reply = node.write(ROW);
