@@ -23,6 +23,7 @@ final class Controller {
   private static final int TILES_PER_TICK = 2_000;
 
   final LastHeartbeats heartbeats;
+  final Backpressure backpressure;
 
   private final Context context;
   private final Traffic traffic;
@@ -38,6 +39,7 @@ final class Controller {
   Controller(Context context, Consensus consensus, Supplier<List<NodeId>> voters) {
     this.context = context;
     heartbeats = new LastHeartbeats(context);
+    backpressure = new Backpressure(context, heartbeats);
     traffic = new Traffic(context);
     membership = new Membership(context, heartbeats, consensus, voters);
     wishes = new WishGranter(context, heartbeats);

@@ -3,14 +3,12 @@ package io.gridfold.control;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.Tile;
 import io.gridfold.tile.Holdings;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,13 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from each node during its term. Owned by the main loop. */
 final class LastHeartbeats {
-  /** Changes a second in a node's {@link #handicap}. */
-  private static final double HANDICAP_UP = 0.05;
-
-  private static final double HANDICAP_DOWN = 0.002;
-
-  private static final double HANDICAP_FREE = 0.5;
-
   /** A replica's size, and its smoothed rates. */
   record Activity(Holdings.Load load, double rowsPerSecond, double queryCores) {}
 
@@ -32,20 +23,18 @@ final class LastHeartbeats {
     @Nullable Heartbeat beat;
     long heardAtNanos;
     long loadsAtNanos;
-    double handicap;
     Set<Integer> lacking = Set.of();
     Set<Integer> behind = Set.of();
     Map<Integer, Activity> activity = Map.of();
   }
 
+  final Handicaps handicaps = new Handicaps();
   private final Context context;
   private final Map<NodeId, Known> nodes = new HashMap<>();
-  private final Map<NodeId, Known> withBehind = new LinkedHashMap<>();
+  private final Map<NodeId, Heartbeat> inTrouble = new LinkedHashMap<>();
 
   /** A clock that stands still while this node does, so that its own pause blames nobody. */
   private long watchedNanos;
-
-  private double usualHandicap;
 
   LastHeartbeats(Context context) {
     this.context = context;
@@ -54,32 +43,14 @@ final class LastHeartbeats {
   void advance(long nanos) {
     watchedNanos += nanos;
     nodes.keySet().removeIf(node -> context.map().node(node) == null);
-    withBehind.keySet().retainAll(nodes.keySet());
-    for (Known known : nodes.values()) {
-      boolean strained =
-          known.beat != null && known.beat.ready() && known.beat.holdings().strained();
-      known.handicap =
-          Math.clamp(
-              known.handicap + (strained ? HANDICAP_UP : -HANDICAP_DOWN) * (double) nanos / 1e9,
-              0,
-              1);
-    }
-    double[] holders =
-        nodes.values().stream()
-            .filter(known -> !known.activity.isEmpty())
-            .mapToDouble(known -> known.handicap)
-            .sorted()
-            .toArray();
-    usualHandicap = holders.length == 0 ? 0 : holders[(holders.length - 1) / 2];
-  }
-
-  /**
-   * From 0 to 1. It rises while the node is strained, and falls slowly after. It counts only what
-   * is well above most holders': every node is slow with its first tile, until its code is
-   * compiled, and under a general overload a move only adds work.
-   */
-  double handicap(NodeId node) {
-    return Math.max(0, known(node).handicap - usualHandicap - HANDICAP_FREE) / (1 - HANDICAP_FREE);
+    inTrouble.keySet().retainAll(nodes.keySet());
+    handicaps.advance(
+        nanos,
+        inTrouble.values().stream()
+            .filter(beat -> beat.ready() && beat.holdings().strained())
+            .map(Heartbeat::node)
+            .toList(),
+        nodes.keySet().stream().filter(node -> !activity(node).isEmpty()).toList());
   }
 
   /** Takes a heartbeat, and says whether it is news. */
@@ -97,10 +68,9 @@ final class LastHeartbeats {
     known.beat = beat;
     known.heardAtNanos = watchedNanos;
     known.lacking = new HashSet<>(beat.holdings().lacking());
-    known.behind = new LinkedHashSet<>(beat.holdings().behind());
-    withBehind.compute(
-        beat.node(),
-        (_, _) -> known.behind.isEmpty() && !beat.holdings().strained() ? null : known);
+    known.behind = new HashSet<>(beat.holdings().behind());
+    inTrouble.compute(
+        beat.node(), (_, _) -> known.behind.isEmpty() && !beat.holdings().strained() ? null : beat);
     if (beat.loads() != null) {
       known.activity = activity(known, beat.loads());
       known.loadsAtNanos = context.nowNanos();
@@ -144,52 +114,9 @@ final class LastHeartbeats {
     return holds(node, tile) && !known(node).behind.contains(tile.id());
   }
 
-  /**
-   * Whether writes should slow down for a node that cannot keep up. In a large cluster it is given
-   * less to do instead.
-   */
-  boolean isPressed() {
-    return context.map().nodes().size() <= 2 * Placement.COPIES
-        && withBehind.entrySet().stream().anyMatch(one -> isPressed(one.getKey(), one.getValue()));
-  }
-
-  /** No query waits for a replica that is incoming or planned, however far behind it is. */
-  private boolean isPressed(NodeId node, Known known) {
-    return isRecent(known)
-        && known.beat instanceof Heartbeat beat
-        && beat.ready()
-        && (beat.holdings().strained()
-            || known.behind.stream().anyMatch(id -> served(id, node) != null));
-  }
-
-  /** The tile, if this node answers for it. */
-  private @Nullable Tile served(int id, NodeId node) {
-    return context.map().tile(id) instanceof Tile tile
-            && !tile.isPlanned()
-            && tile.replicas().contains(node)
-        ? tile
-        : null;
-  }
-
-  private boolean isRecent(Known known) {
-    return watchedNanos - known.heardAtNanos <= 3 * Controller.TICK_NANOS;
-  }
-
-  /** Whether chunks should wait: most replicas of a serving tile have just said that they lag. */
-  boolean isOverrun() {
-    var behind = new HashMap<Integer, Integer>();
-    for (var entry : withBehind.entrySet()) {
-      if (!isRecent(entry.getValue())) {
-        continue;
-      }
-      for (int id : entry.getValue().behind) {
-        if (served(id, entry.getKey()) instanceof Tile tile
-            && behind.merge(id, 1, Integer::sum) >= Seats.majority(tile.replicas().size())) {
-          return true;
-        }
-      }
-    }
-    return false;
+  /** The last heartbeats of the nodes that were then strained, or behind with some tile. */
+  Collection<Heartbeat> inTrouble() {
+    return inTrouble.values();
   }
 
   Collection<Activity> activity(NodeId node) {

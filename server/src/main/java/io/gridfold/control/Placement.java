@@ -56,8 +56,8 @@ final class Placement {
     if (map.nodes().size() > 2 * COPIES) {
       // Machines differ, so one that cannot keep up counts as more loaded than its tiles explain.
       for (NodeInfo node : map.nodes()) {
-        loadOf(node.id()).heat += heartbeats.handicap(node.id()) / 2;
-        loadOf(node.id()).streams += 10 * heartbeats.handicap(node.id());
+        loadOf(node.id()).heat += heartbeats.handicaps.of(node.id()) / 2;
+        loadOf(node.id()).streams += 10 * heartbeats.handicaps.of(node.id());
       }
       for (NodeId seat : map.header().seats().current()) {
         loadOf(seat).streams += 4;

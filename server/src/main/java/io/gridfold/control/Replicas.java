@@ -5,6 +5,7 @@ import static io.gridfold.control.NodeLists.without;
 
 import io.gridfold.control.Placement.Measure;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import java.util.ArrayList;
@@ -22,10 +23,12 @@ import java.util.stream.Stream;
 final class Replicas implements Policy {
   private static final double ADD_READER_CORES = 0.35;
   private static final double KEEP_READER_CORES = 0.2;
+  private static final double USUAL_ROWS_PER_SECOND = Tuning.standard(0).tileRowsPerSecond();
 
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final LongConsumer movesCounter;
+  private final LongConsumer readersCounter;
 
   Replicas(Context context, LastHeartbeats heartbeats) {
     this.context = context;
@@ -34,6 +37,10 @@ final class Replicas implements Policy {
         context.counter(
             "gridfold_tile_moves_total",
             "Incoming replicas that this node has proposed to put into service.");
+    readersCounter =
+        context.counter(
+            "gridfold_readers_added_total",
+            "Replicas that this node has proposed to add to tiles that are hot for reads.");
   }
 
   @Override
@@ -93,12 +100,13 @@ final class Replicas implements Policy {
    * Adds up to as many readers as there are replicas. Each must also write the tile's rows, so it
    * is added only where it leaves a node clearly cooler than they are.
    */
-  private static void addReaders(MovePlan plan, Tile tile) {
+  private void addReaders(MovePlan plan, Tile tile) {
     Placement placement = plan.placement;
     int replicas = tile.replicas().size();
     double cores = placement.activity(tile).queryCores();
     var readers = new ArrayList<NodeId>();
-    while (readers.size() < replicas && cores > ADD_READER_CORES * (replicas + readers.size())) {
+    while (readers.size() < replicas
+        && cores > scaled(ADD_READER_CORES) * (replicas + readers.size())) {
       NodeId node =
           plan.candidate(tile, Stream.concat(tile.replicas().stream(), readers.stream()).toList());
       if (node == null) {
@@ -117,15 +125,21 @@ final class Replicas implements Policy {
     }
     if (!readers.isEmpty()) {
       plan.addIncoming(tile, readers);
+      readersCounter.accept(readers.size());
     }
   }
 
   /** Readers stay for as long as they have enough to do. */
-  private static int wanted(MovePlan plan, Tile tile, int staying) {
+  private int wanted(MovePlan plan, Tile tile, int staying) {
     double cores = plan.placement.activity(tile).queryCores();
-    return staying > plan.copies && cores > KEEP_READER_CORES * (staying - 1)
+    return staying > plan.copies && cores > scaled(KEEP_READER_CORES) * (staying - 1)
         ? staying
         : plan.copies;
+  }
+
+  /** A tile that is sized for fewer rows than usual is sized for fewer queries too. */
+  private double scaled(double cores) {
+    return cores * Math.min(1, context.tuning().tileRowsPerSecond() / USUAL_ROWS_PER_SECOND);
   }
 
   private void dropWorst(MovePlan plan, Tile tile) {

@@ -93,7 +93,7 @@ public final class Sequencer {
   private void tick() {
     if (controller != null) {
       controller.tick();
-      pace.tick(controller.heartbeats.isPressed());
+      pace.tick(controller.backpressure.isPressed(), controller.backpressure.isOverrun());
       wake();
       ticker.later();
     }
@@ -103,7 +103,7 @@ public final class Sequencer {
     if (controller == null || proposing || voters.isEmpty()) {
       return;
     }
-    List<ChunkRef> waiting = controller.heartbeats.isOverrun() ? List.of() : reports.nextChunks();
+    List<ChunkRef> waiting = controller.backpressure.isOverrun() ? List.of() : reports.nextChunks();
     List<ChunkRef> chunks = pace.take(waiting, context.nowNanos());
     Change change = controller.plan();
     if (chunks.isEmpty() && change == null && context.self().equals(context.view().leader())) {

@@ -8,6 +8,7 @@ import io.gridfold.intake.IntakeMessage.AskRoom;
 import io.gridfold.intake.IntakeMessage.Room;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
+import io.gridfold.peer.Backoff;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Owned by the main loop.
  */
 final class Dispatcher {
-  private static final long SWEEP_NANOS = 20 * Tuning.MILLIS;
+  private static final Backoff SWEEP = new Backoff(20 * Tuning.MILLIS, 100 * Tuning.MILLIS);
+  private static final Backoff PROBE_AGAIN = new Backoff(0, Tuning.SECONDS);
   private static final long PROBE_NANOS = 50 * Tuning.MILLIS;
 
   /** Longer than a pause of the collector, since a batch that is sent twice is stored twice. */
@@ -55,6 +57,7 @@ final class Dispatcher {
   private final Map<Long, Flight> flights = new LinkedHashMap<>();
   private final PrefixChooser prefixes;
   private final Pacer sweeper;
+  private long dispatchedAtNanos;
 
   /** When a batch was last committed promptly. */
   private long committedAtNanos;
@@ -69,12 +72,17 @@ final class Dispatcher {
     prefixes = new PrefixChooser(context);
     committedAtNanos = context.nowNanos();
     waryUntilNanos = context.nowNanos();
-    sweeper = new Pacer(context.loop(), () -> SWEEP_NANOS, this::sweep);
+    sweeper =
+        new Pacer(
+            context.loop(),
+            () -> SWEEP.nanosAfter(context.nowNanos() - dispatchedAtNanos),
+            this::sweep);
   }
 
   void dispatch(Batch batch) {
     var flight = new Flight(context.peers().newId(), batch);
     flights.put(flight.id, flight);
+    dispatchedAtNanos = context.nowNanos();
     StreamInfo stream = assign(flight);
     if (stream != null && context.nowNanos() - waryUntilNanos < 0) {
       askRoom(flight, stream);
@@ -165,7 +173,7 @@ final class Dispatcher {
   /** Sends a late batch again if that can help. */
   private void chase(Flight flight, StreamInfo stream, long waitedNanos) {
     long slownessNanos = flight.batch.requests().slownessNanos();
-    if (context.nowNanos() - flight.probedAtNanos > waitedNanos / 5) {
+    if (context.nowNanos() - flight.probedAtNanos > PROBE_AGAIN.nanosAfter(waitedNanos)) {
       flight.probedAtNanos = context.nowNanos();
       context.peers().probe(stream.writer());
     }

@@ -8,6 +8,7 @@ import io.gridfold.env.Wire;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import io.gridfold.peer.Backoff;
 import io.gridfold.peer.Peers;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class EntryFeed {
   private static final long RENEW_NANOS = 500 * Tuning.MILLIS;
   private static final long LEASE_NANOS = 3 * RENEW_NANOS;
+  private static final Backoff FETCH_AGAIN = new Backoff(Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
 
   private record Waiter(long cut, long order, long deadlineNanos, Runnable then) {}
 
@@ -168,10 +170,8 @@ public final class EntryFeed {
       return;
     }
     long now = env.loop().nanoTime();
-    // The longer the wait has been, the likelier it is that asking again only adds to a queue.
     long waitedNanos = now - (waiters.element().deadlineNanos - Tuning.REQUEST_NANOS);
-    long gapNanos = Math.clamp(waitedNanos / 3, Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
-    if (view.cut() < overdueCut && now - fetchedAtNanos > gapNanos) {
+    if (view.cut() < overdueCut && now - fetchedAtNanos > FETCH_AGAIN.nanosAfter(waitedNanos)) {
       fetchedAtNanos = now;
       NodeId parent = relays.parent();
       peers.probe(knowsMore);

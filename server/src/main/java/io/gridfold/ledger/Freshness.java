@@ -7,6 +7,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskCut;
 import io.gridfold.ledger.LedgerMessage.TellCut;
+import io.gridfold.peer.Backoff;
 import io.gridfold.peer.Peers;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Freshness {
   private static final long IN_TOUCH_NANOS = 2_500 * Tuning.MILLIS;
   private static final long MOST_PATIENCE_NANOS = 500 * Tuning.MILLIS;
+  private static final Backoff RELAY_AGAIN = new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS);
+  private static final Backoff SEATS_AGAIN =
+      new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS / 5);
 
   /**
    * A relayed waiter needs a round with the seats themselves, or two relays could ask each other.
@@ -37,6 +41,7 @@ public final class Freshness {
   private final Pacer starter;
   private final Pacer widener;
   private final LongConsumer roundTimer;
+  private final LongConsumer relayedCounter;
   private final Map<NodeId, Long> askedFor = new HashMap<>();
   private ArrayDeque<Waiter> waiting = new ArrayDeque<>();
   private ArrayDeque<Waiter> served = new ArrayDeque<>();
@@ -56,9 +61,13 @@ public final class Freshness {
     this.feed = feed;
     this.relays = relays;
     starter = new Pacer(loop, this::gapNanos, this::begin);
-    widener = new Pacer(loop, () -> Tuning.HEDGE_NANOS / 6, this::widen);
+    widener = new Pacer(loop, this::lookGapNanos, this::widen);
     roundTimer =
         env.meters().timer("gridfold_fresh_round_seconds", "Time that a fresh-cut round takes.");
+    relayedCounter =
+        env.meters()
+            .counter(
+                "gridfold_relayed_rounds_total", "Fresh cuts that this node has got for another.");
   }
 
   public void start() {
@@ -108,6 +117,7 @@ public final class Freshness {
         from,
         () -> {
           if (ask.relay()) {
+            relayedCounter.accept(1);
             enqueue(true, cut -> peers.send(from, new TellCut(ask.round(), cut, true)));
           } else {
             peers.send(from, new TellCut(ask.round(), view.cut(), false));
@@ -166,6 +176,10 @@ public final class Freshness {
     check();
   }
 
+  private long lookGapNanos() {
+    return Math.max(Tuning.HEDGE_NANOS / 6, round == null ? 0 : patienceNanos(round) / 6);
+  }
+
   private void widen() {
     Round current = round;
     if (current == null) {
@@ -184,15 +198,12 @@ public final class Freshness {
    * then the seats, thirty times a second.
    */
   private long patienceNanos(Round current) {
-    if (!viaRelay && attempts == 0) {
-      return Tuning.HEDGE_NANOS / 6;
-    }
     long soFarNanos = askedAtNanos - current.startedAtNanos;
-    long usualNanos = viaRelay ? 2 * meanRoundNanos : 0;
-    return Math.clamp(
-        Math.max(usualNanos, soFarNanos / 2),
-        Tuning.HEDGE_NANOS,
-        viaRelay ? MOST_PATIENCE_NANOS : MOST_PATIENCE_NANOS / 5);
+    if (viaRelay) {
+      // As if several usual rounds had already gone by.
+      return RELAY_AGAIN.nanosAfter(Math.max(soFarNanos, 6 * meanRoundNanos));
+    }
+    return attempts == 0 ? Tuning.HEDGE_NANOS / 6 : SEATS_AGAIN.nanosAfter(soFarNanos);
   }
 
   private void check() {

@@ -9,6 +9,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Refusals;
+import io.gridfold.peer.Backoff;
 import io.gridfold.peer.Peers;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryGateway {
   private static final int MAX_READS = 4_096;
   private static final long RESTART_NANOS = 10 * Tuning.MILLIS;
+  private static final Backoff SWEEP = new Backoff(Peers.PATIENCE_NANOS / 3, 50 * Tuning.MILLIS);
 
   private static final class Admitted {
     final Question question;
@@ -57,12 +59,17 @@ public final class QueryGateway {
   private final Pacer sweeper;
   private final LongConsumer restartsCounter;
   private long admittedBytes;
+  private long admittedAtNanos;
 
   public QueryGateway(Context context, Tiles tiles) {
     this.context = context;
     chooser = new ReplicaChooser(context, tiles);
     budget = new RetryBudget(context.nowNanos());
-    sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 3, this::sweep);
+    sweeper =
+        new Pacer(
+            context.loop(),
+            () -> SWEEP.nanosAfter(context.nowNanos() - admittedAtNanos),
+            this::sweep);
     restartsCounter =
         context.counter(
             "gridfold_query_restarts_total", "Reads that started again at a newer cut.");
@@ -124,6 +131,7 @@ public final class QueryGateway {
     }
     reads.add(read);
     admittedBytes += read.bytes;
+    admittedAtNanos = context.nowNanos();
     sweeper.later();
     begin(read);
   }

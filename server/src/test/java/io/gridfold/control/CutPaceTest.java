@@ -25,7 +25,7 @@ class CutPaceTest {
   private double run(int ticks, boolean pressed) {
     int chunks = 0;
     for (int tick = 0; tick < ticks; tick++) {
-      pace.tick(pressed);
+      pace.tick(pressed, false);
       chunks = 0;
       for (int cut = 0; cut < 20; cut++) {
         nanos += 5 * Tuning.MILLIS;
@@ -42,5 +42,23 @@ class CutPaceTest {
     assertTrue(slowed > 10 && slowed < 16, slowed + " pages");
     assertEquals(2, run(200, true), 0.11);
     assertEquals(20, run(150, false));
+  }
+
+  private void hold(int ticks) {
+    for (int tick = 0; tick < ticks; tick++) {
+      pace.tick(false, true);
+      nanos += Controller.TICK_NANOS;
+    }
+  }
+
+  @Test
+  void onlyALongHoldMakesItStartAgainFromThePaceThatWasKept() {
+    run(50, false);
+    hold(3);
+    assertEquals(20, run(1, false));
+    run(50, false);
+    hold(32);
+    assertEquals(4.5, run(2, false), 0.5);
+    assertEquals(20, run(30, false));
   }
 }
