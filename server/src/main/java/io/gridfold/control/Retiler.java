@@ -36,6 +36,7 @@ final class Retiler implements Policy {
   private final Traffic traffic;
   private final TileCounts counts;
   private final TakeOver takeOver;
+  private final Backpressure backpressure;
   private final LongConsumer hotCounter;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
   private final Map<Integer, Integer> looksAmiss = new HashMap<>();
@@ -45,6 +46,7 @@ final class Retiler implements Policy {
     this.heartbeats = heartbeats;
     this.traffic = traffic;
     counts = new TileCounts(context, heartbeats);
+    backpressure = new Backpressure(context, heartbeats);
     takeOver = new TakeOver(context, traffic);
     hotCounter =
         context.counter(
@@ -130,6 +132,10 @@ final class Retiler implements Policy {
     if (from == span.fromMillis() && large) {
       // All the rows move, so only more tiles make them smaller.
       count = Math.max(count, Math.min(2 * layer.size(), 4 * most));
+    }
+    if (uneven && backpressure.isOverrun()) {
+      // Writes are being held back, so the sample understates them, and each redraw is slow.
+      count = Math.max(count, Math.min(most, TileCounts.FEW_TILES));
     }
     var drawing = LayerDrawing.of(span.during(from, span.untilMillis()), points, count);
     boolean better = drawing.heaviest() * WORTHWHILE < heaviest;

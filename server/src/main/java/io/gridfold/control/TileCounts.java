@@ -7,7 +7,7 @@ import java.util.List;
 
 /** How many tiles a layer should have. Owned by the main loop. */
 record TileCounts(Context context, LastHeartbeats heartbeats) {
-  private static final int FEW_TILES = 12;
+  static final int FEW_TILES = 12;
 
   int wanted(double rowsPerSecond) {
     return (int) Math.max(1, Math.ceil(rowsPerSecond / context.tuning().tileRowsPerSecond()));

@@ -52,7 +52,8 @@ public record Tuning(
   public static Tuning standard(long memoryBytes) {
     return new Tuning(
         memoryBytes,
-        300 * MILLIS,
+        // Small nodes share their cores, and often wait long for one.
+        (memoryBytes < 512 << 20 ? 900 : 300) * MILLIS,
         3 * SECONDS,
         60 * SECONDS,
         30 * SECONDS,

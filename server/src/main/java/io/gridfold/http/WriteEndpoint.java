@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.concurrent.TimeUnit;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Service;
@@ -15,9 +16,13 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
-record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
+record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock, RefusalPace refusals) {
   /** Rows that do not compress grow a little. */
   private static final int GZIP_OVERHEAD_BYTES = 64 << 10;
+
+  WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
+    this(service, meters, clock, new RefusalPace(System.nanoTime()));
+  }
 
   void serve(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
@@ -31,7 +36,18 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
             gzip,
             exchange.lease,
             clock.millis());
-    requireRoom();
+    if (service.isFullOfWrites()) {
+      exchange.await(
+          new CompletableFuture<HttpError>()
+              .completeOnTimeout(
+                  HttpError.overloaded(Service.TOO_MANY_WRITES),
+                  refusals.delayNanos(System.nanoTime()),
+                  TimeUnit.NANOSECONDS),
+          refusal -> {
+            throw refusal;
+          });
+      return;
+    }
     exchange.timeWith(meters.writeNanos);
     exchange.readBody(
         new Body(
@@ -47,7 +63,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
                     batches -> join(exchange, dataset, parser, batches))));
   }
 
-  /** Asked before each dear step, so that refusing a flood costs little. */
+  /** Asked again before parsing, so that refusing a flood costs little. */
   private void requireRoom() {
     if (service.isFullOfWrites()) {
       throw HttpError.overloaded(Service.TOO_MANY_WRITES);

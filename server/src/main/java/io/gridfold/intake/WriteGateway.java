@@ -47,7 +47,7 @@ public final class WriteGateway {
 
     this.sampler = sampler;
     this.pace = pace;
-    window = new WriteWindow(context.tuning().memoryBytes() / 32, context.nowNanos());
+    window = new WriteWindow(this::leastWindowBytes, context.tuning().memoryBytes() / 32, context.nowNanos());
     creator = new DatasetCreator(context.loop(), wishes, this::enqueue);
     dispatcher =
         new Dispatcher(
@@ -70,6 +70,12 @@ public final class WriteGateway {
     } else {
       admit(write);
     }
+  }
+
+  /** All gateways' windows together can shrink to a few dozen pages, however many they are. */
+  private long leastWindowBytes() {
+    return Math.min(
+        2 << 20, 64L * context.tuning().pageBytes() / Math.max(1, context.map().nodes().size()));
   }
 
   private void refuse(Write write, String why) {

@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import java.util.function.LongSupplier;
 import io.gridfold.env.Tuning;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,12 +17,12 @@ final class WriteWindow {
   private static final long HURRIED_SLOW_NANOS = 200 * Tuning.MILLIS;
   private static final long HURRY_NANOS = 5 * Tuning.SECONDS;
   private static final long ADJUST_NANOS = 250 * Tuning.MILLIS;
-  private static final long LEAST_BYTES = 2 << 20;
 
   /** {@code heldBytes} is what the window held once this write was in it. */
   private record Admitted(Write write, long atNanos, long heldBytes) {}
 
   private final List<Admitted> admitted = new ArrayList<>();
+  private final LongSupplier leastBytes;
   private final long mostBytes;
   private long limitBytes;
   private long heldBytes;
@@ -31,7 +32,8 @@ final class WriteWindow {
   /** The widest limit that an answer since the last adjustment speaks for, or 0 if none came. */
   private long wantedBytes;
 
-  WriteWindow(long mostBytes, long nowNanos) {
+  WriteWindow(LongSupplier leastBytes, long mostBytes, long nowNanos) {
+    this.leastBytes = leastBytes;
     this.mostBytes = mostBytes;
     limitBytes = mostBytes;
     adjustedAtNanos = nowNanos;
@@ -78,7 +80,7 @@ final class WriteWindow {
       return answered;
     });
     if (wantedBytes > 0 && nowNanos - adjustedAtNanos >= ADJUST_NANOS) {
-      limitBytes = Math.min(mostBytes, Math.max(LEAST_BYTES, wantedBytes));
+      limitBytes = Math.min(mostBytes, Math.max(leastBytes.getAsLong(), wantedBytes));
       adjustedAtNanos = nowNanos;
       wantedBytes = 0;
     }

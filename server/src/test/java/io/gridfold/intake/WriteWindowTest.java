@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class WriteWindowTest {
   private static final Rows ROWS = rows();
 
-  private final WriteWindow window = new WriteWindow(64 << 20, 0);
+  private final WriteWindow window = new WriteWindow(() -> 2 << 20, 64 << 20, 0);
   private long nanos;
 
   private static Rows rows() {
@@ -80,7 +80,7 @@ class WriteWindowTest {
 
   @Test
   void aLoneWriteFitsWhateverItsSize() {
-    var tiny = new WriteWindow(1, 0);
+    var tiny = new WriteWindow(() -> 2 << 20, 1, 0);
     Write first = write();
     assertTrue(tiny.admit(first, 0));
     assertFalse(tiny.admit(write(), 0));
