@@ -195,6 +195,12 @@ final class Placement {
 
   private @Nullable NodeId best(List<NodeId> beside, Predicate<NodeInfo> allowed, Measure measure) {
     var others = beside.stream().map(this::info).toList();
+    var machineLoads = new HashMap<String, Double>();
+    for (NodeId node : loads.keySet()) {
+      if (context.map().node(node) instanceof NodeInfo info) {
+        machineLoads.merge(info.machine(), load(node, measure), Double::sum);
+      }
+    }
     NodeId best = null;
     int bestRank = Integer.MAX_VALUE;
     double bestLoad = 0;
@@ -208,8 +214,12 @@ final class Placement {
             (other.machine().equals(node.machine()) ? 8 : 0)
                 | (other.zone().equals(node.zone()) ? 1 : 0);
       }
-      // Among idle nodes, the emptiest: that is what spreads history over all the disks.
-      double load = load(node.id(), measure) + load(node.id(), Measure.ROWS) * 1e-15;
+      // Among idle nodes, one on the idlest machine, and then the emptiest: that is what spreads
+      // history over all the disks.
+      double load =
+          load(node.id(), measure)
+              + (machineLoads.getOrDefault(node.machine(), 0.0) - load(node.id(), measure)) * 1e-3
+              + load(node.id(), Measure.ROWS) * 1e-15;
       if (rank < bestRank || (rank == bestRank && load < bestLoad)) {
         best = node.id();
         bestRank = rank;

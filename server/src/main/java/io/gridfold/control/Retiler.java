@@ -36,7 +36,6 @@ final class Retiler implements Policy {
   private final Traffic traffic;
   private final TileCounts counts;
   private final TakeOver takeOver;
-  private final Backpressure backpressure;
   private final LongConsumer hotCounter;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
   private final Map<Integer, Integer> looksAmiss = new HashMap<>();
@@ -46,7 +45,6 @@ final class Retiler implements Policy {
     this.heartbeats = heartbeats;
     this.traffic = traffic;
     counts = new TileCounts(context, heartbeats);
-    backpressure = new Backpressure(context, heartbeats);
     takeOver = new TakeOver(context, traffic);
     hotCounter =
         context.counter(
@@ -133,8 +131,8 @@ final class Retiler implements Policy {
       // All the rows move, so only more tiles make them smaller.
       count = Math.max(count, Math.min(2 * layer.size(), 4 * most));
     }
-    if (uneven && backpressure.isOverrun()) {
-      // Writes are being held back, so the sample understates them, and each redraw is slow.
+    if (layer.size() == 1 && uneven && draft.map.isLarge()) {
+      // A lone tile throttles a heavy feed, so the sample understates it, and each redraw is slow.
       count = Math.max(count, Math.min(most, TileCounts.FEW_TILES));
     }
     var drawing = LayerDrawing.of(span.during(from, span.untilMillis()), points, count);

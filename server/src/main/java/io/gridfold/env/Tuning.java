@@ -5,6 +5,7 @@ package io.gridfold.env;
  *
  * @param memoryBytes the heap, from which queues and unsealed rows take their shares
  * @param electionNanos silence after which the ledger elects another leader
+ * @param behindNanos how late a replica may apply a cut before writes wait for it
  * @param downNanos silence after which a node gets no new work
  * @param giveUpNanos silence after which a node's data is copied elsewhere
  * @param checkpointNanos the longest that a tile keeps rows only in memory and the buffer
@@ -23,6 +24,7 @@ package io.gridfold.env;
 public record Tuning(
     long memoryBytes,
     long electionNanos,
+    long behindNanos,
     long downNanos,
     long giveUpNanos,
     long checkpointNanos,
@@ -49,11 +51,19 @@ public record Tuning(
   /** How long the read path waits for one peer before it tries another. */
   public static final long HEDGE_NANOS = 30 * MILLIS;
 
+  /** Nodes with less than this come many to a machine, and often wait long for a core. */
+  private static final long SMALL_BYTES = 512 << 20;
+
+  public boolean isSmall() {
+    return memoryBytes < SMALL_BYTES;
+  }
+
   public static Tuning standard(long memoryBytes) {
+    boolean small = memoryBytes < SMALL_BYTES;
     return new Tuning(
         memoryBytes,
-        // Small nodes share their cores, and often wait long for one.
-        (memoryBytes < 512 << 20 ? 900 : 300) * MILLIS,
+        (small ? 900 : 300) * MILLIS,
+        (small ? 1_000 : 120) * MILLIS,
         3 * SECONDS,
         60 * SECONDS,
         30 * SECONDS,
@@ -75,6 +85,7 @@ public record Tuning(
     return new Tuning(
         1 << 20,
         300 * MILLIS,
+        120 * MILLIS,
         SECONDS,
         3 * SECONDS,
         500 * MILLIS,

@@ -1,7 +1,7 @@
 package io.gridfold.http;
 
+import io.gridfold.env.Backoff;
 import io.gridfold.env.Tuning;
-import io.gridfold.peer.Backoff;
 
 /**
  * How long a write's refusal is kept back. Clients that retry at once come more often the larger

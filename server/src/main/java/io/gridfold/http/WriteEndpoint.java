@@ -1,6 +1,5 @@
 package io.gridfold.http;
 
-import java.util.concurrent.TimeUnit;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Service;
@@ -14,9 +13,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
-record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock, RefusalPace refusals) {
+record WriteEndpoint(
+    Service service, HttpMeters meters, InstantSource clock, RefusalPace refusals) {
   /** Rows that do not compress grow a little. */
   private static final int GZIP_OVERHEAD_BYTES = 64 << 10;
 

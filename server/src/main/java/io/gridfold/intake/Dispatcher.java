@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import io.gridfold.env.Backoff;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -8,7 +9,6 @@ import io.gridfold.intake.IntakeMessage.AskRoom;
 import io.gridfold.intake.IntakeMessage.Room;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
-import io.gridfold.peer.Backoff;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;

@@ -47,7 +47,9 @@ public final class WriteGateway {
 
     this.sampler = sampler;
     this.pace = pace;
-    window = new WriteWindow(this::leastWindowBytes, context.tuning().memoryBytes() / 32, context.nowNanos());
+    window =
+        new WriteWindow(
+            this::leastWindowBytes, context.tuning().memoryBytes() / 32, context.nowNanos());
     creator = new DatasetCreator(context.loop(), wishes, this::enqueue);
     dispatcher =
         new Dispatcher(

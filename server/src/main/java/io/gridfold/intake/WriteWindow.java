@@ -1,9 +1,9 @@
 package io.gridfold.intake;
 
-import java.util.function.LongSupplier;
 import io.gridfold.env.Tuning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * The writes that a gateway has admitted and not yet answered. When even the quickest of them is

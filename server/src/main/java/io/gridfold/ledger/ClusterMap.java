@@ -52,6 +52,11 @@ public final class ClusterMap {
     return nodes.get(id);
   }
 
+  /** Whether some nodes may well hold no live tile, and so be colder than the rest. */
+  public boolean isLarge() {
+    return nodes().size() > 12;
+  }
+
   public boolean isUp(NodeId id) {
     NodeInfo node = nodes.get(id);
     return node != null && node.isUp();

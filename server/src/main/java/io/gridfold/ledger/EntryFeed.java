@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.env.Backoff;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
@@ -8,7 +9,6 @@ import io.gridfold.env.Wire;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
-import io.gridfold.peer.Backoff;
 import io.gridfold.peer.Peers;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.env.Backoff;
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
@@ -7,7 +8,6 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskCut;
 import io.gridfold.ledger.LedgerMessage.TellCut;
-import io.gridfold.peer.Backoff;
 import io.gridfold.peer.Peers;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -13,6 +13,7 @@ import io.gridfold.merge.MergeMessage;
 import io.gridfold.peer.PeerMessage;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileMessage;
+import io.gridfold.tile.Warmth;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -28,8 +29,12 @@ public final class Node {
   private final NodeService service;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
+    this(env, config, tuning, settings, Warmth.ALWAYS);
+  }
+
+  public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings, Warmth warmth) {
     this.env = env;
-    maker = () -> new RunningNode(env, config, tuning, settings);
+    maker = () -> new RunningNode(env, config, tuning, settings, warmth);
     service = new NodeService(env);
   }
 

@@ -21,6 +21,7 @@ import io.gridfold.tile.CopyServer;
 import io.gridfold.tile.ReadServer;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.Tiles;
+import io.gridfold.tile.Warmth;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -43,7 +44,12 @@ final class Roles {
   final CopyServer copies;
 
   /** {@code ledgerCaughtUp} says whether this node's disk holds what it should of the ledger. */
-  Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
+  Roles(
+      Context context,
+      StoreSettings settings,
+      Warmth warmth,
+      Relays relays,
+      BooleanSupplier ledgerCaughtUp) {
     var sampler = new TrafficSampler(context);
     log = new IntakeLog(context);
 
@@ -53,7 +59,7 @@ final class Roles {
     slices = new SliceServer(context, log);
     wishes = new Wishes(context);
 
-    tiles = new Tiles(context, Stores.of(context.env(), settings), worker, this::export);
+    tiles = new Tiles(context, Stores.of(context.env(), settings), worker, this::export, warmth);
     reads = new ReadServer(context, tiles);
     writes =
         new WriteGateway(

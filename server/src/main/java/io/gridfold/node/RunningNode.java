@@ -15,6 +15,7 @@ import io.gridfold.ledger.Relays;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileFolders;
+import io.gridfold.tile.Warmth;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -44,7 +45,7 @@ final class RunningNode {
   private List<TileFolders.Found> folders = List.of();
   private boolean serving;
 
-  RunningNode(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
+  RunningNode(Env env, NodeConfig config, Tuning tuning, StoreSettings settings, Warmth warmth) {
     this.config = config;
     var peers = new Peers(config.self(), env);
     var view = new LedgerView(config.self(), env.random().nextLong() | 1, tuning);
@@ -72,7 +73,7 @@ final class RunningNode {
     sequencer = new Sequencer(context, consensus);
     statusDesk = new StatusDesk(context, sequencer);
     witness = new Witness(context, consensus, machine);
-    roles = new Roles(context, settings, relays, witness::hasCaughtUp);
+    roles = new Roles(context, settings, warmth, relays, witness::hasCaughtUp);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
         context.gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");

@@ -1,11 +1,6 @@
 package io.gridfold.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import io.gridfold.env.Meters;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -18,16 +13,11 @@ import java.util.function.LongConsumer;
  * by its callers, which admit only so much work.
  */
 final class Pool implements Executor {
-  private static final int PRIO_PROCESS = 0;
 
   private final ThreadPoolExecutor threads;
   private final LongConsumer queued;
 
-  /**
-   * Starts all the threads, since each inherits the priority of the thread that starts it.
-   *
-   * @param nice from 0 to 19; every 3 more about halve a thread's share of a busy core
-   */
+  /** Starts all the threads, since each inherits the priority of the thread that starts it. */
   Pool(String name, int size, int nice, Meters meters) {
     ThreadFactory named = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
     threads =
@@ -37,13 +27,7 @@ final class Pool implements Executor {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            work ->
-                named.newThread(() -> {
-                  if (nice > 0) {
-                    Nice.set(nice);
-                  }
-                  work.run();
-                }));
+            Nice.threads(nice, named));
     threads.prestartAllCoreThreads();
     queued = meters.gauge("gridfold_" + name + "_tasks_queued", "Tasks that wait for a thread");
   }
@@ -55,24 +39,5 @@ final class Pool implements Executor {
 
   void sample() {
     queued.accept(threads.getQueue().size());
-  }
-
-  /** Java's own thread priorities do nothing on Linux, where setpriority acts on one thread. */
-  @SuppressWarnings("restricted")
-  private static final class Nice {
-    private static final MethodHandle SET_PRIORITY =
-        Linker.nativeLinker()
-            .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-
-    static void set(int nice) {
-      try {
-        // It fails only if the whole process is nicer than this already.
-        int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, 0, nice);
-      } catch (Throwable failure) {
-        Fatal.halt(failure);
-      }
-    }
   }
 }

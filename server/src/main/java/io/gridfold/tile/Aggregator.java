@@ -26,6 +26,9 @@ final class Aggregator {
   private static final long TURN_NANOS = 5 * Tuning.MILLIS;
   private static final long SMALL_NANOS = 100 * Tuning.MILLIS;
 
+  /** A process's first reads are slow, which says nothing of how hot their tiles are. */
+  private static final int COLD_READS = 10_000;
+
   final QueryQueue queue;
   private final Context context;
   private final Tiles tiles;
@@ -37,6 +40,8 @@ final class Aggregator {
    * The jobs that may be cancelled, by read. Ids are random enough that nodes do not share them.
    */
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
+
+  private long reads;
 
   Aggregator(Context context, Tiles tiles) {
     this.context = context;
@@ -75,6 +80,7 @@ final class Aggregator {
     private final Read read;
     private final List<Pinned> shares;
     private final long deadlineNanos;
+    private final boolean cold = ++reads < COLD_READS && context.map().isLarge();
     private int next;
     private long spentNanos;
     private volatile boolean cancelled;
@@ -140,7 +146,7 @@ final class Aggregator {
         return Result.of(pinned.share(), Outcome.ABSENT);
       }
       long nanos = context.nowNanos() - startedAtNanos;
-      pinned.queryNanos().addAndGet(nanos);
+      pinned.queryNanos().addAndGet(cold ? 0 : nanos);
       timer.accept(nanos);
       return new Result(pinned.share().number(), Outcome.DONE, totals.pack());
     }

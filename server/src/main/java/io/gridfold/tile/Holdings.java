@@ -1,6 +1,5 @@
 package io.gridfold.tile;
 
-import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import io.gridfold.store.TileStore;
@@ -12,7 +11,8 @@ import java.util.List;
  *
  * @param durableThrough the buffer may be trimmed through this cut, as far as this node goes
  * @param lacking the tiles that it could not rebuild from its files and the buffer
- * @param behind the tiles that it holds, but whose cuts it applies late
+ * @param behind the tiles that it holds, but whose cuts it applies late, or that it is too cold to
+ *     take on
  * @param caughtUp whether every tile that queries may ask it for has drawn level with the cuts
  * @param strained whether merging cannot keep up with the writers
  */
@@ -23,7 +23,6 @@ public record Holdings(
     boolean caughtUp,
     boolean strained,
     long mergeLagNanos) {
-  private static final long BEHIND_NANOS = 120 * Tuning.MILLIS;
 
   /** One replica's size, and the time spent on its queries since the node took it. */
   public record Load(int tile, long rows, long sealedRows, long sealedBytes, long queryNanos) {}
@@ -49,10 +48,15 @@ public record Holdings(
         durableThrough = Math.min(durableThrough, Math.max(trim, follower.durableThrough()));
       }
       boolean level = follower != null && follower.hasCaughtUp();
-      if (follower != null && (!level || follower.behindNanos() > BEHIND_NANOS)) {
+      boolean newcomer = !serves || tile.isPlanned();
+      // A dataset's first layer is needed at once, and its own work warms it no slower.
+      boolean urgent = tile.isPlanned() && tile.box().fromMillis() == 0;
+      boolean tooCold = newcomer && !urgent && tiles.isCold();
+      if (follower != null
+          && (!level || tooCold || follower.behindNanos() > context.tuning().behindNanos())) {
         behind.add(tile.id());
       }
-      if (serves && !tile.isPlanned()) {
+      if (!newcomer) {
         caughtUp &= level;
         lagNanos = Math.max(lagNanos, follower == null ? 0 : follower.mergeLagNanos());
       }

@@ -39,11 +39,14 @@ public final class Tiles {
   private final LongConsumer damageCounter;
   private final SliceInbox inbox;
   private final Strain strain;
+  private final Warmth warmth;
   private long seenCut;
   private long seenMapCut;
 
-  public Tiles(Context context, Stores stores, MergeWorker worker, RowSource rowSource) {
+  public Tiles(
+      Context context, Stores stores, MergeWorker worker, RowSource rowSource, Warmth warmth) {
     this.context = context;
+    this.warmth = warmth;
 
     puller = new Puller(context, this, worker);
     checkpointer = new Checkpointer(context, this, stores);
@@ -118,6 +121,11 @@ public final class Tiles {
    */
   boolean hurryCheckpoint(int tile) {
     return replicas.get(tile) instanceof Replica replica && checkpointer.hurry(replica);
+  }
+
+  /** Whether this node should not take on a tile's queries yet. */
+  boolean isCold() {
+    return context.map().isLarge() && !warmth.isWarm();
   }
 
   void onProgress(Runnable listener) {

@@ -8,11 +8,11 @@ import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.Fatal;
 import io.gridfold.runtime.FolderLock;
+import io.gridfold.runtime.Nice;
 import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.runtime.RealEnv;
 import io.gridfold.runtime.SecurityFolder;
 import io.gridfold.runtime.transport.PeerSettings;
-import io.gridfold.store.Stores;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -27,6 +27,12 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long WARM_UP_HEAP_BYTES = 1L << 30;
+
+  /**
+   * On a machine of many small nodes, those that only turn requests away must yield to the few that
+   * store and search.
+   */
+  private static final int SMALL_HTTP_NICE = 6;
 
   /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
   private static final long UNSHARED_BYTES = 96 << 20;
@@ -51,23 +57,21 @@ final class NodeProcess {
 
   private void run() throws IOException, InterruptedException {
     var thresholds = Thresholds.of(heapBytes - UNSHARED_BYTES, options.thresholds);
-    HttpSettings httpSettings = httpSettings();
+    HttpSettings httpSettings = httpSettings(thresholds.tuning().isSmall());
     PeerSettings peerSettings = peerSettings();
     try (var lock = new FolderLock(options.dir)) {
       lock.claim("node " + options.name + " of cluster " + options.cluster);
       Env env = RealEnv.start(options.dir, config.cores(), peerSettings, meters);
-      var node = new Node(env, config, thresholds.tuning(), thresholds.store());
+      var warmUp = new StoreWarmUp(env.disk(), thresholds.store());
+      var node = new Node(env, config, thresholds.tuning(), thresholds.store(), warmUp);
       // Both ports are open before the node acts, so a mistyped one disturbs no cluster.
       HttpServer http = HttpServer.start(httpSettings, node.service());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
       announce();
       node.start();
-      // Small nodes come many to a machine, and would only slow each other's start.
+      // Small nodes come many to a machine, so only those that are given a tile warm up.
       if (heapBytes >= WARM_UP_HEAP_BYTES) {
-        http.warmUp(
-            Thread.ofPlatform()
-                .name("warm-up")
-                .start(() -> Stores.warmUp(env.disk(), "warm-up", thresholds.store())));
+        http.warmUp(warmUp.started());
       }
       new CountDownLatch(1).await();
     }
@@ -86,7 +90,7 @@ final class NodeProcess {
         security == null ? null : security.peerTls());
   }
 
-  private HttpSettings httpSettings() throws IOException {
+  private HttpSettings httpSettings(boolean small) throws IOException {
     if (security != null) {
       meters
           .gauge("gridfold_certificate_expiry_seconds", "When this node's certificate ends")
@@ -97,7 +101,7 @@ final class NodeProcess {
         options.port,
         new MultiThreadIoEventLoopGroup(
             Math.max(1, config.cores() / 2),
-            new DefaultThreadFactory("http", true),
+            Nice.threads(small ? SMALL_HTTP_NICE : 0, new DefaultThreadFactory("http", true)),
             EpollIoHandler.newFactory()),
         EpollServerSocketChannel.class,
         security == null ? null : security.httpTls(),

@@ -1,4 +1,4 @@
-package io.gridfold.peer;
+package io.gridfold.env;
 
 /**
  * A wait that grows with the time already waited. The longer something has taken, the likelier it
