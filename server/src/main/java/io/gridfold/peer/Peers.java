@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's own, quick opinion of which peers answer. A peer that keeps us waiting is probed, and
  * is silent from shortly after that until anything arrives from it. A slow peer still answers
- * probes, and one that answers them late gets more {@link Patience}, so load alone does not make
- * work be done twice. Owned by the main loop.
+ * probes, and one that answers them late gets more {@link ProbePatience}, so load alone does not
+ * make work be done twice. Owned by the main loop.
  */
 public final class Peers {
   /**
@@ -40,21 +40,13 @@ public final class Peers {
     WHEN_SILENT
   }
 
-  private record Call(
-      NodeId to,
-      long sentAtNanos,
-      long timeoutNanos,
-      GiveUp giveUp,
-      Consumer<@Nullable Reply> done) {}
-
   private final NodeId self;
   private final Loop loop;
   private final Network network;
   private final Map<NodeId, Long> probedAtNanos = new LinkedHashMap<>();
-  private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private final Patience patience = new Patience(PATIENCE_NANOS);
+  private final ProbePatience patience = new ProbePatience(PATIENCE_NANOS);
   private final Pacer prober;
-  private final Pacer callSweeper;
+  private final Calls calls;
   private long nextId;
 
   public Peers(NodeId self, Env env) {
@@ -63,7 +55,7 @@ public final class Peers {
     this.network = env.network();
     this.nextId = env.random().nextLong() >>> 2;
     this.prober = new Pacer(loop, () -> PROBE_AGAIN_NANOS, this::probeAgain);
-    this.callSweeper = new Pacer(loop, () -> PATIENCE_NANOS / 2, this::sweepCalls);
+    this.calls = new Calls(loop, this);
   }
 
   public NodeId self() {
@@ -89,16 +81,13 @@ public final class Peers {
       GiveUp giveUp,
       Consumer<@Nullable R> done) {
     long id = newId();
-    calls.put(
-        id,
-        new Call(
-            to,
-            loop.nanoTime(),
-            timeoutNanos,
-            giveUp,
-            reply -> done.accept(reply == null ? null : replyType.cast(reply))));
     send(to, request.apply(id));
-    callSweeper.later();
+    calls.await(
+        id,
+        to,
+        timeoutNanos,
+        giveUp,
+        reply -> done.accept(reply == null ? null : replyType.cast(reply)));
   }
 
   public void heard(NodeId from) {
@@ -114,10 +103,7 @@ public final class Peers {
   }
 
   public void receive(Reply reply) {
-    Call call = calls.remove(reply.call());
-    if (call != null) {
-      call.done.accept(reply);
-    }
+    calls.onReply(reply);
   }
 
   public void probe(NodeId node) {
@@ -158,25 +144,5 @@ public final class Peers {
       send(node, new Ping());
       prober.later();
     }
-  }
-
-  private void sweepCalls() {
-    var failed = new ArrayList<Call>();
-    calls.values().removeIf(call -> isOverdue(call) && failed.add(call));
-    failed.forEach(call -> call.done.accept(null));
-    if (!calls.isEmpty()) {
-      callSweeper.later();
-    }
-  }
-
-  private boolean isOverdue(Call call) {
-    long waited = loop.nanoTime() - call.sentAtNanos;
-    if (waited > PATIENCE_NANOS && call.giveUp == GiveUp.WHEN_SILENT) {
-      probe(call.to);
-      if (isSilent(call.to)) {
-        return true;
-      }
-    }
-    return waited > call.timeoutNanos;
   }
 }

@@ -10,7 +10,7 @@ import java.util.Map;
  * for silent raises it by half, and it halves every few seconds, so it settles where such mistakes
  * are rare. One long pause counts no more than one short one. Owned by the main loop.
  */
-final class Patience {
+final class ProbePatience {
   static final long MOST_NANOS = 250 * Tuning.MILLIS;
   static final long HALF_LIFE_NANOS = 3 * Tuning.SECONDS;
 
@@ -20,7 +20,7 @@ final class Patience {
   private final long leastNanos;
   private final Map<NodeId, Raised> raised = new HashMap<>();
 
-  Patience(long leastNanos) {
+  ProbePatience(long leastNanos) {
     this.leastNanos = leastNanos;
   }
 

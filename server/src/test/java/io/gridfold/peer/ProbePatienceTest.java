@@ -9,11 +9,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.env.NodeId;
 import org.junit.jupiter.api.Test;
 
-class PatienceTest {
+class ProbePatienceTest {
   private static final long LEAST = 16 * MILLIS;
   private static final NodeId SLOW = new NodeId("slow");
 
-  private final Patience patience = new Patience(LEAST);
+  private final ProbePatience patience = new ProbePatience(LEAST);
 
   @Test
   void aPeerThatAlwaysAnswersLateIsSeldomTakenForSilentAndTheOthersAreNotAffected() {
@@ -47,6 +47,6 @@ class PatienceTest {
     for (int i = 0; i < 100; i++) {
       patience.onAnswer(SLOW, SECONDS, 0);
     }
-    assertEquals(Patience.MOST_NANOS, patience.nanos(SLOW, 0));
+    assertEquals(ProbePatience.MOST_NANOS, patience.nanos(SLOW, 0));
   }
 }
