@@ -11,12 +11,8 @@ import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
 import io.gridfold.peer.Peers;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +20,10 @@ import org.jspecify.annotations.Nullable;
  * anyone who needs a cut sooner fetches it from the node that spoke of it. Owned by the main loop.
  */
 public final class EntryFeed {
-  private static final long RENEW_NANOS = 500 * Tuning.MILLIS;
-  private static final long LEASE_NANOS = 3 * RENEW_NANOS;
+  static final long RENEW_NANOS = 500 * Tuning.MILLIS;
   private static final Backoff FETCH_AGAIN = new Backoff(Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
 
   private record Waiter(long cut, long order, long deadlineNanos, Runnable then) {}
-
-  private record Subscriber(long sentThrough, long untilNanos) {}
 
   private final Env env;
   private final Peers peers;
@@ -38,11 +31,8 @@ public final class EntryFeed {
   private final Relays relays;
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::cut).thenComparingLong(Waiter::order));
-  private final Map<NodeId, Subscriber> subscribers = new LinkedHashMap<>();
-  private final Set<NodeId> wantImage = new LinkedHashSet<>();
-  private final Pacer pusher;
+  private final Subscribers subscribers;
   private final Pacer fetcher;
-  private final Pacer imageSender;
   private @Nullable NodeId knowsMore;
   private long overdueCut;
   private long fetchedAtNanos;
@@ -53,9 +43,8 @@ public final class EntryFeed {
     this.peers = peers;
     this.view = view;
     this.relays = relays;
-    pusher = new Pacer(env.loop(), () -> 0, this::push);
+    subscribers = new Subscribers(env, peers, view);
     fetcher = new Pacer(env.loop(), () -> view.cutGapNanos() / 2, this::fetch);
-    imageSender = new Pacer(env.loop(), () -> RENEW_NANOS / 2, this::sendImage);
     fetchedAtNanos = env.loop().nanoTime();
   }
 
@@ -89,13 +78,7 @@ public final class EntryFeed {
   }
 
   public void onFollow(NodeId from, Follow follow) {
-    sendAfter(from, follow.afterCut());
-    if (follow.subscribe()) {
-      subscribers.put(
-          from,
-          new Subscriber(
-              Math.max(follow.afterCut(), view.cut()), env.loop().nanoTime() + LEASE_NANOS));
-    }
+    subscribers.onFollow(from, follow);
   }
 
   public void onEntries(NodeId from, Entries message) {
@@ -138,9 +121,7 @@ public final class EntryFeed {
       }
       addressesLearnedAt = view.map().nodesChangedAt();
     }
-    if (!subscribers.isEmpty()) {
-      pusher.soon();
-    }
+    subscribers.onAdvance();
     while (!waiters.isEmpty() && waiters.element().cut <= view.cut()) {
       waiters.remove().then.run();
     }
@@ -148,7 +129,7 @@ public final class EntryFeed {
 
   private void renew() {
     long now = env.loop().nanoTime();
-    subscribers.values().removeIf(subscriber -> now - subscriber.untilNanos > 0);
+    subscribers.expire(now);
     waiters.removeIf(waiter -> now - waiter.deadlineNanos > 0);
     NodeId parent = relays.parent();
     if (parent == null) {
@@ -181,36 +162,5 @@ public final class EntryFeed {
     }
     overdueCut = waiters.element().cut;
     fetcher.later();
-  }
-
-  private void push() {
-    subscribers.replaceAll((node, subscriber) -> {
-      sendAfter(node, subscriber.sentThrough);
-      return new Subscriber(Math.max(subscriber.sentThrough, view.cut()), subscriber.untilNanos);
-    });
-  }
-
-  private void sendAfter(NodeId to, long cut) {
-    if (cut >= view.cut()) {
-      return;
-    }
-    List<byte[]> entries = view.entriesAfter(cut);
-    if (entries != null && view.cut() - cut < 2_000) {
-      peers.send(to, new Entries(clusterId(), cut + 1, entries));
-    } else {
-      wantImage.add(to);
-      imageSender.soon();
-    }
-  }
-
-  private void sendImage() {
-    var image = view.image();
-    var nodes = List.copyOf(wantImage);
-    wantImage.clear();
-    env.foreground()
-        .execute(() -> {
-          var message = new LedgerImage(image.map().header().clusterId(), Wire.encode(image));
-          nodes.forEach(node -> peers.send(node, message));
-        });
   }
 }

@@ -1,0 +1,90 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.Env;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Wire;
+import io.gridfold.ledger.LedgerMessage.Entries;
+import io.gridfold.ledger.LedgerMessage.Follow;
+import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import io.gridfold.peer.Peers;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Sends this node's entries to the nodes that follow it: once when they ask, and as the view
+ * advances while their lease lasts. One that is far behind gets an image. Owned by the main loop.
+ */
+final class Subscribers {
+  private static final long LEASE_NANOS = 3 * EntryFeed.RENEW_NANOS;
+  private static final int MAX_ENTRIES = 2_000;
+
+  private record Lease(long sentThrough, long untilNanos) {}
+
+  private final Env env;
+  private final Peers peers;
+  private final LedgerView view;
+  private final Map<NodeId, Lease> leases = new LinkedHashMap<>();
+  private final Set<NodeId> wantImage = new LinkedHashSet<>();
+  private final Pacer pusher;
+  private final Pacer imageSender;
+
+  Subscribers(Env env, Peers peers, LedgerView view) {
+    this.env = env;
+    this.peers = peers;
+    this.view = view;
+    pusher = new Pacer(env.loop(), () -> 0, this::push);
+    imageSender = new Pacer(env.loop(), () -> EntryFeed.RENEW_NANOS / 2, this::sendImage);
+  }
+
+  void onFollow(NodeId from, Follow follow) {
+    long sentThrough = sendAfter(from, follow.afterCut());
+    if (follow.subscribe()) {
+      leases.put(from, new Lease(sentThrough, env.loop().nanoTime() + LEASE_NANOS));
+    }
+  }
+
+  void onAdvance() {
+    if (!leases.isEmpty()) {
+      pusher.soon();
+    }
+  }
+
+  void expire(long nowNanos) {
+    leases.values().removeIf(lease -> nowNanos - lease.untilNanos > 0);
+  }
+
+  private void push() {
+    leases.replaceAll(
+        (node, lease) -> new Lease(sendAfter(node, lease.sentThrough), lease.untilNanos));
+  }
+
+  /** Returns the cut that the node will then have. */
+  private long sendAfter(NodeId to, long cut) {
+    if (cut >= view.cut()) {
+      return cut;
+    }
+    List<byte[]> entries = view.entriesAfter(cut);
+    if (entries != null && view.cut() - cut < MAX_ENTRIES) {
+      peers.send(to, new Entries(view.map().header().clusterId(), cut + 1, entries));
+    } else {
+      wantImage.add(to);
+      imageSender.soon();
+    }
+    return view.cut();
+  }
+
+  private void sendImage() {
+    var image = view.image();
+    var nodes = List.copyOf(wantImage);
+    wantImage.clear();
+    env.foreground()
+        .execute(() -> {
+          var message = new LedgerImage(image.map().header().clusterId(), Wire.encode(image));
+          nodes.forEach(node -> peers.send(node, message));
+        });
+  }
+}
