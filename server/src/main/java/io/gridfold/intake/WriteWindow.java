@@ -1,8 +1,11 @@
 package io.gridfold.intake;
 
 import io.gridfold.env.Tuning;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,7 +24,11 @@ final class WriteWindow {
   /** {@code heldBytes} is what the window held once this write was in it. */
   private record Admitted(Write write, long atNanos, long heldBytes) {}
 
-  private final List<Admitted> admitted = new ArrayList<>();
+  private final Set<Admitted> admitted = new LinkedHashSet<>();
+
+  /** Any thread that holds a write's future may run its callbacks. */
+  private final Queue<Admitted> answered = new ConcurrentLinkedQueue<>();
+
   private final LongSupplier leastBytes;
   private final long mostBytes;
   private long limitBytes;
@@ -50,7 +57,9 @@ final class WriteWindow {
       return false;
     }
     heldBytes += write.bytes();
-    admitted.add(new Admitted(write, nowNanos, heldBytes));
+    var one = new Admitted(write, nowNanos, heldBytes);
+    admitted.add(one);
+    var _ = write.done().whenComplete((_, _) -> answered.add(one));
     return true;
   }
 
@@ -71,14 +80,11 @@ final class WriteWindow {
 
   /** Forgets the answered writes, and moves the limit. */
   void update(long nowNanos) {
-    admitted.removeIf(one -> {
-      boolean answered = one.write.done().isDone();
-      if (answered) {
-        heldBytes -= one.write.bytes();
-        wantedBytes = Math.max(wantedBytes, limitAfter(one, nowNanos));
-      }
-      return answered;
-    });
+    for (Admitted one; (one = answered.poll()) != null; ) {
+      admitted.remove(one);
+      heldBytes -= one.write.bytes();
+      wantedBytes = Math.max(wantedBytes, limitAfter(one, nowNanos));
+    }
     if (wantedBytes > 0 && nowNanos - adjustedAtNanos >= ADJUST_NANOS) {
       limitBytes = Math.min(mostBytes, Math.max(leastBytes.getAsLong(), wantedBytes));
       adjustedAtNanos = nowNanos;
@@ -87,11 +93,11 @@ final class WriteWindow {
   }
 
   /** All that was held before a slow write was stored in its time, which gives the pace. */
-  private long limitAfter(Admitted answered, long nowNanos) {
-    long tookNanos = nowNanos - answered.atNanos;
+  private long limitAfter(Admitted one, long nowNanos) {
+    long tookNanos = nowNanos - one.atNanos;
     long slowNanos = nowNanos - hurryUntilNanos < 0 ? HURRIED_SLOW_NANOS : SLOW_NANOS;
     return tookNanos <= slowNanos
         ? limitBytes + limitBytes / 5
-        : Math.ceilDiv(answered.heldBytes * slowNanos, tookNanos);
+        : Math.ceilDiv(one.heldBytes * slowNanos, tookNanos);
   }
 }

@@ -79,6 +79,19 @@ class WriteWindowTest {
   }
 
   @Test
+  void aWriteLeavesHoweverItEnds() {
+    Write failed = write();
+    Write cancelled = write();
+    assertTrue(window.admit(failed, nanos) && window.admit(cancelled, nanos));
+    failed.done().completeExceptionally(new IllegalStateException());
+    window.update(nanos);
+    assertEquals(List.of(cancelled), window.pastDeadline(Tuning.REQUEST_NANOS));
+    cancelled.done().cancel(false);
+    window.update(nanos);
+    assertTrue(window.isEmpty());
+  }
+
+  @Test
   void aLoneWriteFitsWhateverItsSize() {
     var tiny = new WriteWindow(() -> 2 << 20, 1, 0);
     Write first = write();
