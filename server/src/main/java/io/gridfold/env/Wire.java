@@ -1,7 +1,9 @@
 package io.gridfold.env;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
@@ -23,14 +25,17 @@ public final class Wire {
   public static byte[] encode(Object value) {
     var bytes =
         new ByteArrayBuilder(value instanceof Message message ? message.bulkBytes() + 512 : 512);
-    bytes.append(FORMAT_VERSION);
-    MAPPER.writeValue(bytes, value);
+    encode(value, bytes);
     return bytes.toByteArray();
   }
 
-  /** Appends to a buffer that the caller uses again. */
-  public static void encode(Object value, ByteArrayOutputStream bytes) {
-    bytes.write(FORMAT_VERSION);
+  /** Appends to a buffer in memory, which the caller may use again. */
+  public static void encode(Object value, OutputStream bytes) {
+    try {
+      bytes.write(FORMAT_VERSION);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     MAPPER.writeValue(bytes, value);
   }
 

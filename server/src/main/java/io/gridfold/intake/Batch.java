@@ -4,7 +4,6 @@ import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.ledger.TileSet;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,7 +26,7 @@ record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, in
     var parts = new ArrayList<Chunk.Part>();
     var tiles = new BitSet();
     writes.forEach((dataset, requests) -> {
-      Rows rows = join(requests);
+      Rows rows = Rows.join(requests.stream().map(Write::rows).toList());
       Tiling tiling = Objects.requireNonNull(tilings.get(dataset));
       for (int[] group : group(rows, tiling, tiles)) {
         parts.add(
@@ -79,19 +78,6 @@ record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, in
       taken[row] = true;
     }
     return true;
-  }
-
-  private static Rows join(List<Write> requests) {
-    if (requests.size() == 1) {
-      return requests.getFirst().rows();
-    }
-    var joined = new RowsBuilder(requests.stream().mapToInt(write -> write.rows().size()).sum());
-    for (Write write : requests) {
-      for (int row = 0; row < write.rows().size(); row++) {
-        joined.add(write.rows(), row);
-      }
-    }
-    return joined.build();
   }
 
   Append append(long id, int stream) {

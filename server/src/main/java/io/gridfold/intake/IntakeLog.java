@@ -66,10 +66,7 @@ public final class IntakeLog {
             },
             found -> {
               found.forEach(this::index);
-              nextFile =
-                  found.isEmpty()
-                      ? 0
-                      : LogFile.number(found.lastKey().substring(LogFile.FOLDER.length() + 1)) + 1;
+              nextFile = found.isEmpty() ? 0 : LogFile.number(found.lastKey()) + 1;
               done.run();
             });
   }
@@ -144,18 +141,9 @@ public final class IntakeLog {
 
   /** Deletes the files that hold no needed chunk. */
   void collect(Predicate<ChunkKey> needed) {
-    if (writing) {
-      // The file in hand may be about to get a needed chunk; only older ones are certain.
-      collect(
-          files.isEmpty() ? List.of() : List.copyOf(files.keySet()).subList(0, files.size() - 1),
-          needed);
-    } else {
-      collect(List.copyOf(files.keySet()), needed);
-    }
-  }
-
-  private void collect(List<String> paths, Predicate<ChunkKey> needed) {
-    for (String path : paths) {
+    var paths = List.copyOf(files.keySet());
+    // The file in hand may be about to get a needed chunk; only older ones are certain.
+    for (String path : writing && !paths.isEmpty() ? paths.subList(0, paths.size() - 1) : paths) {
       List<Place> held = Objects.requireNonNull(files.get(path));
       if (held.reversed().stream().noneMatch(place -> needed.test(place.key()))) {
         files.remove(path);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * method blocks on the disk.
  */
 public final class LogFile {
-  static final String FOLDER = "intake";
+  private static final String FOLDER = "intake";
 
   /**
    * "GFIN", then the version and its complement, so that damage is not taken for another version.
@@ -59,8 +59,8 @@ public final class LogFile {
     unwritten.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(MAGIC_AND_VERSION).array());
   }
 
-  static long number(String name) {
-    return Long.parseLong(name.substring(0, name.indexOf('.')));
+  static long number(String path) {
+    return Long.parseLong(path.substring(FOLDER.length() + 1, path.indexOf('.')));
   }
 
   /** The paths of a node's files, oldest first. */

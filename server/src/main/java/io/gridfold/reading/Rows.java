@@ -1,6 +1,7 @@
 package io.gridfold.reading;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * Readings in columns. The arrays may be longer than {@code size}, and nobody changes them.
@@ -18,6 +19,23 @@ public record Rows(
     byte[] sensorBytes) {
   public static final int MAX_SENSOR_BYTES = 64;
   public static final Rows NONE = new RowsBuilder(0).build();
+
+  /** The rows of all the parts, in order. A lone part is not copied. */
+  public static Rows join(List<Rows> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    var joined =
+        new RowsBuilder(
+            parts.stream().mapToInt(Rows::size).sum(),
+            parts.stream().mapToInt(part -> part.sensorOffsets[part.size]).sum());
+    for (Rows part : parts) {
+      for (int row = 0; row < part.size; row++) {
+        joined.add(part, row);
+      }
+    }
+    return joined.build();
+  }
 
   public int sensorLength(int row) {
     return sensorOffsets[row + 1] - sensorOffsets[row];

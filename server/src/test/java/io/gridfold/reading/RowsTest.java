@@ -1,0 +1,29 @@
+package io.gridfold.reading;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RowsTest {
+  private final Rows first = new RowsBuilder(8).add("car-1", 1, 2, 3, 4).build();
+
+  @Test
+  void joiningKeepsEveryRowInOrder() {
+    Rows second = new RowsBuilder(0).add("bus", 5, 6, 7, 8).add("Straße", 9, 10, 11, 12).build();
+    Rows all =
+        new RowsBuilder(3)
+            .add("car-1", 1, 2, 3, 4)
+            .add("bus", 5, 6, 7, 8)
+            .add("Straße", 9, 10, 11, 12)
+            .build();
+    assertArrayEquals(
+        RowsCodec.encode(all), RowsCodec.encode(Rows.join(List.of(first, Rows.NONE, second))));
+  }
+
+  @Test
+  void aLonePartIsNotCopied() {
+    assertSame(first, Rows.join(List.of(first)));
+  }
+}
