@@ -56,7 +56,9 @@ final class Retiler implements Policy {
     nextLookNanos.values().removeIf(at -> context.nowNanos() - at >= 0);
     looksAmiss.keySet().retainAll(traffic.datasets());
     for (int dataset : traffic.datasets()) {
-      if (draft.map.dataset(dataset) != null && !nextLookNanos.containsKey(dataset)) {
+      if (draft.map.dataset(dataset) != null
+          && traffic.isRated(dataset)
+          && !nextLookNanos.containsKey(dataset)) {
         boolean busy = look(draft, dataset);
         // While the load is still ramping up, each layer shows how much more there is to take.
         boolean ramping = draft.addedTiles() > 2 * draft.map.tiling(dataset).shapes().size();

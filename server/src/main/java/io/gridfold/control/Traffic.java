@@ -48,6 +48,11 @@ final class Traffic {
     return context.nowNanos() - startedAtNanos > 2 * windowNanos();
   }
 
+  /** Whether the dataset has been heard of for long enough that all nodes have had their say. */
+  boolean isRated(int dataset) {
+    return context.nowNanos() - heard(dataset).element().atNanos >= windowNanos() / 4;
+  }
+
   Set<Integer> datasets() {
     return byDataset.keySet();
   }
