@@ -15,12 +15,13 @@ record TileCounts(Context context, LastHeartbeats heartbeats) {
 
   /**
    * The sample counts a row each time that it is sent, so a backlog that is retried looks like a
-   * huge feed. More than a few tiles help only if those that there are really store that much.
+   * huge feed. More than a few tiles help only if those that there are really store that much. A
+   * lone tile is excused, unless nodes are small and each holder more is a cold process more.
    */
   int earned(List<Tile> tiles) {
     double stored =
         tiles.stream().mapToDouble(tile -> heartbeats.activity(tile).rowsPerSecond()).sum();
-    return tiles.size() == 1
+    return tiles.size() == 1 && !context.tuning().isSmall()
         ? Integer.MAX_VALUE
         : Math.max(Math.max(FEW_TILES, tiles.size()), wanted(2 * stored));
   }
