@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 final class Replicas implements Policy {
   private static final double ADD_READER_CORES = 0.35;
   private static final double KEEP_READER_CORES = 0.2;
+  private static final double MOVE_BELOW_FILL = 0.5;
   private static final double USUAL_ROWS_PER_SECOND = Tuning.standard(0).tileRowsPerSecond();
 
   private final Context context;
@@ -46,18 +47,23 @@ final class Replicas implements Policy {
   @Override
   public void plan(Draft draft) {
     var plan = new MovePlan(draft, Placement.withTiles(context, heartbeats));
+    // The buffer is not trimmed past a node that is copying a live tile. So moves that can wait
+    // pause while it fills, or one after another they would hold it until writes stop.
+    boolean roomy = context.bufferFill() < MOVE_BELOW_FILL;
     // Newest first: those are the ones that are written and read.
     for (Tile tile : List.copyOf(draft.map.tiles()).reversed()) {
       if (!tile.isPlanned()) {
-        tend(plan, tile);
+        tend(plan, tile, roomy);
       }
     }
-    for (Measure measure : List.of(Measure.HEAT, Measure.ROWS)) {
-      new Balancer(heartbeats, plan, measure).plan();
+    if (roomy) {
+      for (Measure measure : List.of(Measure.HEAT, Measure.ROWS)) {
+        new Balancer(heartbeats, plan, measure).plan();
+      }
     }
   }
 
-  private void tend(MovePlan plan, Tile tile) {
+  private void tend(MovePlan plan, Tile tile, boolean roomy) {
     if (!tile.incoming().isEmpty()) {
       admit(plan, tile);
       return;
@@ -76,7 +82,7 @@ final class Replicas implements Policy {
     }
     if (tile.replicas().size() > Math.min(wanted, Math.max(plan.copies, staying.size()))) {
       dropWorst(plan, tile);
-    } else if (staying.size() >= plan.copies) {
+    } else if (staying.size() >= plan.copies && roomy) {
       addReaders(plan, tile);
     }
   }

@@ -37,7 +37,7 @@ final class Trimmer implements Policy {
             .filter(tile -> context.cuts().lastTouch(tile.id()) > draft.trim)
             .toList();
     List<CutLog.Cut> retained = context.cuts().after(draft.trim);
-    double fill = fill(retained.size());
+    double fill = context.bufferFill();
     String disks = new FullDisks(context, heartbeats, draft).relieve(touched);
     draft.pressure =
         fill > 1
@@ -57,17 +57,6 @@ final class Trimmer implements Policy {
       trimmedAtNanos = context.nowNanos();
       trimsCounter.accept(1);
     }
-  }
-
-  /**
-   * The share of the buffer that is in use. Tiny writes take little of its disk, but each cut stays
-   * in every node's heap and in the ledger's snapshots.
-   */
-  private double fill(int retainedCuts) {
-    int mostCuts = Math.clamp(context.tuning().memoryBytes() / 4_096, 1_024, 100_000);
-    return Math.max(
-        (double) context.cuts().bufferBytes() / context.bufferLimitBytes(),
-        (double) retainedCuts / mostCuts);
   }
 
   /** Once the buffer is half full, it waits only for the replicas that safety needs. */

@@ -51,10 +51,14 @@ public record Context(
   }
 
   /**
-   * The limit for one copy of the buffer, whose three copies are spread over the streams' nodes.
+   * The share of the buffer that is in use, on the node that holds the most of it. Tiny writes take
+   * little of its disk, but each cut stays in every node's heap and in the ledger's snapshots.
    */
-  public long bufferLimitBytes() {
-    return tuning.bufferBytes() * Math.max(1, map().openStreams().count() / 3);
+  public double bufferFill() {
+    int mostCuts = Math.clamp(tuning.memoryBytes() / 4_096, 1_024, 100_000);
+    return Math.max(
+        (double) cuts().fullestShareBytes(map()) / tuning.bufferBytes(),
+        (double) cuts().after(view().trim()).size() / mostCuts);
   }
 
   /**

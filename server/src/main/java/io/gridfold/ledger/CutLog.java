@@ -1,8 +1,10 @@
 package io.gridfold.ledger;
 
+import io.gridfold.env.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,13 +26,13 @@ public final class CutLog {
   private final Map<Integer, Progress> progress = new TreeMap<>();
   private final Long2LongHashMap lastTouch = new Long2LongHashMap(-1);
   private final Long2LongHashMap trimmedTouch = new Long2LongHashMap(-1);
-  private long bufferBytes;
+  private final Long2LongHashMap streamBytes = new Long2LongHashMap(0);
 
   CutLog() {}
 
   CutLog(Image image) {
     cuts.addAll(image.cuts);
-    cuts.forEach(cut -> cut.chunks.forEach(chunk -> bufferBytes += chunk.bytes()));
+    cuts.forEach(cut -> cut.chunks.forEach(chunk -> count(chunk, 1)));
     image.streams.forEach(stream -> progress.put(stream.stream, stream));
     for (Touch touch : image.tiles) {
       lastTouch.put(touch.tile, touch.last);
@@ -63,7 +65,18 @@ public final class CutLog {
 
   /** The size of one copy of the buffer. */
   public long bufferBytes() {
-    return bufferBytes;
+    return streamBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The size of the largest share of the buffer that a node holds. */
+  long fullestShareBytes(ClusterMap map) {
+    var shares = new HashMap<NodeId, Long>();
+    for (StreamInfo stream : map.streams()) {
+      stream
+          .replicas()
+          .forEach(node -> shares.merge(node, streamBytes.get(stream.id()), Long::sum));
+    }
+    return shares.values().stream().max(Long::compare).orElse(0L);
   }
 
   /** Takes the chunks that come next in open streams, and ignores the rest. */
@@ -76,7 +89,7 @@ public final class CutLog {
         ChunkRef chunk = report.knowingTilesBelow(map.header().nextIds().tile());
         progress.put(stream.id(), new Progress(stream.id(), before.trimmed, before.length + 1));
         touch(lastTouch, chunk, number);
-        bufferBytes += chunk.bytes();
+        count(chunk, 1);
         accepted.add(chunk);
       }
     }
@@ -101,7 +114,7 @@ public final class CutLog {
         progress.put(
             stream, new Progress(stream, chunk.key().index() + 1, progress(stream).length));
         touch(trimmedTouch, chunk, cut.number);
-        bufferBytes -= chunk.bytes();
+        count(chunk, -1);
       }
     }
     trimmed.clear();
@@ -125,6 +138,13 @@ public final class CutLog {
             .map(tile -> new Touch(tile, lastTouch(tile), trimmedTouch(tile)))
             .toList();
     return new Image(List.copyOf(cuts), List.copyOf(progress.values()), tiles);
+  }
+
+  private void count(ChunkRef chunk, int sign) {
+    long bytes = streamBytes.remove(chunk.key().stream()) + (long) sign * chunk.bytes();
+    if (bytes != 0) {
+      streamBytes.put(chunk.key().stream(), bytes);
+    }
   }
 
   private static void touch(Long2LongHashMap touches, ChunkRef chunk, long cut) {

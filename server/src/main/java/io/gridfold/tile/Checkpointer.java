@@ -95,9 +95,7 @@ final class Checkpointer {
       return;
     }
     Tuning tuning = context.tuning();
-    boolean urgent =
-        context.cuts().bufferBytes() > context.bufferLimitBytes() / 5 * 2
-            || !context.map().header().pressure().isEmpty();
+    boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
     Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::nanos));
     // Tiles that are born together drift apart, because each falls due at an age of its own.
     long dueNanos =
