@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node, with every role. It reaches the world only through its {@link Env}. Any thread may call
@@ -27,6 +28,7 @@ public final class Node {
   private final Env env;
   private final Supplier<RunningNode> maker;
   private final NodeService service;
+  private @Nullable RunningNode running;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this(env, config, tuning, settings, Warmth.ALWAYS);
@@ -62,9 +64,21 @@ public final class Node {
   public void start() {
     env.loop()
         .execute(() -> {
-          RunningNode running = maker.get();
+          running = maker.get();
           running.start();
           service.open(running);
+        });
+  }
+
+  /** Runs the task once the cluster is large and this node shares its machine with others. */
+  public void whenPacked(Runnable task) {
+    env.loop()
+        .execute(() -> {
+          if (running != null && running.isPacked()) {
+            task.run();
+          } else {
+            env.loop().schedule(Tuning.SECONDS, () -> whenPacked(task));
+          }
         });
   }
 

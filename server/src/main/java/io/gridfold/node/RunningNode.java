@@ -114,6 +114,14 @@ final class RunningNode {
     return serving && roles.heart.hasCaughtUp() && context.freshness().isInTouch();
   }
 
+  boolean isPacked() {
+    return context.map().isLarge()
+        && context.map().nodes().stream()
+                .filter(node -> node.machine().equals(config.machine()))
+                .count()
+            > 1;
+  }
+
   private void onGroup(@Nullable NodeId leader, List<NodeId> voters) {
     sequencer.onGroup(leader, voters);
   }

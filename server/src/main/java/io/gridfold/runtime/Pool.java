@@ -27,7 +27,13 @@ final class Pool implements Executor {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Nice.threads(nice, named));
+            work ->
+                named.newThread(() -> {
+                  if (nice > 0) {
+                    Nice.set(nice);
+                  }
+                  work.run();
+                }));
     threads.prestartAllCoreThreads();
     queued = meters.gauge("gridfold_" + name + "_tasks_queued", "Tasks that wait for a thread");
   }

@@ -32,7 +32,7 @@ final class NodeProcess {
    * On a machine of many small nodes, those that only turn requests away must yield to the few that
    * store and search.
    */
-  private static final int SMALL_HTTP_NICE = 6;
+  private static final int PACKED_HTTP_NICE = 6;
 
   /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
   private static final long UNSHARED_BYTES = 96 << 20;
@@ -57,7 +57,7 @@ final class NodeProcess {
 
   private void run() throws IOException, InterruptedException {
     var thresholds = Thresholds.of(heapBytes - UNSHARED_BYTES, options.thresholds);
-    HttpSettings httpSettings = httpSettings(thresholds.tuning().isSmall());
+    HttpSettings httpSettings = httpSettings();
     PeerSettings peerSettings = peerSettings();
     try (var lock = new FolderLock(options.dir)) {
       lock.claim("node " + options.name + " of cluster " + options.cluster);
@@ -69,6 +69,10 @@ final class NodeProcess {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
       announce();
       node.start();
+      if (thresholds.tuning().isSmall()) {
+        node.whenPacked(() ->
+            httpSettings.loops().forEach(loop -> loop.execute(() -> Nice.set(PACKED_HTTP_NICE))));
+      }
       // Small nodes come many to a machine, so only those that are given a tile warm up.
       if (heapBytes >= WARM_UP_HEAP_BYTES) {
         http.warmUp(warmUp.started());
@@ -90,7 +94,7 @@ final class NodeProcess {
         security == null ? null : security.peerTls());
   }
 
-  private HttpSettings httpSettings(boolean small) throws IOException {
+  private HttpSettings httpSettings() throws IOException {
     if (security != null) {
       meters
           .gauge("gridfold_certificate_expiry_seconds", "When this node's certificate ends")
@@ -101,7 +105,7 @@ final class NodeProcess {
         options.port,
         new MultiThreadIoEventLoopGroup(
             Math.max(1, config.cores() / 2),
-            Nice.threads(small ? SMALL_HTTP_NICE : 0, new DefaultThreadFactory("http", true)),
+            new DefaultThreadFactory("http", true),
             EpollIoHandler.newFactory()),
         EpollServerSocketChannel.class,
         security == null ? null : security.httpTls(),
