@@ -49,8 +49,12 @@ public final class Batch {
     return attempts.getLast();
   }
 
+  public String name() {
+    return dataset + " batch " + id;
+  }
+
   @Override
   public String toString() {
-    return dataset + " batch " + id + " " + attempts;
+    return name() + " " + attempts;
   }
 }

@@ -58,7 +58,7 @@ public final class Client {
     if (node.service().isEmpty()) {
       attempt.refuse();
     }
-    request("write", batch, node, outcome)
+    request("write", batch.name(), node, outcome)
         .send(
             service -> service.write(batch.dataset().name(), batch.rows()),
             cut -> cut,

@@ -55,7 +55,7 @@ public final class Cluster {
             founds ? founders : List.of(),
             founds ? List.of() : seeds.stream().map(seed -> new NodeId(seed + ":7000")).toList(),
             List.of());
-    var member = new Member(host, config, settings);
+    var member = new Member(world, host, config, settings);
     members.add(member);
     host.disk().onSync(bytes -> copies.seeSynced(machine, bytes));
     host.onStop(() -> startSoon(member));

@@ -4,17 +4,22 @@ import io.gridfold.api.Service;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.world.Host;
+import io.gridfold.sim.world.World;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One node of the cluster, across its restarts. The world owns it. */
 public final class Member {
+  private final World world;
   private final Host host;
   private final NodeConfig config;
   private final Settings settings;
   private @Nullable Service service;
+  private long warmUpNanos;
+  private long warmingSinceNanos;
 
-  Member(Host host, NodeConfig config, Settings settings) {
+  Member(World world, Host host, NodeConfig config, Settings settings) {
+    this.world = world;
     this.host = host;
     this.config = config;
     this.settings = settings;
@@ -41,10 +46,21 @@ public final class Member {
     return !host.isPaused() && service().map(Service::isReady).orElse(false);
   }
 
+  /** Each process is cold for so long after it is first asked whether it is warm. */
+  public void setWarmUp(long nanos) {
+    warmUpNanos = nanos;
+  }
+
+  private boolean isWarm() {
+    warmingSinceNanos = Math.min(warmingSinceNanos, world.nowNanos());
+    return world.nowNanos() - warmingSinceNanos >= warmUpNanos;
+  }
+
   void start() {
     service = null;
+    warmingSinceNanos = Long.MAX_VALUE;
     host.start(env -> {
-      var node = new Node(env, config, settings.tuning(), settings.store());
+      var node = new Node(env, config, settings.tuning(), settings.store(), this::isWarm);
       node.start();
       service = node.service();
     });

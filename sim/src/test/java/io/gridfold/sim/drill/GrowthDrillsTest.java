@@ -44,6 +44,13 @@ class GrowthDrillsTest {
     assertTrue(divided > 0);
   }
 
+  /** The drill itself bounds the lag, and waits for the hand-over and the recovery. */
+  @Test
+  void aTileThatCannotKeepUpHoldsWritesBackAndIsHandedOver() {
+    Report report = SlowTileDrill.run(new World(1), 20);
+    assertTrue(report.get("replicas of the first tile behind relays") >= 2, report::toString);
+  }
+
   @Test
   void fullWritersAreAskedForRoomAndSentNoRows() {
     Report report = CrowdDrills.fullWriters(new World(1));
