@@ -40,7 +40,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     sortOptions = false,
     abbreviateSynopsis = true,
-    description = "Measures a cluster under the Kestrel workload, and checks its answers.")
+    description = "Measure a cluster under the Kestrel workload, and check its answers.")
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private WorkloadOptions workload = new WorkloadOptions();

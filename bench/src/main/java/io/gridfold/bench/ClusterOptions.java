@@ -40,7 +40,7 @@ public final class ClusterOptions {
       description = "The load generator's cores, as in 12-19.")
   public @Nullable String loadCores;
 
-  @Option(names = "--memory", paramLabel = "SIZE", description = "Each node's heap, as in 3g.")
+  @Option(names = "--memory", paramLabel = "SIZE", description = "Each node's memory, as in 4g.")
   private @Nullable String memory;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")

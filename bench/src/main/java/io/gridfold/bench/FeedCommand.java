@@ -26,8 +26,7 @@ import picocli.CommandLine.Spec;
     name = "feed",
     sortOptions = false,
     abbreviateSynopsis = true,
-    description =
-        "Sends a live feed of simulated cars, to http://127.0.0.1:8400 unless told --url.")
+    description = "Send a live feed of simulated cars, to http://127.0.0.1:8400 unless told --url.")
 public final class FeedCommand implements Callable<Integer> {
   private static final URI LOCAL = URI.create("http://127.0.0.1:8400");
   private static final Duration TIMEOUT = Duration.ofSeconds(6);

@@ -38,7 +38,8 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     temporary = folder == null;
     dir = folder == null ? Files.createTempDirectory("gridfold-bench") : folder;
-    if (Files.exists(dir.resolve("nodes.json"))) {
+    // A cluster that was stopped leaves no nodes.json, and a drill would empty its nodes' folders.
+    if (Files.exists(dir.resolve("cluster.json"))) {
       throw new IOException(dir + " holds a cluster already; a benchmark needs a new folder");
     }
     Files.createDirectories(dir);
