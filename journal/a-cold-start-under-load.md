@@ -52,12 +52,44 @@ Relayed slices and prefixes by district were again not built. Under this overloa
 messages a second, and about 1,300 of those answered asks for room and probes. A holder took 160 slices a
 second.
 
-## Left open
+## Bounding the backlog
 
-The leader should have held chunks back from that first tile. By reading, it does not because it believes a
-heartbeat for 300 ms, those of swamped nodes come later through the relays, and every gap lets out all that
-was held. The pacing of cuts that small clusters have would close the gaps. It was not tried.
+By reading, the leader failed to hold chunks back because it believed a heartbeat for only 300 ms, and those
+of swamped nodes come later. That was true. The simulator's `slow_tile` drill shows it: the first tile lags
+by 45 s and is never handed over, and by 4 to 9 s once a node is believed until it says otherwise.
 
-A small node skips the store's warm-up, so each new layer lands on JVMs that have never searched. At 306
-nodes a later redraw coincided with 1,124 missed queries. A warm-up when a node gets its first planned tile
-should cure that; placing new layers on the old holders would too, but history would then not spread.
+**The wrong guess was that this would be enough.** With only that (and looking less often at old requests,
+which had been half of a cold main loop's time), 100 processes on eight cores still stored almost nothing in
+three minutes. In that run nothing at all was cut for 110 s, until the leader changed; why is not known, and
+no later run did it.
+
+## The retry storm
+
+The load tool retries each refused write within 250 ms, whatever `Retry-After` says, so refusals grow with
+the backlog. Cold code refuses a write in 1 to 2 ms. The kernel shares a machine fairly between threads, so
+150 nodes that only refused left a quarter of a core to each of the few that stored. The tool was left as it is,
+since real clients do this too.
+
+These are 162 nodes on nine four-core machines at 0.5 x, one run each. 200,000 rows a second are needed.
+
+| change | first tiles | what was seen |
+| --- | --- | --- |
+| the backlog is bounded | 2 | 33 MB stored in 100 s, 20,000 refusals a second, nine changes of leader |
+| windows shrink to 64 pages for the whole cluster; refusals are up to 1 s late; elections wait 900 ms | 8 | one leader; level after 150 s. Cold searches took 4-25 ms, looked hot, and drew readers onto more cold nodes |
+| every node warms up when it gets a tile | 6 | worse: once queries began, they starved folding, and writes stood still for 90 s |
+| the same, with 12 tiles at once | 12 | worse again: 36 warm-ups of 10 s of CPU each, and some tile was always 120 ms behind |
+| only later newcomers warm up; a small node is behind at 1 s; no 12 at once | 5 | writes stood still for 50 s, until the run was ended |
+| the same with 12 at once | 12 | 150,000 rows a second after 80 s |
+| and the HTTP threads at nice 6 | 12 | level after 70 s |
+
+The last three ran at the same time, on different machines. More tiles help because they are more threads, and
+so a larger share of the machines.
+
+- **The lower priority first applied to every small node.** Three of them on two cores then sent refusals
+  seconds late, and `chaos` failed in two runs of four. It now applies only on the shared machines of a large cluster.
+- **The first layer's size was luck.** It was drawn from the first heartbeat that came, so one feed got 2 tiles
+  or 42. A feed is now rated for a second first.
+- **Not tried:** compiling all but the store with C1 alone. The compilers are 40% of a cold gateway's CPU, but a
+  node with a core of its own would be slower for life.
+
+What is left is the compilers' work, which no ordering removes. [Scaling](../docs/scaling.md) has the figures.

@@ -113,7 +113,10 @@ final class Retiler implements Policy {
     // A sample is noisy, so only gross unevenness is believed at once.
     boolean gross =
         heaviest > 2 * UNEVEN * LayerDrawing.weight(points) / count || layer.size() == 1;
-    uneven &= (gross && span.untilMillis() == Box.FOREVER) || looks > PATIENT_LOOKS / 8;
+    // Where a new layer would land on cold nodes, a backlog that is being caught up is waited out.
+    int patience =
+        context.tuning().isSmall() && draft.map.isLarge() ? 2 * PATIENT_LOOKS : PATIENT_LOOKS / 8;
+    uneven &= (gross && span.untilMillis() == Box.FOREVER) || looks > patience;
     if (!uneven && !large && !fine) {
       return false;
     }
