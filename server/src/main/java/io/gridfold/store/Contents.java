@@ -11,6 +11,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,10 @@ final class Contents {
     this.node = node;
     this.cut = cut;
     StoreSettings settings = node.settings;
-    batchRows = Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16);
+    // A power of two fills a tail's index. Any more doubles it, on a small heap to a whole region.
+    batchRows =
+        Integer.highestOneBit(
+            Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16));
     segments.forEach(segment -> node.partials.enroll(segment.run()));
     version = new Version(node.partials, segments, List.of(), List.of(), null);
   }
@@ -84,7 +88,7 @@ final class Contents {
     Before before = beginAdd(newCut, offered.stream().mapToInt(Rows::size).sum());
     try {
       // Whatever can meet damage comes first, so that an add is whole or not at all.
-      List<Arrivals> batches = batches(offered);
+      var batches = new ArrayDeque<>(batches(offered));
       List<Part> parts = before.version.settledParts().reversed();
       int inMemory = parts.size() - before.version.segments().size();
       for (Arrivals batch : batches) {
@@ -95,8 +99,9 @@ final class Contents {
         });
       }
       var closed = new ArrayList<Tail>();
-      for (Arrivals batch : batches) {
-        append(batch, closed);
+      // Each batch is let go once it is copied, or a large add would hold its rows three times.
+      while (!batches.isEmpty()) {
+        append(batches.removeFirst(), closed);
       }
       Tail tail = open == null || open.size() == 0 ? null : open.tail();
       synchronized (this) {

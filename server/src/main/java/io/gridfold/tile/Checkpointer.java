@@ -21,6 +21,7 @@ import java.util.function.LongConsumer;
  */
 final class Checkpointer {
   private static final int AT_ONCE = 3;
+  private static final int SLICE_BYTES_A_ROW = 25;
   private static final long SCRUB_BYTES_PER_TICK = 1 << 20;
 
   private final Context context;
@@ -44,8 +45,23 @@ final class Checkpointer {
         context.gauge("gridfold_unsealed_bytes", "Memory held by rows that are not yet in files.");
   }
 
+  /**
+   * Whether more rows may be added. Tails are kept few, since they are the dearest form, and each
+   * kept version and scan holds those of its moment even after they are folded.
+   */
   boolean hasRoom() {
-    return memoryBytes < context.tuning().memoryBytes() * 3 / 10;
+    return memoryBytes < context.tuning().memoryBytes() * 3 / 10 && !hasTooManyTails();
+  }
+
+  private boolean hasTooManyTails() {
+    return unfoldedRows >= context.tuning().memoryBytes() / 1_024
+        && !tiles.strain().isFoldingPaused();
+  }
+
+  /** Counts slices that are about to be added, until the next tick measures them. */
+  void onAdding(long sliceBytes) {
+    memoryBytes += 2 * sliceBytes;
+    unfoldedRows += sliceBytes / SLICE_BYTES_A_ROW;
   }
 
   /** Whether folding or sealing has fallen well behind the rows that arrive. */
@@ -60,6 +76,10 @@ final class Checkpointer {
       follower(held.get(Math.floorMod(scrubTurn++, held.size()))).store.scrub(SCRUB_BYTES_PER_TICK);
     }
     choose(stores.isBuildingMuch());
+    if (hasTooManyTails()) {
+      // Open tails would otherwise wait for the very rows that they keep out.
+      held.forEach(replica -> follower(replica).store.foldTail());
+    }
   }
 
   boolean hurry(Replica replica) {
@@ -80,6 +100,9 @@ final class Checkpointer {
     memoryBytes = 0;
     unfoldedRows = 0;
     for (Replica replica : tiles.all()) {
+      if (replica.follower instanceof Follower adding) {
+        onAdding(adding.addingBytes());
+      }
       if (replica.follower instanceof Follower follower && follower.dirtyNanos() > 0) {
         TileStore.Size size = follower.store.size();
         long bytes = size.memoryBytes();

@@ -31,7 +31,12 @@ final class Follower {
    *
    * @param hasRoom false while unsealed rows take too much memory
    */
-  record Host(BooleanSupplier hasRoom, Bundler bundler, Runnable progress, LongConsumer lagTimer) {
+  record Host(
+      BooleanSupplier hasRoom,
+      LongConsumer adding,
+      Bundler bundler,
+      Runnable progress,
+      LongConsumer lagTimer) {
     void onApplied() {
       progress.run();
     }
@@ -53,6 +58,7 @@ final class Follower {
   private Backlog.@Nullable Step applying;
   private @Nullable Runnable onStopped;
   private boolean caughtUp;
+  private long addingBytes;
   private long lastTouch;
   private long durableCut;
   private long cleanThrough;
@@ -131,6 +137,11 @@ final class Follower {
     return Math.max(behindNanos(), mergeLag.nanos(context.nowNanos()));
   }
 
+  /** The size of the slices that are being added, which the store does not count yet. */
+  long addingBytes() {
+    return addingBytes;
+  }
+
   long durableCut() {
     return durableCut;
   }
@@ -180,9 +191,11 @@ final class Follower {
     List<Backlog.Step> steps = backlog.takeWhole(context.tuning().pageBytes() / 4);
     if (!steps.isEmpty()) {
       applying = steps.getFirst();
+      addingBytes = steps.stream().mapToLong(Backlog.Step::bytes).sum();
+      host.adding().accept(addingBytes);
       host.bundler()
           .offload(
-              steps.stream().mapToLong(Backlog.Step::bytes).sum(),
+              addingBytes,
               () -> {
                 Result result = write(steps);
                 return () -> onWritten(result);
@@ -221,6 +234,7 @@ final class Follower {
 
   private void onWritten(Result result) {
     applying = null;
+    addingBytes = 0;
     if (onStopped != null) {
       stop(onStopped);
       return;

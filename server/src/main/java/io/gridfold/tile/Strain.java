@@ -43,6 +43,10 @@ public final class Strain {
     return strained && !foldingPaused;
   }
 
+  boolean isFoldingPaused() {
+    return foldingPaused;
+  }
+
   /** For drills: new rows stay in the tails for a while. */
   public void pauseFolding(long nanos) {
     setFoldingPaused(true);

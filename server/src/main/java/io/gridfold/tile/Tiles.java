@@ -59,7 +59,11 @@ public final class Tiles {
         context.timer("gridfold_merge_lag_seconds", "Time from a cut until its rows are in cells.");
     host =
         new Follower.Host(
-            checkpointer::hasRoom, new Bundler(context.env()), this::onApplied, lagTimer);
+            checkpointer::hasRoom,
+            checkpointer::onAdding,
+            new Bundler(context.env()),
+            this::onApplied,
+            lagTimer);
   }
 
   public SliceInbox inbox() {
