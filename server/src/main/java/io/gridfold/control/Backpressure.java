@@ -34,7 +34,7 @@ record Backpressure(Context context, LastHeartbeats heartbeats) {
    * given less to do instead.
    */
   boolean isPressed() {
-    return context.map().nodes().size() <= 2 * Placement.COPIES
+    return !Placement.hasSpareNodes(context.map())
         && heartbeats.inTrouble().stream().anyMatch(this::isPressed);
   }
 

@@ -53,7 +53,7 @@ final class Placement {
     ClusterMap map = context.map();
 
     map.openStreams().forEach(this::addStream);
-    if (map.nodes().size() > 2 * COPIES) {
+    if (hasSpareNodes(map)) {
       // Machines differ, so one that cannot keep up counts as more loaded than its tiles explain.
       for (NodeInfo node : map.nodes()) {
         loadOf(node.id()).heat += heartbeats.handicaps.of(node.id()) / 2;
@@ -74,6 +74,11 @@ final class Placement {
           .forEach(node -> placement.addTile(node, placement.heat(tile), placement.rows(tile)));
     }
     return placement;
+  }
+
+  /** Whether a node that is slow, or busy with the ledger, can be given less than the others. */
+  static boolean hasSpareNodes(ClusterMap map) {
+    return map.nodes().size() > 2 * COPIES;
   }
 
   /** How many replicas a set has: three, unless the cluster is smaller. */
