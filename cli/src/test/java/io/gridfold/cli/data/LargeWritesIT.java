@@ -1,20 +1,32 @@
 package io.gridfold.cli.data;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LargeWritesIT {
-  private static final int ROWS = 300_000;
+  private static final int ROWS = 330_000;
   private static final int ROUNDS = 5;
 
   @Test
   void smallNodesOutliveTheLargestWritesThroughAllOfThemAtOnce(@TempDir Path dir) throws Exception {
+    var random = new Random(1);
+    var fleet = new StringBuilder(Samples.HEADER);
+    for (int car = 0; car < ROWS; car++) {
+      fleet.append(
+          "c%07d,@%03d,52.%05d,13.%05d,2\n"
+              .formatted(car, car % 1000, random.nextInt(100_000), random.nextInt(100_000)));
+    }
+    String rows = fleet.toString();
+    long startSeconds = System.currentTimeMillis() / 1000;
     try (var cluster = TestCluster.start(dir, 3);
         var clients = Executors.newFixedThreadPool(3)) {
       var sending = new ArrayList<Future<?>>();
@@ -22,8 +34,8 @@ class LargeWritesIT {
         int node = i;
         sending.add(
             clients.submit(() -> {
-              for (int from = node * ROWS; from < 3 * ROUNDS * ROWS; from += 3 * ROWS) {
-                cluster.write(node, "speed", Samples.csv(from, from + ROWS));
+              for (int second = node; second < 3 * ROUNDS; second += 3) {
+                cluster.write(node, "speed", rows.replace("@", "" + (startSeconds + second)));
               }
               return true;
             }));
@@ -36,7 +48,7 @@ class LargeWritesIT {
         Gridfold.await(
             "an answer",
             () -> cluster.get(node, "/v1/datasets/speed/aggregate").statusCode() == 200);
-        Samples.assertHolds(3L * ROUNDS * ROWS, cluster, node, "speed");
+        assertEquals(3L * ROUNDS * ROWS, cluster.totals(node, "speed").get("count").asLong());
       }
     }
   }
