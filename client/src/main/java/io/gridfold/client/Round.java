@@ -143,6 +143,9 @@ final class Round {
             : cause instanceof SSLException
                 ? "TLS failed, so check the CA file and the host name (" + cause.getMessage() + ")"
                 : cause.getMessage();
+    if ("http".equals(node.getScheme()) && String.valueOf(why).endsWith("received no bytes")) {
+      why = "it hung up without a reply; if it uses TLS, give https://";
+    }
     var unreachable = new GridfoldException(0, "cannot reach " + node + ": " + why, cause);
     passOver(node);
     if (hedge == null && !unsent) {

@@ -6,7 +6,6 @@ import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -120,17 +119,8 @@ record BodyParser(
     if (batches.size() == 1) {
       return batches.getFirst();
     }
-    var all =
-        new RowsBuilder(
-            batches.stream().mapToInt(batch -> batch.rows().size()).sum(),
-            batches.stream().mapToInt(BodyParser::sensorBytes).sum());
-    for (Parsed batch : batches) {
-      for (int row = 0; row < batch.rows().size(); row++) {
-        all.add(batch.rows(), row);
-      }
-    }
     return new Parsed(
-        all.build(),
+        Rows.join(batches.stream().map(Parsed::rows).toList()),
         batches.stream().mapToLong(Parsed::rejected).sum(),
         batches.stream().flatMap(batch -> batch.errors().stream()).toList());
   }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The streams that watch one question, with one query for each tick. Its event loop owns it. */
-@SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from closing a channel.
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from sending an event.
 final class Watch {
   /** What equal watches have in common. */
   record Key(EventLoop loop, String dataset, Area area, Sliding sliding) {
@@ -88,7 +88,7 @@ final class Watch {
         stream.stream(event, () -> {});
       } else if (stream.channel.isOpen()) {
         meters.slowClients.accept(1);
-        stream.channel.close();
+        ClientPipeline.drop(stream.channel);
       }
     }
   }

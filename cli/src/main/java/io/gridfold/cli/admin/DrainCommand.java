@@ -42,7 +42,7 @@ public final class DrainCommand implements Callable<Integer> {
       String progress;
       try {
         ClusterStatus status = StatusText.read(client.status());
-        // A node that is empty and has stopped is no longer listed.
+        // A node that is empty and has long been stopped is no longer listed.
         var left =
             status.nodes().stream()
                 .filter(node -> node.name().equals(name) && !node.health().equals("drained"))
