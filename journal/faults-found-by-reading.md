@@ -86,3 +86,48 @@ Left:
   about 70 bytes for each of `segment-rows`. They are softly held, so they cost collections, not the node.
 - A plan is dropped only when its nodes are down. If two replicas of one planned tile have no byte
   left, by the code it waits for room and refuses writes meanwhile. This was not staged.
+
+## The third reading, with the sources open
+
+| library | what was opened |
+| --- | --- |
+| MicroRaft 0.9, sources jar | `RaftNodeImpl`, `RaftLog` and its ring, the leader's and followers' state, the handlers of appends, their success replies, snapshots and votes, and the tasks for flushes, heartbeats, elections and transfers |
+| Netty 4.2.21, sources jars | `HttpObjectDecoder`, `HttpObjectEncoder`, `SingleThreadIoEventLoop`, and parts of `AbstractChannel` and `ChannelOutboundBuffer` |
+| Netty, the rest | `CleanerJava24Linker` from the public repository, at another commit. No sources of 4.2.21 could be had for the common, buffer, handler, codec-base and epoll modules, so the allocator and TLS were judged by running them |
+| Kafka clients 4.4.0, sources jar | polls, commits and closing in `ClassicKafkaConsumer` and `ConsumerCoordinator`; parts of `FetchCollector`, `NetworkClient`, `NetworkReceive` and `SslTransportLayer` |
+| JDK 25, `src.zip` | `FileChannelImpl.map`, `ImplicitSession`, and the temporary buffers in `sun.nio.ch.Util` |
+
+Gridfold does not use Vert.x. Syncs and renames were read against what Linux is known to promise, not
+against the kernel's sources. The same goes for the JDK's HTTP client.
+
+| fault | evidence | now | test |
+| --- | --- | --- | --- |
+| Netty has one limit on direct memory for the whole process, and a stalled client holds a buffer of 64 KiB. The limit on connections allowed for 24 KiB of heap. Netty's error is not the JVM's, so the front end logged it only for debugging. | 2,000 clients that did not read, or that stopped within a head: a 512 MiB node lost its peers and reset other clients' writes. | Waiting buffers get a third of it, and the longest waiting are closed. With 2,500 such clients no other write failed. With TLS, Netty then held 24 of 51 MiB. | `SlowClientsTest`, `StalledClientsIT` |
+| On JDK 25 Netty calls `malloc` itself, so the JVM's buffer metrics do not show that memory. | 50 MiB taken, 1 byte reported | `gridfold_memory_socket_buffer_bytes` | `StalledClientsIT` |
+| G1 gives an array of half a region a whole one, and scans pinned tails that nothing counted. | 512 MiB nodes died under legal writes | See [http-memory.md](http-memory.md). | `LargeWritesIT` |
+| Kafka ignores a key that it does not know. A byte-order mark or a typing error in `security.protocol` meant plain text. | With the error, a whole topic was read unencrypted, in silence. | The mark is dropped, unknown keys are named, and TLS keys without a protocol are refused. | `KafkaTlsIT` |
+| Kafka puts the cause of a bad key store several levels deep, and takes a listener of another protocol for a silent one. | A wrong password gave only "Failed to create new NetworkClient". | The message has every cause, and a time-out names the protocol. | `KafkaTlsIT` |
+| A poll can move past a transaction's marker with no record, and that was never committed. The group seemed to lag for ever. | by reading | It is committed. | `KafkaTlsIT` |
+| Kafka skips records that it deleted unread, and says so at a level that was hidden. | by reading | That message is shown. | `KafkaTlsIT` |
+
+With right settings, TLS worked the first time: PEM, JKS and PKCS #12 stores, client certificates,
+PLAIN and SCRAM, all four codecs and both group protocols. Two ingests read 6 million readings over
+mutual TLS while the broker, one of them and a node were killed. The count and the sum were exact.
+
+What held:
+
+- MicroRaft takes a new leader's log as flushed, and a follower confirms entries that it already has
+  without a flush. Both are safe only because storing a term syncs the whole log here.
+- A received snapshot is flushed before it is confirmed.
+- Netty forgets a channel's cached executors when it is registered again, which `Preamble` needs.
+- Every rename in the server follows a sync of the file, and is followed by one of the folder.
+- `Prefetch` forgets its addresses when a search fails, so it never reads an unmapped one later.
+- The JDK's temporary buffers for files do not count against the limit on direct memory.
+
+Left:
+
+- MicroRaft runs its pre-vote and election tasks from within others, through the method that only logs
+  exceptions. One of its own there would not stop the node. Those of Gridfold's callbacks do.
+- The loop over all past entries at a member's first snapshot is still there.
+- Peers' unsent buffers are bounded for each connection, at about 384 KiB, but not in all. Some 90 to 130
+  stuck peers would use up a small node's direct memory, and a failed send stops the node. This was not staged.

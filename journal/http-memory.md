@@ -34,3 +34,32 @@ since each needed most of the budget; 4b1427d turns more of them away at their h
 
 On three 1 GiB nodes a full 32 MiB body took 0.5 s. Three at once, one to each node just after the
 start on a crowded machine, got 503 in 8 tries of 9, and no node failed. The cause was not found.
+
+## The whole 32 MiB on a small node, looked at again
+
+It cannot be done by a change at the gateway. The shortest legal line has 8 bytes, so a body can hold
+4.2 million rows, which are 116 MiB as columns before any copy. Splitting a request would end its
+atomicity. Each replica also holds about 137 bytes a row while it adds one cut, by its arrays' sizes.
+So the limit stays, the 413 now gives the exact number of rows, and it comes as soon as the parser
+passes it.
+
+Trying that limit showed that it was not safe either. Three 512 MiB nodes on five shared cores got
+writes through all three at once, each client sending again after a 429 or 503, for 15 to 20 s.
+
+| change | rows in a request | runs that lost a node | most live after a full collection, of 274 MiB |
+| --- | --- | --- | --- |
+| none | 80,000 to 332,000 | 5 of 6 | |
+| add at most a twentieth of the heap a second | 160,000 to 332,000 | 3 of 3 | |
+| that, and batches of a power of two | 110,000 to 332,000 | 2 of 7 | 257 in those that lived |
+| such batches, and adds counted at once, with no pace | 160,000 to 332,000 | 3 of 3 | |
+| such batches, adds counted at once, and no add while many rows are in tails (87c5671) | 80,000 to 332,000 | 0 of 6 | 229 |
+
+The first guess was that the last second's versions held the memory, hence the pace. Heap dumps put
+those at 5 to 20 MiB. A hand-over's scans pinned 45 to 80 MiB of tails that had long been folded, and
+each tail's index, a few bytes over 512 KiB, took a whole region of 1 MiB. Keeping few rows in tails
+bounds what anything can pin. `LargeWritesIT` loses all three nodes without the fix.
+
+The margin is thin, and such a flood causes up to 34 full collections on a node. Three 1 GiB nodes
+under full bodies lived, with 600 of 684 MiB live, and answered 503 to 14 of 21 tries. One body of 4.2
+million rows took 1.1 to 1.4 s on 4 GiB nodes, and the query just after it got a 503. A large gateway
+in front of small replicas was not tried, and nothing bounds it.
