@@ -110,10 +110,13 @@ public final class FeedCommand implements Callable<Integer> {
       traffic.closeTally(tally);
       long retries = tally.count(Tally.RETRIES);
       if (!quiet || retries > 0) {
+        Tally.Spread acks = tally.spread(Tally.ACKS);
         out.printf(
-            "%s readings/s, acknowledged in %s ms at p99%s%n",
+            "%s readings/s%s%s%n",
             Lines.number(tally.count(Tally.ROWS) / Clock.secondsSince(startNanos)),
-            Lines.number(tally.spread(Tally.ACKS).p99Ms()),
+            acks.count() == 0
+                ? ""
+                : ", acknowledged in " + Lines.number(acks.p99Ms()) + " ms at p99",
             retries == 0
                 ? ""
                 : "; " + retries + " retries, the last after " + traffic.lastFailure());

@@ -128,7 +128,7 @@ public final class Traffic {
 
   void failed(int node, Reply.Failed failure) {
     balancer.failed(node, failure);
-    lastFailure = "node %d: %s".formatted(node, failure.cause());
+    lastFailure = "node %d: %s".formatted(node, failure.cause().strip());
     trouble();
   }
 
