@@ -52,3 +52,58 @@ dead code. Comments that had fallen behind were mended. Left:
 - `consensus.Patience` and `peer.Patience` are different rules under one name. A *piece* is a leaf of a
   timeline, a part of a hot tile and a slice of a reply.
 - Whether a run is for a file is said twice, to `Workspace` and to `NodeStores.merge`.
+
+## The third review, for 0.3.0
+
+It read all of `control`, `consensus`, `node`, `http`, `intake`, `merge`, `peer`, `query`, `cli` and
+`bench`, and of `sim`, `chaos`, `tile` and `runtime` the files that had changed since afa2506. Of `ledger`
+it read only `Freshness` and `EntryFeed`, and it left out `cell`, `store`, `input` and `client`. Both ways
+still go in one direction. Of 160 pairs of places with six lines alike, four were alike to the letter;
+those that were opened are field lists and constructors. Names that occur only once are command-line
+options, public client calls or accessors for tests.
+
+`gridfold sim --seeds 1..300` printed the same table before and after the first five rows.
+
+| found | now |
+| --- | --- |
+| `Peers` judged silence, and also matched replies to calls | `Calls` |
+| `EntryFeed` followed a parent, and also served its own followers | `Subscribers` |
+| Two rules were named `Patience` | the peers' is `ProbePatience` |
+| `WriteWindow` walked every admitted write for each acknowledged batch | it visits only the answered ones. The gain was not timed |
+| `Wire` wrote the version byte twice, `Meters.NONE` spelled out three methods, and `Batch` had its own way to join rows | one `encode` calls the other; default methods; `Rows.join` |
+| `BodyParser` joined rows too | `Rows.join` |
+| `Retiler` also judged sheets | `SheetJudge` |
+| Two classes each said that six nodes are few, and had to agree | `Placement.hasSpareNodes` |
+
+Left:
+
+- *Cold* has two rules: `tile.Warmth`, and `Aggregator`'s first 10,000 reads. In a large cluster the second
+  hides a tile's query time from the leader even on a warm node, for 17 minutes at ten reads a second.
+- *Small* has three limits: `Tuning.isSmall`, the heap that `NodeProcess` warms up at the start, and the
+  launcher's compiler settings. They fall at about 930, 1,450 and 1,024 MiB of `--memory`.
+- `Placement.spread` packs machines and zones into decimal digits, which `MovePlan` takes apart.
+  `FullDisks` repeats `Placement.isFull`, and `Group.majority` repeats `Seats.majority`.
+- `node.Registrar` registers a start and also keeps the identity file. They share one pacer, so a split
+  would change every seed.
+- The backup endpoint and `recover` each turn a catalog into a backup's. `Thresholds` and the simulator's
+  `Settings` each rebuild a record by reflection.
+- Eleven class names occur in two of the server's packages. `LogFile` and `Seating` are the ones that
+  mislead.
+
+### Following the manual
+
+The README and `docs/` were followed from a fresh clone, on loopback. The demo, the API's examples,
+loading, the client, the release archive with TLS, joining, draining, a rolling restart, `--absent` and
+`recover` all worked, and exports were equal before and after each. These did not:
+
+| found | now |
+| --- | --- |
+| `bench --dir` took the folder of a stopped cluster for a new one, where its `empty` drill would wipe nodes | it refuses that folder |
+| The launcher missed `memory` in a config file whose lines end in CR alone, and gave the default | it reads them |
+| `feed` reported a p99 of 0 ms during its preload | it leaves that out |
+| The guide said that a drained node leaves the list at once, and did not say what a small node is | corrected |
+
+Some 170 variants of CSV, JSON and NDJSON, as people save them, were posted, and 122 of them imported. No
+number or time was misread. A numeric sensor that a spreadsheet has written as `1,000` or `1000.0` is
+another sensor than `1000`, since sensors are text. NDJSON with CR line ends, and JSON under a comment line,
+are refused with messages that do not name that cause.
