@@ -94,13 +94,14 @@ Left:
 
 The README and `docs/` were followed from a fresh clone, on loopback. The demo, the API's examples,
 loading, the client, the release archive with TLS, joining, draining, a rolling restart, `--absent` and
-`recover` all worked, and exports were equal before and after each. These did not:
+`recover` all worked, and a dataset's export was the same after each of the last five. These did not:
 
 | found | now |
 | --- | --- |
 | `bench --dir` took the folder of a stopped cluster for a new one, where its `empty` drill would wipe nodes | it refuses that folder |
 | The launcher missed `memory` in a config file whose lines end in CR alone, and gave the default | it reads them |
 | `feed` reported a p99 of 0 ms during its preload | it leaves that out |
+| The QuestDB comparison was started with the default `java`, which may be too old | it names the launcher's |
 | The guide said that a drained node leaves the list at once, and did not say what a small node is | corrected |
 
 Some 170 variants of CSV, JSON and NDJSON, as people save them, were posted, and 122 of them imported. No
