@@ -52,3 +52,70 @@ changes to the cells in between, the shorter fold interval, the region size, and
 
 It was the neighbours. d218743, with the same store, later gave p99 14-63 ms on 7.5-8.3 cores in four steps of
 10,000 a second. See [timelines](timelines.md).
+
+## Waves of compactions
+
+The first step past 10,000 queries a second missed queries in every run, while a later one could answer 25,000.
+The guesses were a redraw, new readers, or vector code that had been deoptimised. The logs showed no redraw after
+the preload, and in a smaller run no deoptimisation of the search. Each node's CPU by thread, every 2 s, showed the cause:
+the background pool goes from 0.1 cores to 0.8-1.4 for 6-8 s, about once a minute, and that node's p99 follows. Tiles that
+are born together reach four segments together, so these are taken to be compactions. The waves come at
+different times on each node, and a node answered all of its own queries while its peers had time to spare.
+
+Runs on a 32-core VM that ran nothing else, with 9 minutes preloaded and steps of 10 s. Each figure is one step's
+p99 in ms. The first two rows ran alternately, and so did the last two, on another VM.
+
+| build | 10,000 a second | 15,000 | 20,000 |
+| --- | --- | --- | --- |
+| afa2506 | 22, 45, 103 | 34, 34, 42, 53, 79, 104 | 215, 516, 766 |
+| 7dea174, with the search's changes below | 19, 23, 50 | 27, 28, 43, 57, 63, 70 | 50, 117, 651 |
+| one compaction at a time | 26, 37, 109 | 58, 90, 93, 119, 130, 141 | 102, 181, 379, 440, 557, 782 |
+| that, and a node passes shares to a peer that is twice as quick | 18, 21, 22 | 30, 48, 49, 65, 69, 98 | 81, 118, 124, 287, 524, 586 |
+
+One compaction at a time showed no gain and was dropped: one still takes most of a core, at nice 5. Passing shares on helps
+while some node has time. At 20,000 a second the three use 10.6 to 11.8 of their 12 cores, so that aim
+needs less work, and is missed. Not tried: compacting in short slices, or at a lower priority than folding.
+
+## A lottery in the compiler
+
+To compare searches on a host that drifts, several builds were loaded into one JVM and given the same queries in turn, a
+fraction of a second each. Copies of one build then took either 320-335 or 440-460 µs a query. The slow ones
+allocated 520 KB a query against 2: the compiler had not inlined the one helper that took vectors. With it written out
+(d275c55), a slow copy's 256 µs became 188-195, and in a crowd 2,060-2,170 became 1,610. None of nine real nodes of
+the old build drew the slow code, going by their allocation, so this removes a risk and does not raise the usual rate.
+
+It nearly chose a wrong design: touching only each block's ends "won" by a fifth, until it was run twice.
+
+## Edges through dense rows
+
+Half of a search is waiting for memory, and 15% is copying and checking, in a crowd as elsewhere. Nothing tried beat the present
+design. Mean µs a query over 10 minutes, each table in one JVM, with equal answers:
+
+| leaf, slab | mix | its new boxes | mix with a crowd | its new boxes, one window | its p99 |
+| --- | --- | --- | --- | --- | --- |
+| **1,024, 1 million** | **297** | 622 | 1,683 | 2,148 | **11,600** |
+| 1,024, 2 million | 322 | 554 | 1,681 | 1,958 | 15,700 |
+| 1,024, 4 million | 320 | 501 | 1,691 | 1,792 | 20,200 |
+| 512, 1 million | 301 | 612 | 1,668 | 2,043 | 13,900 |
+| 512, 2 million | 371 | 619 | 1,923 | 2,151 | 20,500 |
+
+Thick slabs make edges cheaper, and the crowd's series give it all back at their ends.
+
+| fetching | mix |
+| --- | --- |
+| **every line, block after block, 33 to 64 cells at once** | **277** |
+| 9 or more cells at once; 97 or more | 294; 302 |
+| copy and check in one loop | 290 |
+| only each block's ends; five points of it | 303; 314 |
+| the first line of every block, then the second, and so on | 362, though it was mostly quicker in C |
+
+Reading only a coordinate's top planes would save lines, but a block's check covers all of them.
+
+## Ten thousand windows
+
+With windows of 100 ms, a piece of a timeline spans 37 buckets, just past the 32 at which a leaf was unpacked row by row.
+The limit is now 128 (e58f881), and 6,000 windows over 241 million rows take 1.4 s of CPU for 4.2-5.7. Beside
+10,000 queries a second, 9 of 10 such series still failed. A read that takes over 700 ms is also asked of
+the other replicas, which may be the rest of the cause.
+
+Slow queries after a backfill could not be reproduced at 0.4 x: the worst was 230 ms during it, and 57 from 10 s after.

@@ -17,14 +17,4 @@ final class Counters implements Meters {
   public LongConsumer counter(String name, String help) {
     return amount -> sums.merge(name, amount, Long::sum);
   }
-
-  @Override
-  public LongConsumer timer(String name, String help) {
-    return counter(name, help);
-  }
-
-  @Override
-  public LongConsumer gauge(String name, String help) {
-    return counter(name, help);
-  }
 }
