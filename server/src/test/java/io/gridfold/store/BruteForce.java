@@ -55,6 +55,10 @@ final class BruteForce {
       verifyBuckets(version, readings, clip, Buckets.of(buckets.bounds().during(0, Box.FOREVER)));
       verifyBuckets(version, readings, clip, buckets);
     }
+    if (!readings.isEmpty()) {
+      // So many buckets that a leaf is unpacked row by row.
+      verifyBuckets(version, readings, within, buckets(readings, 3, 200, random));
+    }
   }
 
   private static void verifyScan(TileVersion version, List<Reading> all, Box box, Random random) {
