@@ -49,8 +49,9 @@ final class ReplicaChooser {
   }
 
   /**
-   * The best replica not yet asked, or null. This node comes first. The others draw lots by their
-   * {@link Slowness}, so a box mostly takes the same one, whose cache then knows it.
+   * The best replica not yet asked, or null. This node comes first, unless it is far slower than
+   * another. The others draw lots by their {@link Slowness}, so a box mostly takes the same one,
+   * whose cache then knows it.
    *
    * @param chosen the nodes that the read goes to anyway, or null to favour no node
    */
@@ -63,16 +64,19 @@ final class ReplicaChooser {
     NodeId best = null;
     Standing bestStanding = Standing.SILENT;
     double bestTicket = Double.MAX_VALUE;
+    boolean here = false;
+    int key = share.clip().lonFromE7() + share.tile();
     for (NodeId node : tile.replicas()) {
       if (asked.contains(node)) {
         continue;
       }
       Standing standing = standing(node, tile.id(), chosen != null);
       if (standing == Standing.HERE) {
-        return node;
+        here = true;
+        continue;
       }
       double ticket =
-          slowness.ticket(node, share.clip().lonFromE7() + share.tile())
+          slowness.ticket(node, key)
               / (chosen != null && chosen.contains(node) ? SHARED_MESSAGE : 1);
       if (standing == bestStanding ? ticket < bestTicket : standing.compareTo(bestStanding) < 0) {
         best = node;
@@ -80,7 +84,11 @@ final class ReplicaChooser {
         bestTicket = ticket;
       }
     }
-    return best;
+    boolean relieved =
+        best != null
+            && bestStanding == Standing.WELL
+            && slowness.relieves(best, context.self(), key);
+    return here && !relieved ? context.self() : best;
   }
 
   private Standing standing(NodeId node, int tile, boolean favourSelf) {

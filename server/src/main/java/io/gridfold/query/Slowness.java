@@ -52,13 +52,30 @@ final class Slowness {
     return !nodes.isEmpty();
   }
 
+  /**
+   * Whether a peer should take a key off this node. It takes none until it is twice as quick, and
+   * half at most, so nodes that are all busy pass nothing on.
+   */
+  boolean relieves(NodeId peer, NodeId self, int key) {
+    return (0.5 - draw(self, key)) * meanNanos(self) > BASE_NANOS + meanNanos(peer);
+  }
+
+  private double meanNanos(NodeId node) {
+    return nodes.get(node) instanceof Seen seen ? seen.meanNanos : 0;
+  }
+
+  /** Between 0 and 1. */
+  private static double draw(NodeId node, int key) {
+    int hash = Hashing.hash(((long) key << Integer.SIZE) + node.hashCode());
+    return (Integer.toUnsignedLong(hash) + 0.5) / 0x1p32;
+  }
+
   /** The lowest ticket for a key wins. */
   double ticket(NodeId node, int key) {
     double nanos =
         nodes.get(node) instanceof Seen seen
             ? (BASE_NANOS + seen.meanNanos) * (1 + seen.openShares / DOUBLING_SHARES)
             : BASE_NANOS;
-    int hash = Hashing.hash(((long) key << Integer.SIZE) + node.hashCode());
-    return -StrictMath.log((Integer.toUnsignedLong(hash) + 0.5) / 0x1p32) * nanos * nanos;
+    return -StrictMath.log(draw(node, key)) * nanos * nanos;
   }
 }
