@@ -193,7 +193,8 @@ final class Scatter {
         pending.asked.add(node);
         chooser.slowness.onAsked(node);
         pending.askedAtNanos = now;
-        pending.retryAtNanos = now + LOST_NANOS;
+        // A large read is slow anywhere, and asking again would only double the work.
+        pending.retryAtNanos = now + (spread ? 3 : 1) * LOST_NANOS;
         byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
       }
     }
