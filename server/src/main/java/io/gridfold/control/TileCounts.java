@@ -33,6 +33,6 @@ record TileCounts(Context context, LastHeartbeats heartbeats) {
             .filter(NodeInfo::isUp)
             .mapToInt(node -> Math.min(node.cores(), 8))
             .sum();
-    return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 3);
+    return Math.max(Math.clamp(cores, 4, FEW_TILES), cores / 2);
   }
 }
