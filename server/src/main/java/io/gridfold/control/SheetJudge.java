@@ -79,8 +79,15 @@ final class SheetJudge {
     // A lull is no reason to coarsen a layer, nor a burst of late rows to redraw a closed one. And
     // a sample is noisy, so only gross unevenness is believed at once.
     fine &= looks > PATIENT_LOOKS;
-    boolean gross = heaviest > 2 * tooHeavy || layer.size() == 1;
-    uneven &= (gross && sheet.span().untilMillis() == Box.FOREVER) || looks > unevenLooks();
+    // Where a new layer would land on cold nodes, a backlog that is being caught up is waited out:
+    // it makes every tile heavy alike.
+    boolean wary = context.tuning().isSmall() && context.map().isLarge();
+    boolean gross =
+        heaviest > 2 * tooHeavy * (wary ? Math.max(1, (double) count / layer.size()) : 1)
+            || layer.size() == 1;
+    uneven &=
+        (gross && sheet.span().untilMillis() == Box.FOREVER)
+            || looks > (wary ? 2 * PATIENT_LOOKS : PATIENT_LOOKS / 8);
     boolean large = layer.stream().anyMatch(shape -> rows(shape) > context.tuning().tileMaxRows());
     return uneven || fine || large
         ? new Verdict(count, points, heaviest, uneven, fine, large)
@@ -98,15 +105,6 @@ final class SheetJudge {
 
   long rows(Shape shape) {
     return heartbeats.activity(tile(shape)).load().rows();
-  }
-
-  /**
-   * Where a new layer would land on cold nodes, a backlog that is being caught up is waited out.
-   */
-  private int unevenLooks() {
-    return context.tuning().isSmall() && context.map().isLarge()
-        ? 2 * PATIENT_LOOKS
-        : PATIENT_LOOKS / 8;
   }
 
   private Tile tile(Shape shape) {
