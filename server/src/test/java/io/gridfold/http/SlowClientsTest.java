@@ -51,7 +51,10 @@ class SlowClientsTest {
     RawClient idle = connect();
     idle.get("/healthz").reply().ok();
     for (int i = 0; i < CLIENTS; i++) {
-      connect().send("GET /page/leaflet.js HTTP/1.1\r\n\r\n".repeat(REPLIES));
+      RawClient slow = connect();
+      // Until the node has accepted it, it would count as dropped.
+      slow.get("/healthz").reply().ok();
+      slow.send("GET /page/leaflet.js HTTP/1.1\r\n\r\n".repeat(REPLIES));
     }
     eventually("most are dropped", () -> node.server.openConnections() <= 1 + 5);
 

@@ -22,8 +22,8 @@ class LargeWritesIT {
     var fleet = new StringBuilder(Samples.HEADER);
     for (int car = 0; car < ROWS; car++) {
       fleet.append(
-          "c%07d,@%03d,52.%05d,13.%05d,2\n"
-              .formatted(car, car % 1000, random.nextInt(100_000), random.nextInt(100_000)));
+          "c%07d,@%03d,52.%05d,13.%05d,%d\n"
+              .formatted(car, car % 1000, random.nextInt(100_000), random.nextInt(100_000), car));
     }
     String rows = fleet.toString();
     long startSeconds = System.currentTimeMillis() / 1000;
@@ -48,7 +48,9 @@ class LargeWritesIT {
         Gridfold.await(
             "an answer",
             () -> cluster.get(node, "/v1/datasets/speed/aggregate").statusCode() == 200);
-        assertEquals(3L * ROUNDS * ROWS, cluster.totals(node, "speed").get("count").asLong());
+        var totals = cluster.totals(node, "speed");
+        assertEquals(3L * ROUNDS * ROWS, totals.get("count").asLong());
+        assertEquals(3L * ROUNDS * ROWS * (ROWS - 1) / 2, totals.get("sum").asLong());
       }
     }
   }
