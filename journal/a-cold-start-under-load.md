@@ -93,3 +93,15 @@ so a larger share of the machines.
   node with a core of its own would be slower for life.
 
 What is left is the compilers' work, which no ordering removes. [Scaling](../docs/scaling.md) has the figures.
+
+## 1,000 nodes again
+
+All four runs caught up, where one of two had not. But three of them did it with 42 to 59 tiles in place of 12, and
+kept a p99 of 74 to 211, since every query waits for the slowest of its holders.
+
+| code | tiles |
+| --- | --- |
+| the first layer follows the sample | 42 at once, because the sample counts retries |
+| small nodes must earn them | 12, and then 31 more: catching up really stores twice the feed |
+| and wait 120 looks | 12, and then 36 more. A layer that was merely too coarse counted as grossly uneven, which needs no waiting |
+| gross means against the layer's own mean (c149be5) | 12 |

@@ -21,3 +21,17 @@ Each run is `ChaosIT`'s command on two cores of a busy machine. All answers were
 
 The shorter deadline adds a second of room, and does not bound the delay. A node with too little CPU
 still refuses late, as [the guarantees](../docs/guarantees.md) say.
+
+## A deadline in the front end
+
+The same command ran on two cores of slow virtual machines, two runs to a machine. `chaos` had meanwhile got a crowd
+and a tenth of the tile threshold, which make many more tiles.
+
+| nodes | runs that failed under 0.2.0's `chaos` | under the new one |
+| --- | --- | --- |
+| 0.2.0 | 2 of 12 | 4 of 12 |
+| a few commits before 0.3.0 | 1 of 12 | 5 of 14 |
+| and the HTTP thread refuses at 3.8 s if the main loop has not | 6 of 22 | 14 of 42 |
+
+No answer was wrong in any. The timer changed nothing, so the time is not lost in the main loop's queue alone, and it
+was dropped.

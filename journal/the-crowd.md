@@ -75,3 +75,21 @@ A layer no longer has to cover the world. The planner works on a *sheet*: the ti
 time. It may redraw the whole world only if no tile in that time ends later, or it would leave a hole. An
 older leader would not check that, which is why the peer protocol's version rose. The ordinary seeds write
 too slowly ever to divide a hot tile (0 times in 600), so `crowd_with_faults` does it under their faults.
+
+## Beyond the first two minutes
+
+The run above had seemed to settle. Run for four minutes at 10 x, the crowd took all 120 cores and up to a third
+of the queries were refused throughout, though the feed was held. A saturated node spent 79% of its time
+searching, and a third in fetching leaves. So the load is spread, and there is too much of it.
+[Speed of the whole system](system-speed.md) has the layouts that failed to make those searches cheaper.
+
+On true four-core machines the same crowd **stopped all writes for 130 s**, with "the buffer is full" while no node
+had an unsaved row. Two faults met:
+
+- A node that is copying a live tile holds the trim point, and overloaded tiles were given one reader after
+  another. Optional moves now pause while the buffer is half full. Leaving newcomers out of a node's durable cut
+  was rejected, since the trim's safety rests on that figure.
+- The buffer's limit followed the number of open streams. When writes were held the streams closed, and the limit
+  fell from 24 GiB to 4 under 8.5 GiB of chunks. It is now each node's real share.
+
+That run was not repeated on four-core machines; `BufferFillTest` has both faults.

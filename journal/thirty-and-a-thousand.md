@@ -45,3 +45,17 @@ load machine was near its limit too. The same nodes, warm, with four load machin
 of 37 ms. Which of the two changes mattered more was not separated. Layers now coarsen at three times the
 needed tiles instead of four; that was not measured at this size.
 [A cold start under load](a-cold-start-under-load.md) goes on from there.
+
+## Four-core machines again
+
+With later searches and fewer tiles, 10 x on true four-core machines had a p99 of 85 with ten minutes stored. A
+node sent 1,400 reads, 1,270 results, 880 slices and 290 fresh-cut asks a second, and its tunnel took 0.4 cores
+beside a core in the kernel.
+
+| tiles, prefixes | p99 and cores at 2 minutes | at 9 minutes |
+| --- | --- | --- |
+| 60, 20 | 58, 42 | 61-94, 46-49 (an earlier build) |
+| 38-40, 10 | 45, 38 | 96-106, 53 |
+
+**The wrong guess** was to believe the first column, and for ten minutes larger tiles were the default. They save
+messages, but a search costs more as its window fills. The two changes were not measured apart.
