@@ -12,7 +12,7 @@ final class RetryBudget {
   private static final double FOR_EACH_SHARE = 0.1;
 
   /** So that a gateway with nothing but stuck reads still gets on. */
-  private static final double FOR_EACH_SECOND = 50;
+  private static final double FOR_EACH_SECOND = 20;
 
   private double left = MOST;
   private long countedAtNanos;

@@ -19,7 +19,7 @@ class RetryBudgetTest {
   @Test
   void timeAloneAllowsAFew() {
     takeAll(0);
-    assertEquals(50, takeAll(SECONDS));
+    assertEquals(20, takeAll(SECONDS));
     assertEquals(RetryBudget.MOST, takeAll(1_000 * SECONDS));
   }
 

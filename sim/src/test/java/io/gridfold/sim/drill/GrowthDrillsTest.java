@@ -61,7 +61,7 @@ class GrowthDrillsTest {
   @Test
   void aSlowNetworkHardlyMultipliesTheShares() {
     Report report = CrowdDrills.slowNetwork(new World(1));
-    // The budget allows a tenth, and 50 a second for each node, which is a sixth more at this rate.
+    // The budget allows a tenth, and 20 a second for each node, a fifteenth more at this rate.
     // Without it the shares double.
     assertTrue(
         report.get("slow: shares for 100 queries")
