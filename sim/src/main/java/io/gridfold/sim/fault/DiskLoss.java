@@ -93,7 +93,8 @@ final class DiskLoss {
 
   private void harm(Member member, int how) {
     stricken = member.machine();
-    struckNanos = world.nowNanos();
+    // Another node of the machine may still be running on damage that it has not met.
+    struckNanos = Math.max(struckNanos, world.nowNanos());
     world.meters().counter("fault disks harmed", "").accept(1);
     SimDisk disk = member.host().disk();
     SimDisk.Image backup = backups.get(member);
@@ -115,7 +116,7 @@ final class DiskLoss {
     }
     // Cached pages can hide damage, so only a restart makes sure that the node has met it.
     long runsOnNanos = world.chance(0.5) ? 0 : world.random().nextLong(2 * SECONDS);
-    struckNanos += runsOnNanos;
+    struckNanos = Math.max(struckNanos, world.nowNanos() + runsOnNanos);
     toRestart.add(member);
     world.after(runsOnNanos, () -> restart(member));
   }
