@@ -14,13 +14,14 @@ final class ByteLines {
   private int start;
   private int end = -1;
   private long number;
+  private boolean afterReturn;
 
   ByteLines(InputStream in) throws IOException {
     this.in = in;
     buffer = new byte[Math.clamp(in.available() + 1L, 256, 65_536)];
   }
 
-  /** Moves to the next line, if there is one. */
+  /** Moves to the next line, if there is one. Lines end in LF, CRLF or CR. */
   boolean next() throws IOException {
     start = end + 1;
     number++;
@@ -28,7 +29,11 @@ final class ByteLines {
       return false;
     }
     for (end = start; end < limit || fill(); end++) {
-      if (buffer[end] == '\n') {
+      if (afterReturn && end == start && buffer[end] == '\n') {
+        afterReturn = false;
+        start++;
+      } else if (buffer[end] == '\n' || buffer[end] == '\r') {
+        afterReturn = buffer[end] == '\r';
         return true;
       }
     }
@@ -57,7 +62,7 @@ final class ByteLines {
     boolean marked =
         length() >= 3 && Arrays.equals(buffer, start, start + 3, BYTE_ORDER_MARK, 0, 3);
     for (int at = marked ? start + 3 : start; at < end; at++) {
-      if (buffer[at] != ' ' && buffer[at] != '\t' && buffer[at] != '\r') {
+      if (buffer[at] != ' ' && buffer[at] != '\t') {
         return Byte.toUnsignedInt(buffer[at]);
       }
     }

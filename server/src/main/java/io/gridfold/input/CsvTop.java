@@ -92,6 +92,9 @@ final class CsvTop {
             line);
       }
     }
+    if (line.startsWith("{\"") || line.startsWith("[{") || line.equals("[")) {
+      miss(0, "this is JSON, not CSV; JSON allows no comment or title above it", line);
+    }
   }
 
   /** Without a header, a line is passed over only if it cannot be a row, not even a bad one. */

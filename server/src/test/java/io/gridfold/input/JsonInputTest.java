@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,24 @@ class JsonInputTest {
     assertEquals(List.of(), read(JSON, "[]"));
     assertEquals(List.of(), read(JSON, ""));
     assertEquals(List.of(), read(NDJSON, "\n"));
+  }
+
+  @Test
+  void everyLineEndGivesTheSameRowsAndLineNumbers() {
+    for (String end : List.of("\n", "\r\n", "\r")) {
+      // Over a buffer's length, and shifted so that a CRLF comes to lie across two buffers.
+      for (int shift = 0; shift < ROW.length() + 4; shift++) {
+        String lines = " ".repeat(shift) + (ROW + end + end).repeat(1_000);
+        assertEquals(Collections.nCopies(1_000, CLEAN), read(NDJSON, lines));
+        assertRefused(2_001, "JSON object", NDJSON, lines + "[1]" + end);
+      }
+    }
+  }
+
+  @Test
+  void jsonUnderACommentIsNotTakenForAHeaderThatLacksColumns() {
+    assertRefused(2, "this is JSON", InputFormat.CSV, "// saved today\n[" + ROW + "]");
+    assertRefused(2, "this is JSON", InputFormat.CSV, "# saved today\n" + ROW + "\n" + ROW);
   }
 
   @Test

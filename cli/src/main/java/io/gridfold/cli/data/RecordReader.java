@@ -29,7 +29,10 @@ record RecordReader(InputOptions options) {
   /** If not, the record is one object printed over several lines. */
   private static boolean firstLineEndsAnObject(byte[] value) {
     byte last = 0;
-    for (int at = 0; at < value.length && (value[at] != '\n' || last == 0); at++) {
+    for (int at = 0; at < value.length; at++) {
+      if (last != 0 && (value[at] == '\n' || value[at] == '\r')) {
+        break;
+      }
       last = value[at] > ' ' ? value[at] : last;
     }
     return last == '}';
