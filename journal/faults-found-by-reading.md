@@ -129,5 +129,6 @@ Left:
 - MicroRaft runs its pre-vote and election tasks from within others, through the method that only logs
   exceptions. One of its own there would not stop the node. Those of Gridfold's callbacks do.
 - The loop over all past entries at a member's first snapshot is still there.
-- Peers' unsent buffers are bounded for each connection, at about 384 KiB, but not in all. Some 90 to 130
-  stuck peers would use up a small node's direct memory, and a failed send stops the node. This was not staged.
+
+This reading also found that peers' unsent buffers had no bound in all. See
+[the peer transport](peer-transport.md#many-stuck-peers).

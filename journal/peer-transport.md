@@ -39,6 +39,17 @@ each after two warm-up passes. The code is that of commit 7352223.
 For small messages the two cannot be told apart. For bulk, BoringSSL adds about a third of what the
 JDK adds, so it is the one used.
 
+## Many stuck peers
+
+Netty's water marks bound each connection, at a step plus 128 KiB, but not their sum, and a node that cannot
+allocate for a send stops. Staged with 100 paused peers, a sender took 27.7 MB of direct memory, over half of
+a small node's 51 MiB.
+
+A link now has one step out at a time. Steps shrink from 256 KiB to 4 as a lane's unwritten bytes near an
+eighth of its queue's limit, so a peer that keeps up is slowed but never shut out. The same trial takes 11.2 MB
+with an eighth of 8 MiB (`PeerNetworkTest`); a small node's eighth is about 3.4 MB. Closing the stalest
+connections, as the front end does, was not built: it would drop messages to peers that are only slow.
+
 ## Dead connections
 
 Without `TCP_USER_TIMEOUT`, Linux retries for a quarter of an hour, with pauses that double, so a

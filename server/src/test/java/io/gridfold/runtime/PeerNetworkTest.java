@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -225,6 +226,37 @@ class PeerNetworkTest {
       assertTrue(a.metric("gridfold_peer_messages_dropped_total") >= 800 - 64 - 8);
       a.network.send(b.id, new Load(new byte[1 << 20]));
       assertEquals(a.id, b.next().from());
+    }
+  }
+
+  @Test
+  void manyPausedPeersHoldLittleDirectMemory() throws Exception {
+    Peer a = new Peer("a");
+    Peer healthy = new Peer("healthy");
+    a.network.learn(healthy.id, healthy.address);
+    var paused = new ArrayList<Peer>();
+    var resume = new CompletableFuture<Void>();
+    try {
+      while (paused.size() < 100) {
+        Peer peer = new Peer("paused-" + paused.size());
+        a.network.learn(peer.id, peer.address);
+        a.network.send(peer.id, new Load(new byte[1]));
+        peer.next();
+        peer.bulk.execute(resume::join);
+        paused.add(peer);
+      }
+      long before = a.metric("gridfold_memory_socket_buffer_bytes");
+      // Each gets more than its socket takes, and the last finds all the others stuck.
+      var load = new Load(new byte[1 << 19]);
+      for (int round = 0; round < 12; round++) {
+        paused.forEach(peer -> a.network.send(peer.id, load));
+        a.network.send(healthy.id, load);
+        assertEquals(a.id, healthy.next().from());
+      }
+      long taken = a.metric("gridfold_memory_socket_buffer_bytes") - before;
+      assertTrue(taken < 16 << 20, taken + " bytes");
+    } finally {
+      resume.complete(null);
     }
   }
 

@@ -134,13 +134,6 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable()) {
-      links.forEach(Link::wake);
-    }
-  }
-
-  @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       links.forEach(link -> link.disconnected(channel));

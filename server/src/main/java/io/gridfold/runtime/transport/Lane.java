@@ -7,7 +7,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
@@ -29,12 +28,18 @@ final class Lane {
   /** A connection is dead when its bytes go unacknowledged, or unread, for this long. */
   private static final int UNACKNOWLEDGED_MILLIS = 3_000;
 
+  private static final int LEAST_STEP_BYTES = 4 << 10;
+  private static final int MOST_STEP_BYTES = 256 << 10;
+
   private final PeerNetwork network;
   private final boolean bulk;
   private final PeerThreads.SocketLoop thread;
   private final Executor resolver;
   private final Map<NodeId, Link> links = new ConcurrentHashMap<>();
   private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** Direct memory in the steps that sockets have yet to take. */
+  private long unwrittenBytes;
 
   Lane(PeerNetwork network, boolean bulk, PeerThreads threads) {
     this.network = network;
@@ -47,7 +52,6 @@ final class Lane {
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     socket.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
     socket.config().setConnectTimeoutMillis(CONNECT_MILLIS);
-    socket.config().setWriteBufferWaterMark(new WriteBufferWaterMark(32 << 10, 128 << 10));
   }
 
   PeerNetwork network() {
@@ -70,6 +74,16 @@ final class Lane {
   Link link(NodeId peer) {
     return links.computeIfAbsent(
         peer, _ -> new Link(this, peer, new Outbox(queuedBytes, network.settings().queueBytes())));
+  }
+
+  /** A link has one step out at a time, and steps shrink while many are stuck. */
+  int stepBytes() {
+    long room = network.settings().queueBytes() / 8 - unwrittenBytes;
+    return Math.clamp(room / 4, LEAST_STEP_BYTES, MOST_STEP_BYTES);
+  }
+
+  void countUnwritten(int change) {
+    unwrittenBytes += change;
   }
 
   /** Ends, on this lane's loop, in the link's {@code dialSucceeded} or {@code dialFailed}. */

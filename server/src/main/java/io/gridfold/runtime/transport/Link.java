@@ -27,6 +27,9 @@ final class Link {
 
   private @Nullable Channel channel;
 
+  /** The connection that has yet to take the last step. */
+  private @Nullable Channel writingTo;
+
   /** True while dialling, and while resting after a failure. */
   private boolean dialling;
 
@@ -51,7 +54,7 @@ final class Link {
   }
 
   /** Writes after the loop's waiting tasks, so that all that they send shares one system call. */
-  void wake() {
+  private void wake() {
     if (!awake.getAndSet(true)) {
       lane.tasks().execute(this::write);
     }
@@ -65,13 +68,26 @@ final class Link {
     }
     if (open == null) {
       dial();
-    } else if (open.isWritable()) {
-      ByteBuf step = outbox.take(open.alloc());
-      lane.network().traffic().wrote(step.readableBytes());
-      var _ = open.writeAndFlush(step, open.voidPromise());
-      if (!outbox.isEmpty()) {
-        wake();
-      }
+    } else if (!open.equals(writingTo)) {
+      ByteBuf step = outbox.take(open.alloc(), lane.stepBytes());
+      int bytes = step.readableBytes();
+      lane.network().traffic().wrote(bytes);
+      lane.countUnwritten(bytes);
+      writingTo = open;
+      open.writeAndFlush(step).addListener(done -> written(open, bytes, done.cause()));
+    }
+  }
+
+  private void written(Channel to, int bytes, @Nullable Throwable failure) {
+    lane.countUnwritten(-bytes);
+    if (to.equals(writingTo)) {
+      writingTo = null;
+    }
+    if (failure != null && to.isRegistered()) {
+      to.pipeline().fireExceptionCaught(failure);
+    }
+    if (!outbox.isEmpty()) {
+      wake();
     }
   }
 

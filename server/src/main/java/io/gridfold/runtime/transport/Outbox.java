@@ -16,7 +16,8 @@ import java.util.function.Supplier;
  * little direct memory.
  */
 final class Outbox {
-  private static final int STEP_BYTES = 256 << 10;
+  /** A peer with less than this waiting keeps up. */
+  private static final int SHORT_QUEUE_BYTES = 64 << 10;
 
   /** What a message costs beyond its payload. */
   private static final int OVERHEAD_BYTES = 128;
@@ -42,7 +43,7 @@ final class Outbox {
    */
   boolean offer(Message message) {
     long queued = bytes.get();
-    if (queued > (laneBytes.get() < laneLimitBytes ? laneLimitBytes / 4 : STEP_BYTES / 4)) {
+    if (queued > (laneBytes.get() < laneLimitBytes ? laneLimitBytes / 4 : SHORT_QUEUE_BYTES)) {
       return false;
     }
     Waiting entry;
@@ -61,20 +62,20 @@ final class Outbox {
   }
 
   /** Takes the next bytes to write. */
-  ByteBuf take(ByteBufAllocator allocator) {
+  ByteBuf take(ByteBufAllocator allocator, int mostBytes) {
     long expected = bytes.get();
     for (ByteBuffer part : unsent) {
       expected += part.remaining();
     }
-    ByteBuf step = allocator.ioBuffer((int) Math.min(STEP_BYTES, expected));
-    while (step.readableBytes() < STEP_BYTES && !isEmpty()) {
+    ByteBuf step = allocator.ioBuffer((int) Math.min(mostBytes, expected));
+    while (step.readableBytes() < mostBytes && !isEmpty()) {
       if (unsent.isEmpty()) {
         Frame frame = next().frame().get();
         unsent.add(frame.head());
         unsent.add(ByteBuffer.wrap(frame.body()));
       }
       ByteBuffer part = unsent.element();
-      int count = Math.min(part.remaining(), STEP_BYTES - step.readableBytes());
+      int count = Math.min(part.remaining(), mostBytes - step.readableBytes());
       step.writeBytes(part.slice(part.position(), count));
       if (!part.position(part.position() + count).hasRemaining()) {
         unsent.remove();
