@@ -63,3 +63,25 @@ The margin is thin, and such a flood causes up to 34 full collections on a node.
 under full bodies lived, with 600 of 684 MiB live, and answered 503 to 14 of 21 tries. One body of 4.2
 million rows took 1.1 to 1.4 s on 4 GiB nodes, and the query just after it got a 503. A large gateway
 in front of small replicas was not tried, and nothing bounds it.
+
+## Small parts
+
+The margin was too thin. On a machine about twice as fast, `LargeWritesIT` lost a node, and its load, on six
+cores, lost one in 8 runs of 12. Heap dumps had no one culprit: a request of 9 MB was held some twenty times,
+by stages that each allow one item of any size. Rounding such arrays up to whole regions wasted 20 to 30 MiB more.
+
+| option | runs that lost a node | most live after a full collection, of 274 MiB |
+| --- | --- | --- |
+| none | 8 of 12 | 269 |
+| requests of 250,000 rows; of 165,000 | 0 of 5; 0 of 6 | 247; 236 |
+| **parts of 4,096 rows, sliced one at a time and added without a second copy** | 0 of 8 | 238 |
+| the same, three times as long | 0 of 8 | 244 |
+| the same, twice as long, with a node paused for up to 2.5 s every few seconds | 0 of 8 | 234 |
+| the same, stopped for a heap dump after each of 30 full collections | 1 of 2 | 266 |
+
+A lower limit was the first idea. It would break programs that follow the documented one, and it left nearly as
+much live. The buffer's files also lost a copy on reading, and a doubled array on writing. No format changed,
+since a chunk always could have many parts.
+
+The last row shows that this is slack and not a bound: the stages' limits still add up to more than the heap.
+A bound needs one budget for all stages, or a request that travels in several messages. Neither was built.

@@ -40,13 +40,18 @@ public final class Wire {
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {
-    if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+    return decode(bytes, 0, type);
+  }
+
+  /** Reads the bytes from an offset to their end. */
+  public static <T> T decode(byte[] bytes, int from, Class<T> type) {
+    if (bytes.length == from || bytes[from] != FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "expected format version "
               + FORMAT_VERSION
               + " but got "
-              + (bytes.length == 0 ? "no bytes" : bytes[0]));
+              + (bytes.length == from ? "no bytes" : bytes[from]));
     }
-    return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
+    return MAPPER.readValue(bytes, from + 1, bytes.length - from - 1, type);
   }
 }

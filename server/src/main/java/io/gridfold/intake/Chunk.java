@@ -4,6 +4,12 @@ import java.util.List;
 
 /** One or more whole requests. */
 public record Chunk(List<Part> parts) {
+  /**
+   * The most rows that a gateway puts in one part. A large request is at many stages at once, and
+   * this lets each work on a little of it at a time.
+   */
+  public static final int PART_ROWS = 4096;
+
   /** Rows of one dataset, as {@link io.gridfold.reading.RowsCodec} writes them. */
   public record Part(int dataset, byte[] rows) {}
 

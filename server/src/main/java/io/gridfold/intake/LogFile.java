@@ -34,6 +34,13 @@ public final class LogFile {
 
   /** One buffer serves write after write, so that storing a chunk leaves no garbage. */
   private static final class Unwritten extends ByteArrayOutputStream {
+    /** Doubling alone could take nearly twice a large chunk's size. */
+    void reserve(int bytes) {
+      if (bytes > buf.length) {
+        buf = Arrays.copyOf(buf, count + bytes + bytes / 64);
+      }
+    }
+
     int crc32c(int offset, int length) {
       return Checksums.crc32c(buf, offset, length);
     }
@@ -99,6 +106,7 @@ public final class LogFile {
 
   private Place add(ChunkKey key, Chunk chunk) {
     int start = unwritten.size();
+    unwritten.reserve(chunk.bytes());
     unwritten.writeBytes(new byte[HEADER_BYTES]);
     Wire.encode(chunk, unwritten);
     int length = unwritten.size() - start - HEADER_BYTES;
@@ -152,9 +160,7 @@ public final class LogFile {
   /** The chunk, or null if it is damaged or gone. */
   public static @Nullable Chunk read(Disk disk, Place place) {
     byte[] record = readRecord(disk, place);
-    return record == null
-        ? null
-        : Wire.decode(Arrays.copyOfRange(record, HEADER_BYTES, record.length), Chunk.class);
+    return record == null ? null : Wire.decode(record, HEADER_BYTES, Chunk.class);
   }
 
   private static byte @Nullable [] readRecord(Disk disk, Place place) {

@@ -30,9 +30,7 @@ final class Slicer {
           mixed.add(part.rows());
         }
       }
-      if (!mixed.isEmpty()) {
-        addDivided(RowsCodec.decode(mixed), tiling, wanted, slices);
-      }
+      RowsCodec.decode(mixed, Chunk.PART_ROWS, rows -> addDivided(rows, tiling, wanted, slices));
     });
     return slices;
   }

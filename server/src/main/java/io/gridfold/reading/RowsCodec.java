@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Rows as bytes, for chunks, slices and backups. Little-endian: the format version, the row count,
@@ -36,18 +37,34 @@ public final class RowsCodec {
 
   /** Reads what {@link #encode} wrote, or throws {@link IllegalArgumentException}. */
   public static Rows decode(byte[] bytes) {
-    return decode(List.of(bytes));
+    return join(List.of(new EncodedRows(bytes)));
   }
 
-  /** Reads several parts as one, in order. */
-  public static Rows decode(List<byte[]> parts) {
-    var encoded = new ArrayList<EncodedRows>(parts.size());
+  /** Reads parts in order, and joins as many at a time as have at most so many rows together. */
+  public static void decode(List<byte[]> parts, int mostRows, Consumer<Rows> sink) {
+    var group = new ArrayList<EncodedRows>();
+    int size = 0;
+    for (byte[] bytes : parts) {
+      var part = new EncodedRows(bytes);
+      if (size > 0 && part.size > mostRows - size) {
+        sink.accept(join(group));
+        group.clear();
+        size = 0;
+      }
+      group.add(part);
+      size += part.size;
+    }
+    if (size > 0) {
+      sink.accept(join(group));
+    }
+  }
+
+  private static Rows join(List<EncodedRows> encoded) {
     int size = 0;
     int sensorBytes = 0;
-    for (byte[] part : parts) {
-      encoded.add(new EncodedRows(part));
-      size += encoded.getLast().size;
-      sensorBytes += encoded.getLast().sensorBytes();
+    for (EncodedRows part : encoded) {
+      size += part.size;
+      sensorBytes += part.sensorBytes();
     }
     var rows =
         new Rows(

@@ -43,8 +43,9 @@ final class Contents {
   /** Slices with fewer rows than this, on average, are joined before they are searched for. */
   private static final int WORTH_A_BATCH = 128;
 
+  final int batchRows;
+
   private final NodeStores node;
-  private final int batchRows;
   private final Sieve sieve = new Sieve();
   private volatile Version version;
   private volatile Box retained = Box.ALL;

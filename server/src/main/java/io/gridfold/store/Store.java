@@ -46,6 +46,11 @@ final class Store implements TileStore {
   }
 
   @Override
+  public int batchRows() {
+    return contents.batchRows;
+  }
+
+  @Override
   public TileVersion current() {
     return contents.version();
   }

@@ -26,6 +26,9 @@ public interface TileStore {
    */
   TileVersion add(long cut, List<Rows> rows);
 
+  /** {@link #add} copies rows that come in longer pieces than this. */
+  int batchRows();
+
   /** The newest version: the same readings as the last one added, perhaps better arranged. */
   TileVersion current();
 

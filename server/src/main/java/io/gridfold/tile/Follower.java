@@ -223,8 +223,10 @@ final class Follower {
       for (Backlog.Step step : steps) {
         var parts = new ArrayList<byte[]>();
         step.slices().forEach(slice -> parts.addAll(slice.parts()));
-        Rows rows = RowsCodec.decode(parts);
-        applied.add(new Applied(step, rows.size(), store.add(step.cut(), List.of(rows))));
+        var batches = new ArrayList<Rows>(1);
+        RowsCodec.decode(parts, store.batchRows(), batches::add);
+        int rows = batches.stream().mapToInt(Rows::size).sum();
+        applied.add(new Applied(step, rows, store.add(step.cut(), batches)));
       }
       return new Result(applied, null);
     } catch (DamagedFileException damage) {

@@ -77,7 +77,7 @@ class SlicerTest {
   }
 
   private static List<String> rowsIn(List<byte[]> parts, Box box) {
-    Rows rows = RowsCodec.decode(parts);
+    Rows rows = Rows.join(parts.stream().map(RowsCodec::decode).toList());
     var found = new ArrayList<String>();
     for (int row = 0; row < rows.size(); row++) {
       int lon = rows.lonE7()[row];
