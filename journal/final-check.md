@@ -4,6 +4,123 @@ The promises of the design, the API, the README and the docs were listed and com
 checks of `gridfold chaos`, by a reader who wrote none of the code. No run gave a wrong or stale
 answer, or lost a reading. The misses are all in availability.
 
+## Release 0.3.0
+
+### A first try, at c149be5
+
+Its record was lost, so these are only its reported results.
+
+| run | result |
+| --- | --- |
+| a rolling upgrade from 0.2.0 under load | exact answers, but **failed `queries-go-on`**: 264 of 432,480 queries got 429 while the crowd held 90% of the traffic. 0.2.0 gave 429s too, before any node was restarted |
+| the simulation, 105,000 seeds | **seed 83958 failed**; see [below](#seed-83958) |
+| 100,000 storms; the nine planted bugs | all passed; all were caught |
+| 24 small nodes, started cold under load | **most requests failed for 35 s** |
+
+### Separate machines, at 334e878
+
+Seven virtual machines of four cores, with `--set fan-out=3` and TLS, took 400,000 readings and 2,000
+queries a second for 430 s from one of eight cores. Duties were added to the record as for 0.2.0: every node
+owed queries and writes throughout, except from its own fault until the next one, and between the power loss
+of all and second 300. Seed 108367273 passed: 165,677,949 readings read back, 842,066 exact answers,
+1 undecided. **Both backups met a fault and broke, as they may, so none was restored.**
+
+| second | fault | what clients saw from the other nodes |
+| --- | --- | --- |
+| 16 | a join | nothing |
+| 42-57 | the leader cut off both ways | nothing |
+| 69-85 | 3% loss, 3% reordering and 1% repeats of one node's packets | nothing |
+| 92-108 | a member's disk at 50 operations a second | nothing |
+| 115-195 | clocks 90 s fast and slow | nothing |
+| 122-127 | the leader paused | nothing |
+| 137-145 | one node's power loss | nothing |
+| 175-187 | a member cut off one way | the first backup broke |
+| 199-214 | the leader's disk full | nothing |
+| 226-231 | the leader killed | nothing |
+| 255-260 | power loss of all | **queries failed for 3 s after the restart, and writes for 11 s**; no refusal took over 4 s |
+| 300-304 | a member's power loss, and an emptied disk | nothing; it was ready 13 s after its start |
+| 342-354 | a member paused, then killed and rolled back by 8 s | the second backup broke |
+| 390 | a drain | nothing |
+
+### The rolling upgrade, at 334e878
+
+All runs had four-core virtual machines, TLS, the full load and the crowd. Each node in turn got SIGTERM
+and was started on the new release, 25 to 45 s after the one before. The runs of three and four nodes
+share seed 833220431; that of seven had 817463453, relays, and a backup that was restored and read back.
+
+| nodes | run | readings read back | exact, undecided | requests that failed |
+| --- | --- | --- | --- | --- |
+| 7 | upgrade | 111,513,238 | 567,134, 0 | only on the restarting node, for 1 to 2 s |
+| 4 | upgrade | 95,007,199 | 482,057, 0 | the same, for up to 5 s |
+| 3 | upgrade | 95,554,402 | 484,377, 0 | the same, for 2 s |
+| 4 | 0.2.0, no faults | 95,614,438 | 486,498, 0 | none |
+| 4 | no faults; meant as the upgrade, but a faulty script upgraded before the load | 95,579,438 | 485,760, 5 | none |
+| 4 | no faults | 95,342,438 | 485,514, 0 | none |
+| 3 | no faults | | not judged | none |
+| 3 | no faults, each node pinned to two cores | 71,495,848 | 363,516, 0 | none |
+
+Who failed when was read from the reports' lists of seconds, not from added duties.
+
+**The first try's failure did not come back, and its cause is not known.** Nothing here confirms the guess
+that CPU was short: three nodes were about half busy, and did without half their cores. That try's machines
+may have been slower, and its server allowed 50 retries of reads a second where this one allows 20. The 429s
+that it saw on 0.2.0 alone did not come from mixing releases.
+
+An upgrade does cost time. The p99 of queries over a whole run was 212 to 434 ms with one, and 19 to 58 ms
+without.
+
+### One machine, at 334e878
+
+| seed | run | result |
+| --- | --- | --- |
+| 186432793 | 4 nodes on 8 cores, TLS, disks that fill, every fault, 600 s | passed all 21 checks: 72,163 exact answers, 5 undecided |
+| 881228742 | 7 nodes on 8 cores, every fault but full disks, 480 s | **failed `writes-go-on`**: no write was acknowledged for 5.6 s after the leader was deafened. 58,564 exact answers, 8 undecided |
+| 5 | 3 nodes on 4 cores, `--faults deafen,mute`, 200 s, to reproduce it | **failed `writes-go-on` 7 times**, with stalls of up to 10.8 s or more |
+| 5 | the same with `--set election=300ms` | passed |
+
+b30cc08 had raised `election` on small nodes from 300 to 900 ms. Leaders that are lost in quick succession
+multiply it by up to eight, which is now 7.2 s, and "quick" is counted in time-outs too, so it became three
+times as long.
+
+### Promises that no named check covers
+
+These were tried by hand at 334e878, on three local nodes of 512 MiB.
+
+| promise | trial | result |
+| --- | --- | --- |
+| Folders and backups of 0.2.0 open unchanged. | 200,000 readings, by both ways | the same count and sum |
+| A 413 says how many rows the node takes. | 332,535 rows, then 332,534 | 413 naming 332,534, with nothing stored; then 200 |
+| Large writes do not exhaust small heaps. | 12 of that size, through all nodes at once | all got 200, and the totals were exact |
+| Slow clients cannot cut a node off. | 2,000 that never read | it kept its peers, served 100 of 100 requests, and closed all but 285 connections |
+| `buffer-bytes` bounds a node's share. | 16 MiB, with folding paused | 429 named the buffer, and the count was exact. **The gauge peaked at 18.5 MiB** |
+| A series of thousands of windows is exact. | 9,998 overlapping, unaligned windows | all equal to a scan |
+| `ingest kafka` refuses `ssl.` or `sasl.` keys without a protocol, and names unknown keys. | three files, two with a byte-order mark | as documented |
+| `bench` refuses a stopped cluster's folder; `memory` and `cores` are read from lines that end in CR. | once each | as documented |
+| A lost file is a missing file. | a member's log deleted under it, then a write, a kill and a start | exact. **The status showed nothing of it while the node ran** |
+| `/readyz` means that the node can serve. | polled on the separate machines, with a query after each change to 200 | all 16 were answered, within 102 ms |
+
+### Seed 83958
+
+334e878 changed the simulator after this seed had failed, and the change is sound. Replayed with the old
+`DiskLoss`, n2 loses its ledger log at 1.55 s and is to run on until 3.23 s. Harming n6 on the same machine
+then overwrites that time. At 2.95 s the status looks whole, so n1, on another machine, loses its log too.
+That is two of the ledger's three disks before the first is repaired. The run fails `HEALS`, with a drain that
+never ends.
+
+The old code already meant to wait for the restart, and did on a machine with one node. The new one draws the
+same random numbers. But the guarantees ended a disk fault when the node was ready and the status healthy,
+and by those words the seed was within the promise. They now say that the node must have restarted.
+
+### Other changes to tests
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 4e34ac7 | The retry budget fell from 50 to 20 a second, after the slow-network drill failed. | It changes the system; the drill's limit and seed stand. The drill gives 135 shares against 90 with 50, which just fails, 124 with 20, and 240 with no budget. |
+| 349b93f | `SlowClientsTest` waits until each slow client is accepted; `LargeWritesIT` checks the sum. | Stricter: the wait could end before any client was dropped. With the bound on buffers lifted, all three cases fail. |
+| 8ac1915 | `LargeWritesIT` sends more rows, from more sensors. | A harder load. It dropped the check of the sum, which 349b93f put back. |
+| 483c629, 1a5006f | `chaos` and negative seeds have a crowd; local nodes have smaller tiles, and relays. | Stricter. No check changes. |
+| the others | added tests, and new signatures | Nothing is loosened. |
+
 ## Release 0.2.0
 
 856c703 was checked in full. Code then moved out of `Retiler`, so the machines, the simulation and
