@@ -105,3 +105,14 @@ kept a p99 of 74 to 211, since every query waits for the slowest of its holders.
 | small nodes must earn them | 12, and then 31 more: catching up really stores twice the feed |
 | and wait 120 looks | 12, and then 36 more. A layer that was merely too coarse counted as grossly uneven, which needs no waiting |
 | gross means against the layer's own mean (c149be5) | 12 |
+
+## The longer election's price
+
+The ledger's patience was counted in time-outs, so 900 ms also raised its limit from 2.4 s to 7.2, and it forgave three
+times slower. With leaders deafened or muted in turn, `chaos` then saw writes stall for up to 10.8 s
+(`--faults deafen,mute --seed 5 --seconds 200 --backup-every 0`). The limit and the spells are now times. That run's
+longest stall fell to 2.3 s, and three other seeds had 2.0, 2.0 and 3.2.
+
+One of those (`--faults deafen --seed 6`) broke `queries-go-on`: 8 of 17,985 queries got 429 in seconds 7 to 9, from nodes
+that had just started, while over a hundred other JVMs were starting on that machine. That is the documented case of
+too little CPU, and nothing was changed for it.

@@ -60,7 +60,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final Applier applier;
   private final Random random;
   private final Participant owner;
-  private final Patience patience = new Patience();
+  private final Patience patience;
   private final RaftLoop loop;
   private final RaftNodeImpl raft;
   private final RaftState state;
@@ -81,6 +81,7 @@ final class Member implements RaftLoop.Listener, Transport {
     this.applier = applier;
     this.random = random;
     this.owner = owner;
+    patience = new Patience(options.heartbeatNanos());
     loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), patience, this);
     var store = new LogStore(log, loop);
     raft =

@@ -1,6 +1,7 @@
 package io.gridfold.consensus;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,32 +11,42 @@ import org.jspecify.annotations.Nullable;
  * rolling restart, leave it alone. Owned by the consensus loop.
  */
 final class Patience {
-  private static final int MAX_TIMEOUTS = 8;
+  /** A deaf leader can cost two such waits, and writes must go on within five seconds. */
+  private static final long MOST_NANOS = 2_400 * Tuning.MILLIS;
 
-  /** Half a minute at the usual time-out. */
-  private static final int QUIET_HEARTBEATS = 100 * RaftLoop.HEARTBEATS_PER_TIMEOUT;
+  private static final long QUIET_NANOS = 30 * Tuning.SECONDS;
 
-  /** One loss is forgiven in each such spell: ten seconds at the usual time-out. */
-  private static final int FORGIVING_HEARTBEATS = QUIET_HEARTBEATS / 3;
+  private final double mostTimeouts;
+  private final long quietSpell;
+
+  /** One loss is forgiven in so many heartbeats. */
+  private final long forgivingSpell;
 
   private @Nullable NodeId leader;
-  private int timeouts = 1;
-  private int quietHeartbeats;
+  private double timeouts = 1;
+  private long quietHeartbeats;
 
   /** The heartbeats until the recent losses are all forgiven. */
-  private int grudge;
+  private long grudge;
 
-  int timeouts() {
+  Patience(long heartbeatNanos) {
+    mostTimeouts =
+        Math.max(1, (double) MOST_NANOS / (heartbeatNanos * RaftLoop.HEARTBEATS_PER_TIMEOUT));
+    quietSpell = Math.ceilDiv(QUIET_NANOS, heartbeatNanos);
+    forgivingSpell = quietSpell / 3;
+  }
+
+  double timeouts() {
     return timeouts;
   }
 
   /** Takes the leader that the member now follows, which may be itself. */
   void onLeader(@Nullable NodeId present) {
     if (leader != null && !leader.equals(present)) {
-      if (grudge > FORGIVING_HEARTBEATS) {
-        timeouts = Math.min(2 * timeouts, MAX_TIMEOUTS);
+      if (grudge > forgivingSpell) {
+        timeouts = Math.min(2 * timeouts, mostTimeouts);
       }
-      grudge = Math.min(grudge + FORGIVING_HEARTBEATS, QUIET_HEARTBEATS);
+      grudge = Math.min(grudge + forgivingSpell, quietSpell);
       quietHeartbeats = 0;
     }
     leader = present;
@@ -43,8 +54,8 @@ final class Patience {
 
   void onHeartbeat() {
     grudge = Math.max(0, grudge - 1);
-    if (++quietHeartbeats == QUIET_HEARTBEATS) {
-      timeouts = Math.ceilDiv(timeouts, 2);
+    if (++quietHeartbeats == quietSpell) {
+      timeouts = Math.max(1, timeouts / 2);
       quietHeartbeats = 0;
     }
   }

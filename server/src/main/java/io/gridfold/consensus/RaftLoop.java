@@ -81,7 +81,7 @@ final class RaftLoop implements RaftNodeExecutor {
     long now = loop.nanoTime();
     long passedNanos = Math.min(now - readAtNanos, 2 * heartbeatNanos);
     runningNanos += passedNanos;
-    patientNanos += passedNanos / patience.timeouts();
+    patientNanos += (long) ((double) passedNanos / patience.timeouts());
     readAtNanos = now;
   }
 
