@@ -114,5 +114,5 @@ times slower. With leaders deafened or muted in turn, `chaos` then saw writes st
 longest stall fell to 2.3 s, and three other seeds had 2.0, 2.0 and 3.2.
 
 One of those (`--faults deafen --seed 6`) broke `queries-go-on`: 8 of 17,985 queries got 429 in seconds 7 to 9, from nodes
-that had just started, while over a hundred other JVMs were starting on that machine. That is the documented case of
-too little CPU, and nothing was changed for it.
+that had just started, while over a hundred other JVMs were starting on that machine. See
+[late refusals](late-refusals.md#a-few-queries-after-a-stall).

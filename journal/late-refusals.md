@@ -35,3 +35,20 @@ and a tenth of the tile threshold, which make many more tiles.
 
 No answer was wrong in any. The timer changed nothing, so the time is not lost in the main loop's queue alone, and it
 was dropped.
+
+## A few queries after a stall
+
+Twice, cold nodes at a light load gave 429 to a handful of queries: 8 in a `chaos` run on a crowded machine, and 2 in
+`ChaosIT` on two cores. The first was put down to too little CPU, which was true and no reason to refuse. They came after
+1.7 to 2.5 s of their 3.5, because any query that had waited 600 ms for a core was turned away. A queue of up to 64 may now
+wait 2.5 s (`QueryQueueTest`). Real overload makes far longer queues, and is shed as before.
+
+Busy loops on `ChaosIT`'s two cores did not bring that failure back, so the fix rests on the records and the unit test.
+
+| busy loops | runs that failed, before | after |
+| --- | --- | --- |
+| 4 | 0 of 8 | not run |
+| 10, which left the run about 0.8 of a core | 1 of 8 | 3 of 8 |
+
+Two of those four broke `writes-go-on`, and two refused late. No answer was wrong. The compilers take two fifths of a
+cold node's CPU, and the tester a third of all.

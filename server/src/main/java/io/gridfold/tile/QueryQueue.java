@@ -15,6 +15,13 @@ final class QueryQueue {
   private static final long NEWEST_FIRST_NANOS = 150 * Tuning.MILLIS;
   private static final long TURN_AWAY_NANOS = 600 * Tuning.MILLIS;
 
+  /**
+   * So few are late because the node stalled or is cold, and turning them away would gain little.
+   */
+  private static final int FEW = 64;
+
+  private static final long TURN_FEW_AWAY_NANOS = 2_500 * Tuning.MILLIS;
+
   private static final long IN_USE_NANOS = Tuning.SECONDS;
   private static final long CROWDED_NANOS = 2 * Tuning.MILLIS;
   private static final long MAX_TURN_NANOS = 20 * Tuning.MILLIS;
@@ -90,7 +97,7 @@ final class QueryQueue {
     }
     long waited = env.loop().nanoTime() - queue.getFirst().atNanos;
     meanWaitNanos += (waited - meanWaitNanos) / 32;
-    if (waited > TURN_AWAY_NANOS) {
+    if (waited > (queue.size() > FEW ? TURN_AWAY_NANOS : TURN_FEW_AWAY_NANOS)) {
       return queue.removeFirst().query::turnAway;
     }
     return (waited > NEWEST_FIRST_NANOS ? queue.removeLast() : queue.removeFirst()).query::run;
