@@ -82,6 +82,57 @@ b30cc08 had raised `election` on small nodes from 300 to 900 ms. Leaders that ar
 multiply it by up to eight, which is now 7.2 s, and "quick" is counted in time-outs too, so it became three
 times as long.
 
+### The rolling upgrade, at 22e36e8
+
+Three nodes ran as above, with seed 260176035, and were restarted at seconds 59, 104 and 149. Each owed
+queries and writes except for the 45 s after its own restart. 94,915,558 readings were read back and
+478,783 answers were exact, but **the run failed
+`queries-go-on`**. The last node gave 816 queries 429, and 678 of them came in seconds 203 to 208. By then all
+nodes ran the new release, that one had been ready for 29 s, and the crowd held 90% of the traffic.
+
+| node | busy in seconds 200-210 | shares that it turned away | 429s |
+| --- | --- | --- | --- |
+| the first | 72% | 0 | 0 |
+| the second | 52% | 0 | 0 |
+| the last | 93%, and 89 to 99% in the 40 s after its start | 1,404 | 816 |
+
+So one node was short of CPU, and the cluster was not. By reading, a gateway goes on asking its own replica
+after that one has said that it is overloaded: `ReplicaChooser` does not apply `avoid` to the node itself, and
+`Slowness` passes on half of the boxes at most. Once the retry budget is spent, the query gets 429 with no other
+replica asked. This was not staged. The first try's failure looked the same.
+
+### One machine, at 22e36e8
+
+The machine's other cores were busy, and early in the run of seven, restarts took two to four times as long as at 334e878.
+
+| seed | run | result |
+| --- | --- | --- |
+| 5 | 3 nodes on 4 cores, `--faults deafen,mute`, 200 s | passed: 23,441 exact answers. The longest stall of writes was 3.4 s |
+| 881228742 | 7 nodes on 8 cores, 480 s | passed: 58,596 exact answers, 27 undecided. **It ended six faults sooner than before, short of the one that had failed** |
+| 6 | 3 nodes on 4 cores, `--faults deafen`, 200 s, run by the fix's author | **failed `queries-go-on`**: 8 of 17,985 queries got 429 |
+| 6 | the same, by the checker | passed: 22,562 exact answers. That does not undo the failure |
+| 12844013 | 4 nodes on 8 cores, TLS, disks that fill, every fault twice or more, 600 s | passed all 21 checks: 69,835 exact answers |
+| 766566808 | 356 requests of 4,097 to 332,534 rows, a tenth of them repeats, as CSV and as NDJSON with each line end; 3 nodes of 512 MiB, 10 kills, then a kill of all | 2,531 series and the exports of 1,247,434 rows equalled a scan, and each request counted whole or not at all. No node exited by itself. **49 of 2,870 series got 429** |
+| 0-99,999 | storms | all passed |
+
+Seed 6's eight queries were sent within 3 ms of each other, 0.4 s after a node was deafened and 3 s into the load.
+They were refused 2.1 to 2.5 s later. The median query already took 0.9 s in the second before the fault, so CPU
+was short, as the guarantees allow of new nodes. But the other work on the machine is not shown to be the cause:
+in all six such runs on four cores, the median was 0.7 to 1.2 s in the load's first second.
+
+The trials of [the promises that no check covers](#promises-that-no-named-check-covers) were repeated on four
+cores. All answers were exact, and three results differed.
+
+| trial | result |
+| --- | --- |
+| 12 of the largest writes | 10 tries got 503 first, as the API warns |
+| `buffer-bytes` of 16 MiB | the gauge peaked at 17.2 MiB |
+| 2,000 slow clients, most of which ask for a script 40 times | **1 of 100 ordinary requests got no reply**; the trial's client waits 30 s, and kept no cause. In four more rounds all 400 were served, but **the slowest of each took 7 to 21 s**. The node logged no lost peer |
+
+Since 334e878 tests were only added (`PatienceTest`, `BatchTest`, and cases of `JsonInputTest` and
+`PeerNetworkTest`), and `SlicerTest` follows a new signature. `chaos`, the simulator and `LargeWritesIT`
+are unchanged, so nothing is loosened. The planted bug `apply-slice-twice` no longer compiled, and its context was renewed.
+
 ### Promises that no named check covers
 
 These were tried by hand at 334e878, on three local nodes of 512 MiB.
