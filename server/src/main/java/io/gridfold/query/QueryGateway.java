@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +62,9 @@ public final class QueryGateway {
   private long admittedBytes;
   private long admittedAtNanos;
 
-  public QueryGateway(Context context, Tiles tiles) {
+  public QueryGateway(Context context, Tiles tiles, BooleanSupplier backedUp) {
     this.context = context;
-    chooser = new ReplicaChooser(context, tiles);
+    chooser = new ReplicaChooser(context, tiles, backedUp);
     budget = new RetryBudget(context.nowNanos());
     sweeper =
         new Pacer(

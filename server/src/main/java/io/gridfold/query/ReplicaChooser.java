@@ -10,6 +10,7 @@ import io.gridfold.tile.Tiles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the replica to ask for a share. Owned by the main loop. */
@@ -33,10 +34,12 @@ final class ReplicaChooser {
   final Slowness slowness = new Slowness();
   private final Context context;
   private final Tiles tiles;
+  private final BooleanSupplier backedUp;
   private final Set<Held> avoided = new HashSet<>();
   private final Pacer forgetter;
 
-  ReplicaChooser(Context context, Tiles tiles) {
+  ReplicaChooser(Context context, Tiles tiles, BooleanSupplier backedUp) {
+    this.backedUp = backedUp;
     this.context = context;
     this.tiles = tiles;
     forgetter = new Pacer(context.loop(), () -> AVOID_NANOS, this::forget);
@@ -84,10 +87,12 @@ final class ReplicaChooser {
         bestTicket = ticket;
       }
     }
+    // A backed-up node answers its newest queries quickly, so its times alone do not show it.
     boolean relieved =
         best != null
             && bestStanding == Standing.WELL
-            && slowness.relieves(best, context.self(), key);
+            && (slowness.relieves(best, context.self(), key)
+                || (backedUp.getAsBoolean() && slowness.isPrompt(best)));
     return here && !relieved ? context.self() : best;
   }
 

@@ -72,10 +72,18 @@ final class Slowness {
 
   /** The lowest ticket for a key wins. */
   double ticket(NodeId node, int key) {
-    double nanos =
-        nodes.get(node) instanceof Seen seen
-            ? (BASE_NANOS + seen.meanNanos) * (1 + seen.openShares / DOUBLING_SHARES)
-            : BASE_NANOS;
+    double nanos = expectedNanos(node);
     return -StrictMath.log(draw(node, key)) * nanos * nanos;
+  }
+
+  /** Whether a peer seems to have room for all that this node cannot get to. */
+  boolean isPrompt(NodeId peer) {
+    return expectedNanos(peer) < MOST_NANOS;
+  }
+
+  private double expectedNanos(NodeId node) {
+    return nodes.get(node) instanceof Seen seen
+        ? (BASE_NANOS + seen.meanNanos) * (1 + seen.openShares / DOUBLING_SHARES)
+        : BASE_NANOS;
   }
 }

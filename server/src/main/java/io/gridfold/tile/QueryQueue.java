@@ -44,6 +44,8 @@ final class QueryQueue {
   /** The mean wait for a core, over the last few dozen queries. */
   private long meanWaitNanos;
 
+  private volatile boolean backedUp;
+
   QueryQueue(Env env) {
     this.env = env;
     addedAtNanos = env.loop().nanoTime() - IN_USE_NANOS;
@@ -55,6 +57,11 @@ final class QueryQueue {
 
   synchronized boolean isCrowded() {
     return meanWaitNanos > CROWDED_NANOS;
+  }
+
+  /** Whether the oldest query had waited long when one was last taken. */
+  boolean isBackedUp() {
+    return backedUp;
   }
 
   /** Sets how many queries may run at once. */
@@ -96,6 +103,7 @@ final class QueryQueue {
       return null;
     }
     long waited = env.loop().nanoTime() - queue.getFirst().atNanos;
+    backedUp = waited > NEWEST_FIRST_NANOS && queue.size() > 1;
     meanWaitNanos += (waited - meanWaitNanos) / 32;
     if (waited > (queue.size() > FEW ? TURN_AWAY_NANOS : TURN_FEW_AWAY_NANOS)) {
       return queue.removeFirst().query::turnAway;

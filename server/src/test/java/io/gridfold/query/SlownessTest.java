@@ -38,6 +38,14 @@ class SlownessTest {
   }
 
   @Test
+  void aPeerStopsBeingPromptWhenItsAnswersPileUp() {
+    answer(NODES.getFirst(), 20 * MILLIS);
+    assertTrue(slowness.isPrompt(NODES.getFirst()));
+    IntStream.range(0, 100).forEach(_ -> slowness.onAsked(NODES.getFirst()));
+    assertFalse(slowness.isPrompt(NODES.getFirst()));
+  }
+
+  @Test
   void aSlowSpellIsForgotten() {
     List<NodeId> before = winners();
     answer(NODES.getFirst(), 5_000 * MILLIS);

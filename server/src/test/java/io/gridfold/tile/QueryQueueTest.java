@@ -12,14 +12,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueryQueueTest implements Loop, QueryQueue.Query {
   private final ArrayDeque<Runnable> pool = new ArrayDeque<>();
   private long nowNanos;
+  private final QueryQueue queue =
+      new QueryQueue(new Env(this, null, this, null, null, null, null, null, null, null, null));
   private int served;
   private int turnedAway;
+  private int backedUp;
 
   @ParameterizedTest
   @CsvSource({"1000, 500, 1000", "1000, 700, 64", "20, 2000, 20", "20, 3000, 0"})
   void aStallTurnsAwayOnlyALongOrHopelessQueue(int queries, long stallMillis, int expected) {
-    var queue =
-        new QueryQueue(new Env(this, null, this, null, null, null, null, null, null, null, null));
     for (int i = 0; i < queries; i++) {
       queue.add(this);
     }
@@ -27,6 +28,7 @@ class QueryQueueTest implements Loop, QueryQueue.Query {
     while (!pool.isEmpty()) {
       pool.remove().run();
     }
+    assertEquals(queries - 1, backedUp);
     assertEquals(expected, served);
     assertEquals(queries - expected, turnedAway);
   }
@@ -34,11 +36,13 @@ class QueryQueueTest implements Loop, QueryQueue.Query {
   @Override
   public void run() {
     served++;
+    backedUp += queue.isBackedUp() ? 1 : 0;
   }
 
   @Override
   public void turnAway() {
     turnedAway++;
+    backedUp += queue.isBackedUp() ? 1 : 0;
   }
 
   @Override
