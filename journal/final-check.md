@@ -6,6 +6,10 @@ answer, or lost a reading. The misses are all in availability.
 
 ## Release 0.3.0
 
+The last commit checked is d626e22. It passed [on seven machines](#separate-machines-at-d626e22). **Two of its runs failed
+`queries-go-on`, both on new nodes that were short of CPU, and neither failure is fixed:** [the rolling
+upgrade](#the-rolling-upgrade-at-d626e22) and [a cold start on four cores](#one-machine-at-d626e22).
+
 ### A first try, at c149be5
 
 Its record was lost, so these are only its reported results.
@@ -82,6 +86,13 @@ b30cc08 had raised `election` on small nodes from 300 to 900 ms. Leaders that ar
 multiply it by up to eight, which is now 7.2 s, and "quick" is counted in time-outs too, so it became three
 times as long.
 
+### Separate machines, at 22e36e8
+
+The run of seven machines was repeated for 470 s with seed 743733520, and passed with the same duties: 177,074,620
+readings read back, 905,316 exact answers, none undecided. Two backups met a fault and broke. The third ran after the
+drain began, and was restored and read back. No node failed a request for another's fault. **After the power loss of
+all, queries failed for 7 s from the restart, and writes for 18 s.** No refusal took over 4.8 s.
+
 ### The rolling upgrade, at 22e36e8
 
 Three nodes ran as above, with seed 260176035, and were restarted at seconds 59, 104 and 149. Each owed
@@ -109,11 +120,14 @@ The machine's other cores were busy, and early in the run of seven, restarts too
 | --- | --- | --- |
 | 5 | 3 nodes on 4 cores, `--faults deafen,mute`, 200 s | passed: 23,441 exact answers. The longest stall of writes was 3.4 s |
 | 881228742 | 7 nodes on 8 cores, 480 s | passed: 58,596 exact answers, 27 undecided. **It ended six faults sooner than before, short of the one that had failed** |
+| 881228742 | the same for 620 s, to get past that fault | passed: 64 faults, 75,465 exact answers, 24 undecided |
 | 6 | 3 nodes on 4 cores, `--faults deafen`, 200 s, run by the fix's author | **failed `queries-go-on`**: 8 of 17,985 queries got 429 |
 | 6 | the same, by the checker | passed: 22,562 exact answers. That does not undo the failure |
 | 12844013 | 4 nodes on 8 cores, TLS, disks that fill, every fault twice or more, 600 s | passed all 21 checks: 69,835 exact answers |
 | 766566808 | 356 requests of 4,097 to 332,534 rows, a tenth of them repeats, as CSV and as NDJSON with each line end; 3 nodes of 512 MiB, 10 kills, then a kill of all | 2,531 series and the exports of 1,247,434 rows equalled a scan, and each request counted whole or not at all. No node exited by itself. **49 of 2,870 series got 429** |
 | 0-99,999 | storms | all passed |
+| 1-100,000 | the simulation, with 5,000 crowd seeds | all passed |
+| -200 to 200 | the nine planted bugs | the run stopped at the second, whose patch did not compile. With that renewed, all were caught |
 
 Seed 6's eight queries were sent within 3 ms of each other, 0.4 s after a node was deafened and 3 s into the load.
 They were refused 2.1 to 2.5 s later. The median query already took 0.9 s in the second before the fault, so CPU
@@ -132,6 +146,81 @@ cores. All answers were exact, and three results differed.
 Since 334e878 tests were only added (`PatienceTest`, `BatchTest`, and cases of `JsonInputTest` and
 `PeerNetworkTest`), and `SlicerTest` follows a new signature. `chaos`, the simulator and `LargeWritesIT`
 are unchanged, so nothing is loosened. The planted bug `apply-slice-twice` no longer compiled, and its context was renewed.
+
+### One machine, at f3fadab
+
+This commit lets a short queue of queries outlast a stall, for seed 6's failure. It was not run on separate machines.
+
+| seed | run | result |
+| --- | --- | --- |
+| 5 | 3 nodes on 4 cores, `--faults deafen,mute`, 200 s | passed: 22,461 exact answers |
+| 6 | 3 nodes on 4 cores, `--faults deafen`, 200 s | passed: 23,436 exact answers |
+| 597384132 | 4 nodes on 4 cores, TLS, disks that fill, every fault, 600 s | passed all 21 checks: 70,382 exact answers, 21 undecided. **6 writes to cold nodes got their 503 after more than 5 s, and up to 6.7 s**, in seconds 5 to 11 |
+| 1-100,000 | the simulation, with 5,000 crowd seeds | all passed: 9,549,159 answers equal to a scan |
+| 0-99,999 | storms | all passed |
+| -200 to 200 | the nine planted bugs | [all were caught](planted-bugs.md) |
+
+### Separate machines, at d626e22
+
+This commit sends a backed-up node's queries to prompt peers, for the upgrade's failure. Seed 166242859 had the load,
+faults and duties of 22e36e8's run, and passed: 177,477,562 readings read back, 903,769 exact answers, none undecided.
+It split 18 tiles, made 315 moves and relayed 81,368 rounds. No node failed a request for another's fault, and no write
+was refused for the full disk, so `full-disks-refuse-writes` was not tried.
+
+| what | result |
+| --- | --- |
+| the rollback | It came at second 372 and not 342, since its script twice found the status not whole and skipped it. So the member restarted at 386, and was catching up when the drain began. It was excused for the same 47 s |
+| backups | Two met a fault and broke. The third, of 5.6 GB, was restored and read back |
+| the power loss of all | **Queries failed for 8 s from the restart, and writes for 17 s. 24 refusals took over 5 s, and up to 5.6 s** |
+| the emptied member | It was ready 27 s after its start |
+| `/readyz` | All 17 queries after a change to 200 were answered, within 108 ms |
+
+### The rolling upgrade, at d626e22
+
+Seed 260176035 ran again with the same load, timing and duties, on other machines. 93,323,636 readings were read back
+and 475,743 answers were exact, but **the run failed `queries-go-on` again**: 65 of the 404,656 that were owed got 429.
+
+| seconds | 429s that count | the three nodes were busy | state |
+| --- | --- | --- | --- |
+| 19 | 15 | 87, 90 and 91% | all on 0.2.0, before any restart |
+| 163-164 | 50, from the second node | about 80, 90 and 92% | all on d626e22. The second had been ready for 19 s. The third had started 14 s before, and gave 19 more, which were excused |
+
+A restarted node also refused 224 requests after more than 5 s, and up to 5.6 s, before it was ready.
+
+These machines were slower: a restarted node was ready after 29 to 40 s, against 10 to 25 s. So the same seed then ran
+on them with 22e36e8, as a control. Its refusals were counted from the record, and its answers were not judged.
+
+| upgrade to | machines | 429s that count, on 0.2.0 alone | after the restarts | excused 429s |
+| --- | --- | --- | --- | --- |
+| 22e36e8 | the earlier ones | 0 | 678 | 138 |
+| 22e36e8 | these | 36 | 62 | 97 |
+| d626e22 | these | 15 | 50 | 19 |
+
+**One run of each does not show that the fix helps.** The case that it aims at, one busy node beside two with room,
+arose in neither run on these machines. Here two of three nodes were at their limit. The 45 s between restarts left a node
+as little as 5 s of being ready before the next one stopped, and it stayed about 90% busy for 40 s or more after its start.
+
+### One machine, at d626e22
+
+The machine's other cores were busy, and the simulation ran at about half its usual speed.
+
+| seed | run | result |
+| --- | --- | --- |
+| 821504197 | 4 nodes on 4 cores, TLS, disks that fill, every fault, 600 s | **failed `queries-go-on`**: 20 of 48,820 queries got no reply within the client's 8 s. The other 20 checks were kept, with 73,310 exact answers |
+| the same | its first fault only, twice each at f3fadab and d626e22 in turn, to look for a regression | **f3fadab failed once in the same way**, with 3 queries. The other three passed, which does not undo the failure |
+| 1-70,000 | the simulation, with 3,500 crowd seeds | all passed. Seeds 70,001 to 100,000 were not run, for lack of time |
+
+The twenty were sent 3 to 10 s into the load, to all four nodes, while the first fault, `full-disks`, was on. The median
+query took 2.5 s in the load's first second and 5.8 s in the next, before that fault. The client stalled too: in some seconds
+it sent 2 queries of its 127. The median was under 50 ms from second 31, with the disks still full. So five cold Java
+processes on four cores were short of CPU. The guarantees had called a core for each node and one for the clients
+enough, and no longer do.
+
+f3fadab and d626e22 only add tests (`QueryQueueTest`, and a case of `SlownessTest`), so nothing is loosened. They cover the
+queue's flag and `isPrompt`, each alone. **No new test shows that `ReplicaChooser` passes a backed-up node's query on.**
+
+**Not repeated at d626e22:** the storms, the planted bugs, and seeds 5 and 6 (last run at f3fadab); seed 881228742, the large
+requests and the trials below (22e36e8); and the upgrades of four and seven nodes (334e878).
 
 ### Promises that no named check covers
 

@@ -17,6 +17,8 @@ At 80bb2ce they failed 46, 200, 148, 23, 198, 22, 84 and 111 seeds, in that orde
 
 A ninth came with the seeds that have a crowd: `redraw-around-a-closed-tile` lets the planner redraw the world only until the end of a tile that was closed on its own, which leaves a hole. It escaped the first 400 of those seeds, though half of them divided a tile, because a closed tile was never the busiest. Once the crowd also sent old rows into it, 14 of 400 failed. Of seeds 1 to 3,000, no ordinary one caught it, and 3 of the 150 with a crowd did, with `P2_READS_SEE_WRITES` and `P3_EXACT`.
 
+At f3fadab, `run -200..200` gave each of the nine 411 seeds, half of them with a crowd. The eight above failed 118, 401, 326, 46, 396, 36, 190 and 223, in that order, and the ninth 7.
+
 What this taught:
 
 - **Lost rows show as `HEALS`, not as a wrong answer.** A tile that lacks rows refuses to answer, so trimming early and unsynced segments leave a cluster that never gets ready. Checking answers alone would have missed both.
