@@ -52,3 +52,6 @@ Busy loops on `ChaosIT`'s two cores did not bring that failure back, so the fix 
 
 Two of those four broke `writes-go-on`, and two refused late. No answer was wrong. The compilers take two fifths of a
 cold node's CPU, and the tester a third of all.
+
+All tests then passed on two cores at f3fadab. At d626e22 `ChaosIT` failed on six cores that other clusters and
+simulations were using: no write was acknowledged for 13 s.

@@ -92,4 +92,21 @@ had an unsaved row. Two faults met:
 - The buffer's limit followed the number of open streams. When writes were held the streams closed, and the limit
   fell from 24 GiB to 4 under 8.5 GiB of chunks. It is now each node's real share.
 
-That run was not repeated on four-core machines; `BufferFillTest` has both faults.
+`BufferFillTest` has both faults. Repeated on four-core machines at 22e36e8, the crowd no longer stopped writes.
+
+## One busy node beside two with room
+
+In a rolling upgrade under a crowd, the newest node refused 678 queries while its peers were 52 and 72% busy. It passed on
+half of its boxes at most, and serving the newest first made its own times look good. A node whose oldest query has waited
+150 ms now sends all new ones to prompt peers (d626e22).
+
+This was staged with one node on one core and two on four: `bench --scale 0.25 --preload 4m --cores 0,1-4,5-8 --memory 4g
+--duration 8s --queries 4000,10000,15000,20000,25000`. Both builds ran side by side, and then with their cores swapped.
+
+| build | queries missed, in each run | p99 at 4,000 a second | at 10,000 |
+| --- | --- | --- | --- |
+| f3fadab | 4,960 and 4,804 | 17, 35 | 54, 602 |
+| d626e22 | 0 and 0 | 227, 30 | 393, 204 |
+
+The first run's slow steps had a merge lag of 5 to 10 s, left by the preload. The upgrade [still failed](final-check.md) on
+slower machines, where all three nodes were 80 to 92% busy and no peer had room.
