@@ -36,7 +36,7 @@ final class FullDisks {
         draft.map.nodes().stream()
             .filter(NodeInfo::isUp)
             .map(NodeInfo::id)
-            .filter(node -> freeBytes(node) < context.tuning().reserveBytes())
+            .filter(heartbeats::isFull)
             .collect(Collectors.toSet());
   }
 
@@ -96,7 +96,7 @@ final class FullDisks {
         placement.next(
             rest,
             node ->
-                freeBytes(node) - comingBytes.getOrDefault(node, 0L) - bytes
+                heartbeats.freeBytes(node) - comingBytes.getOrDefault(node, 0L) - bytes
                     > 2 * context.tuning().reserveBytes(),
             Placement.Measure.HEAT);
     if (to == null || placement.spread(with(rest, to)) < spread) {
@@ -110,9 +110,5 @@ final class FullDisks {
 
   private static long bytes(Tile tile, Placement placement) {
     return placement.activity(tile).load().sealedBytes();
-  }
-
-  private long freeBytes(NodeId node) {
-    return heartbeats.last(node) instanceof Heartbeat beat ? beat.freeBytes() : Long.MAX_VALUE;
   }
 }

@@ -98,6 +98,15 @@ final class LastHeartbeats {
         : null;
   }
 
+  /** A node that has not been heard from counts as having room. */
+  long freeBytes(NodeId node) {
+    return last(node) instanceof Heartbeat beat ? beat.freeBytes() : Long.MAX_VALUE;
+  }
+
+  boolean isFull(NodeId node) {
+    return freeBytes(node) < context.tuning().reserveBytes();
+  }
+
   /** Whether the node has lately said that its files and the buffer hold all of the tile. */
   boolean holds(NodeId node, Tile tile) {
     Heartbeat beat = last(node);

@@ -22,15 +22,16 @@ final class MovePlan {
   final Placement placement;
   final int copies;
   final int bestSpread;
+  private final int mostMachines;
   private final Map<NodeId, Integer> incoming = new HashMap<>();
 
   MovePlan(Draft draft, Placement placement) {
     this.draft = draft;
     this.placement = placement;
     copies = Placement.copies(draft.map);
-    bestSpread =
-        placement.spread(
-            draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList());
+    var fit = draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList();
+    bestSpread = placement.spread(fit);
+    mostMachines = Math.min(placement.machines(fit), Placement.COPIES);
     draft
         .map
         .tiles()
@@ -51,8 +52,8 @@ final class MovePlan {
                     && incoming.getOrDefault(other, 0) < INCOMING_PER_NODE,
             measure(tile));
     return node == null
-            || placement.spread(with(beside, node))
-                < Math.min(bestSpread / 10, placement.machines(beside) + 1) * 10
+            || placement.machines(with(beside, node))
+                < Math.min(mostMachines, placement.machines(beside) + 1)
         ? null
         : node;
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -127,12 +128,7 @@ final class Placement {
   }
 
   boolean isFit(NodeInfo node) {
-    return node.takesWork() && !isFull(node.id());
-  }
-
-  boolean isFull(NodeId node) {
-    return heartbeats.last(node) instanceof Heartbeat beat
-        && beat.freeBytes() < context.tuning().reserveBytes();
+    return node.takesWork() && !heartbeats.isFull(node.id());
   }
 
   /** The best fit node to stand beside these, or null. */
@@ -160,16 +156,20 @@ final class Placement {
     return 1_000 * staying.size()
         + 100 * machines(set)
         + 10 * (int) staying.stream().filter(this::isFit).count()
-        + (int) staying.stream().map(NodeInfo::zone).distinct().count();
+        + span(set, NodeInfo::zone);
   }
 
   /** How many machines the set's staying nodes span. */
   int machines(List<NodeId> set) {
+    return span(set, NodeInfo::machine);
+  }
+
+  private int span(List<NodeId> set, Function<NodeInfo, String> place) {
     return (int)
         set.stream()
             .map(this::info)
             .filter(node -> !node.isLeaving())
-            .map(NodeInfo::machine)
+            .map(place)
             .distinct()
             .count();
   }
@@ -180,14 +180,7 @@ final class Placement {
   }
 
   private int countSpread(List<NodeId> set) {
-    long zones =
-        set.stream()
-            .map(this::info)
-            .filter(node -> !node.isLeaving())
-            .map(NodeInfo::zone)
-            .distinct()
-            .count();
-    return 10 * Math.min(machines(set), COPIES) + (int) Math.min(zones, COPIES);
+    return 10 * Math.min(machines(set), COPIES) + Math.min(span(set, NodeInfo::zone), COPIES);
   }
 
   NodeInfo info(NodeId node) {
@@ -213,7 +206,10 @@ final class Placement {
       if (beside.contains(node.id()) || !allowed.test(node)) {
         continue;
       }
-      int rank = (node.isLeaving() ? 16 : 0) + (node.isUp() ? 0 : 4) + (isFull(node.id()) ? 2 : 0);
+      int rank =
+          (node.isLeaving() ? 16 : 0)
+              + (node.isUp() ? 0 : 4)
+              + (heartbeats.isFull(node.id()) ? 2 : 0);
       for (NodeInfo other : others) {
         rank |=
             (other.machine().equals(node.machine()) ? 8 : 0)
