@@ -6,7 +6,6 @@ import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +29,10 @@ record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, in
       Rows rows = Rows.join(requests.stream().map(Write::rows).toList());
       Tiling tiling = Objects.requireNonNull(tilings.get(dataset));
       for (int[] group : group(rows, tiling, tiles)) {
-        for (int from = 0; from < group.length; from += Chunk.PART_ROWS) {
-          int[] some =
-              Arrays.copyOfRange(group, from, Math.min(group.length, from + Chunk.PART_ROWS));
-          parts.add(
-              new Chunk.Part(
-                  dataset,
-                  RowsCodec.encode(some.length == rows.size() ? rows : rows.select(some))));
-        }
+        rows.split(
+            group,
+            Chunk.PART_ROWS,
+            some -> parts.add(new Chunk.Part(dataset, RowsCodec.encode(some))));
       }
     });
     return new Batch(writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile);

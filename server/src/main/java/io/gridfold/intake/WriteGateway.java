@@ -42,9 +42,7 @@ public final class WriteGateway {
   private volatile boolean full;
 
   public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler, BackfillPace pace) {
-
     this.context = context;
-
     this.sampler = sampler;
     this.pace = pace;
     window =
@@ -132,7 +130,6 @@ public final class WriteGateway {
         } else {
           writes.computeIfAbsent(dataset.id(), _ -> new ArrayList<>()).add(write);
           tilings.put(dataset.id(), context.map().tiling(dataset.id()));
-
           sampler.see(dataset.id(), write.rows());
           room -= write.rows().heapBytes();
         }
@@ -156,7 +153,6 @@ public final class WriteGateway {
           for (Write write : writes) {
             if (context.map().dataset(dataset) != null) {
               rowsCounter.accept(write.rows().size());
-
               write.done().complete(cut);
             } else if (!write.done().isDone()) {
               // The dataset was deleted meanwhile, so the write comes after that and creates it

@@ -1,7 +1,9 @@
 package io.gridfold.reading;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Readings in columns. The arrays may be longer than {@code size}, and nobody changes them.
@@ -67,6 +69,20 @@ public record Rows(
           sensorBytes, sensorOffsets[rows[i]], sensors, offsets[i], offsets[i + 1] - offsets[i]);
     }
     return new Rows(count, times, lats, lons, values, offsets, sensors);
+  }
+
+  /**
+   * Hands on the rows with these ascending numbers, at most so many at a time. If all the rows go
+   * at once, they are not copied.
+   */
+  public void split(int[] rows, int mostRows, Consumer<Rows> sink) {
+    if (rows.length > mostRows) {
+      for (int from = 0; from < rows.length; from += mostRows) {
+        sink.accept(select(Arrays.copyOfRange(rows, from, Math.min(rows.length, from + mostRows))));
+      }
+    } else if (rows.length > 0) {
+      sink.accept(rows.length == size ? this : select(rows));
+    }
   }
 
   /** About how much memory the rows take. */
