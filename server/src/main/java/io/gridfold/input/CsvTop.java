@@ -92,6 +92,7 @@ final class CsvTop {
             line);
       }
     }
+    // This fault hides all others, so a title that merely starts with a bracket must not raise it.
     if (line.startsWith("{\"") || line.startsWith("[{") || line.equals("[")) {
       miss(0, "this is JSON, not CSV; JSON allows no comment or title above it", line);
     }

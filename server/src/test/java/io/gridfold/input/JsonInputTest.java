@@ -48,6 +48,11 @@ class JsonInputTest {
   }
 
   @Test
+  void aTitleInBracesIsNotTakenForJson() {
+    assertRefused(2, "value", InputFormat.CSV, "{North depot}\nsensor,time,lat,lon\n");
+  }
+
+  @Test
   void numbersNeverPassThroughADouble() {
     String row = ROW.replace(":7", ":18446744073709551615").replace("47.5", "999999999999.000001");
     assertEquals(
