@@ -108,3 +108,40 @@ Some 170 variants of CSV, JSON and NDJSON, as people save them, were posted, and
 number or time was misread. A numeric sensor that a spreadsheet has written as `1,000` or `1000.0` is
 another sensor than `1000`, since sensors are text. NDJSON with CR line ends, and JSON under a comment line,
 are refused with messages that do not name that cause.
+
+## The fourth review, after 0.3.0
+
+It read every change to the product's code since 334e878, a write from `WriteEndpoint` to `Contents`, and a
+query from `QueryGateway` to `Aggregator`. It also read the largest classes of `store` and `client`, and parts of
+`ledger` and `input`, but hardly any of `cell`. Both ways still go in one direction. The changes add no six lines
+that stand elsewhere, and names that occur only once are still options, client calls and accessors for tests.
+`gridfold sim --seeds 1..500` printed the same table before and after these:
+
+| found | now |
+| --- | --- |
+| `Batch.of` was three loops deep, and copied a group's row numbers even when they fitted one part | `Rows.split`. The gain was not timed |
+| `FullDisks` and `Placement` each said when a disk is full | `LastHeartbeats.isFull` |
+| `Placement` counted zones twice and machines once, in the same way | `span` |
+| `MovePlan` took the digits of `Placement.spread` apart | it counts machines |
+
+Three things look like repeats, and stay:
+
+- **`RowsCodec.decode` and `Contents.batches` both group rows.** The first joins encoded parts without a second
+  copy, for which it needs `TileStore.batchRows`. The second splits long pieces, such as a hand-over's pages, and
+  can join short ones. A `Contents` that only splits was tried, and passed the 500 seeds. It still needed
+  `batchRows`, and it changed what seeds do, so it was dropped. Handing the store encoded parts would
+  only trade that method for another, and teach the store the codec.
+- **`CsvTop` and the command line's `Sources.format` both recognise JSON.** `Sources` must choose a format, so
+  any `{` will do. `CsvTop` only words a refusal, which hides all others. With the looser rule, the title
+  `{North depot}` above a header that lacks a column would be called JSON.
+- **`consensus.Patience` counts heartbeats.** Nanoseconds would save one field, but a small node's forgiving spell
+  would go from 66 heartbeats to 66⅔, which changes when its patience doubles.
+
+Left:
+
+- `Slowness.MOST_NANOS` both caps a sample and is the limit of `isPrompt`. The mean never passes that cap, so a peer
+  with no open share counts as prompt at a mean of up to 198 ms, and tuning either rule moves the other.
+- `QueryQueue` has two tests for a long wait, `isCrowded` at a mean of 2 ms and `isBackedUp` at 150 ms, whose names
+  do not say which is worse. The second reaches `ReplicaChooser` through four other classes.
+- A *part* is some of a chunk's rows, a run or tail in `cell`, and one set of a query's buckets. A *step* is a cut
+  in `Backlog` and one write to a socket in `Link`.
