@@ -6,6 +6,7 @@ import io.gridfold.chaos.load.Backups;
 import io.gridfold.chaos.load.Operator;
 import io.gridfold.chaos.load.Targets;
 import io.gridfold.chaos.load.Workload;
+import io.gridfold.chaos.nemesis.ClientWarmUp;
 import io.gridfold.chaos.nemesis.LocalCluster;
 import io.gridfold.chaos.nemesis.RestoreDrill;
 import java.io.IOException;
@@ -103,6 +104,7 @@ public final class ChaosCommand implements Callable<Integer> {
         new Run.Setting(
             Path.of(launcher), folder, port, memory, rates, Duration.ofSeconds(seconds), out);
     Run run = remote == null ? local : remote;
+    new ClientWarmUp(setting.launcher(), port, run.usesTls()).run(folder.resolve("warm-up"));
     try (var history = new History(record, seed, run.skewMs())) {
       Api api = run.connect(setting, history);
       var targets = new Targets();

@@ -51,6 +51,11 @@ final class LocalRun implements Run {
   }
 
   @Override
+  public boolean usesTls() {
+    return secure;
+  }
+
+  @Override
   public Api connect(Setting setting, History history)
       throws IOException, GeneralSecurityException {
     Path security = security(setting);

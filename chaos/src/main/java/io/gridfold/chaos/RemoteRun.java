@@ -53,6 +53,11 @@ final class RemoteRun implements Run {
   }
 
   @Override
+  public boolean usesTls() {
+    return urls.getFirst().startsWith("https:");
+  }
+
+  @Override
   public Api connect(Setting setting, History history)
       throws IOException, GeneralSecurityException {
     String token =

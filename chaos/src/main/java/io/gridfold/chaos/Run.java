@@ -26,6 +26,8 @@ sealed interface Run permits LocalRun, RemoteRun {
   /** The most that a node's clock may differ from this one. */
   long skewMs();
 
+  boolean usesTls();
+
   Api connect(Setting setting, History history) throws IOException, GeneralSecurityException;
 
   /** Adds the nodes to {@code targets}, runs the load through the faults, and reads it back. */

@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Sends one request to one node and says how it ended. Any thread may call it. */
-public final class Api {
+public final class Api implements AutoCloseable {
   static final JsonMapper JSON =
       JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
@@ -126,6 +126,12 @@ public final class Api {
       malformed(built.uri() + ": " + e);
     }
     return new Call(node.name(), startMicros, history.nowMicros(), status, cut, error);
+  }
+
+  /** Closes its connections. */
+  @Override
+  public void close() {
+    client.shutdownNow();
   }
 
   void malformed(String text) {

@@ -1,0 +1,57 @@
+package io.gridfold.chaos.nemesis;
+
+import io.gridfold.chaos.history.History;
+import io.gridfold.chaos.load.Api;
+import io.gridfold.chaos.load.Backups;
+import io.gridfold.chaos.load.Pause;
+import io.gridfold.chaos.load.Targets;
+import io.gridfold.chaos.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.Executors;
+
+/**
+ * Runs the clients against a spare node until their own code is compiled. Cold clients hold
+ * requests back for many seconds, most of all over TLS, and the record would blame the nodes. The
+ * nodes under test see none of this, and stay cold.
+ *
+ * @param port the first of two free ones
+ */
+public record ClientWarmUp(Path launcher, int port, boolean secure) {
+  private static final Workload.Rates RATES = new Workload.Rates(2_000, 200, 5, 0);
+  private static final int ROUNDS = 10;
+  private static final int ROUND_MILLIS = 1_000;
+  private static final int CONNECTIONS_A_ROUND = 60;
+
+  /** Uses a new folder, and deletes it unless the spare node fails. */
+  public void run(Path dir) throws IOException, GeneralSecurityException {
+    Path security = Files.createDirectory(dir).resolve("security");
+    Shell.run(launcher, "init", "--dir", security, Spare.NAME + "=127.0.0.1");
+    String token = Files.readString(security.resolve("admin.token")).strip();
+    Path authority = security.resolve("ca.pem");
+    Path keys = secure ? security.resolve("nodes").resolve(Spare.NAME) : null;
+    try (var history = new History(dir.resolve("record.jsonl.gz"), 0, 0);
+        var spare = new Spare(launcher, dir.resolve("node"), port, "512m", keys, history);
+        var api = new Api(history, token, authority)) {
+      spare.start(api);
+      var targets = new Targets();
+      targets.add(spare.target);
+      var workload = new Workload(api, targets, history, new Backups(api, history, dir, 0));
+      workload.start(RATES);
+      for (int round = 0; round < ROUNDS; round++) {
+        // The workload keeps its connections, so these are what exercises opening one.
+        try (var newcomer = new Api(history, token, authority);
+            var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+          for (int i = 0; i < CONNECTIONS_A_ROUND; i++) {
+            threads.execute(() -> newcomer.isReady(spare.target));
+          }
+          Pause.millis(ROUND_MILLIS);
+        }
+      }
+      workload.stop();
+    }
+    Shell.run("rm", "-r", dir);
+  }
+}

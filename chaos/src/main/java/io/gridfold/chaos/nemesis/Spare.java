@@ -1,0 +1,61 @@
+package io.gridfold.chaos.nemesis;
+
+import io.gridfold.chaos.history.History;
+import io.gridfold.chaos.load.Api;
+import io.gridfold.chaos.load.Pause;
+import io.gridfold.chaos.load.Target;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster of one node, apart from the one under test. Closing it deletes its folder. */
+final class Spare implements Closeable {
+  static final String NAME = "spare";
+
+  final Target target;
+  private final Path dir;
+  private final NodeProcess node;
+
+  /** It takes two ports from {@code port} on, and uses TLS if it is given its {@code security}. */
+  Spare(Path launcher, Path dir, int port, String memory, @Nullable Path security, History history)
+      throws IOException {
+    this.dir = Files.createDirectory(dir);
+    target = new Target(NAME, (security == null ? "http" : "https") + "://127.0.0.1:" + port);
+    var command =
+        new ArrayList<>(
+            List.of(
+                launcher.toString(),
+                "node",
+                "--name=" + NAME,
+                "--dir=" + dir,
+                "--port=" + port,
+                "--peer-port=" + (port + 1),
+                "--founders=" + NAME + "=127.0.0.1:" + (port + 1),
+                "--memory=" + memory));
+    if (security != null) {
+      command.add("--security=" + security);
+    }
+    node =
+        new NodeProcess(
+            0, target, new Folder(dir, dir), command, dir.resolveSibling("spare.log"), history);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::kill));
+  }
+
+  /** Starts it, and waits until it is ready. */
+  void start(Api api) throws IOException {
+    node.start();
+    if (!Pause.until(Stage.HEAL_LIMIT, () -> api.isReady(target))) {
+      throw new IOException("the spare node did not start; see " + dir.resolveSibling("spare.log"));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    node.kill();
+    Shell.run("rm", "-r", dir);
+  }
+}
