@@ -68,7 +68,7 @@ final class Roles {
             sampler,
             new BackfillPace(context::nowNanos, context.env().wallClock(), reads::queries));
     copies = new CopyServer(context, tiles);
-    queries = new QueryGateway(context, tiles, reads::isBackedUp);
+    queries = new QueryGateway(context, tiles);
     heart =
         new Heart(
             context,

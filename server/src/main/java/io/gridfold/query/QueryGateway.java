@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +61,9 @@ public final class QueryGateway {
   private long admittedBytes;
   private long admittedAtNanos;
 
-  public QueryGateway(Context context, Tiles tiles, BooleanSupplier backedUp) {
+  public QueryGateway(Context context, Tiles tiles) {
     this.context = context;
-    chooser = new ReplicaChooser(context, tiles, backedUp);
+    chooser = new ReplicaChooser(context, tiles);
     budget = new RetryBudget(context.nowNanos());
     sweeper =
         new Pacer(
@@ -111,7 +110,7 @@ public final class QueryGateway {
   public void onResults(NodeId from, Results results) {
     Admitted read = byScatter.get(results.read());
     if (read != null && read.scatter != null) {
-      read.scatter.onResults(from, results.results());
+      read.scatter.onResults(from, results);
       check(read);
     }
   }

@@ -10,7 +10,6 @@ import io.gridfold.tile.Tiles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the replica to ask for a share. Owned by the main loop. */
@@ -34,12 +33,10 @@ final class ReplicaChooser {
   final Slowness slowness = new Slowness();
   private final Context context;
   private final Tiles tiles;
-  private final BooleanSupplier backedUp;
   private final Set<Held> avoided = new HashSet<>();
   private final Pacer forgetter;
 
-  ReplicaChooser(Context context, Tiles tiles, BooleanSupplier backedUp) {
-    this.backedUp = backedUp;
+  ReplicaChooser(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
     forgetter = new Pacer(context.loop(), () -> AVOID_NANOS, this::forget);
@@ -87,12 +84,10 @@ final class ReplicaChooser {
         bestTicket = ticket;
       }
     }
-    // A backed-up node answers its newest queries quickly, so its times alone do not show it.
     boolean relieved =
         best != null
             && bestStanding == Standing.WELL
-            && (slowness.relieves(best, context.self(), key)
-                || (backedUp.getAsBoolean() && slowness.isPrompt(best)));
+            && slowness.relieves(best, context.self(), key);
     return here && !relieved ? context.self() : best;
   }
 

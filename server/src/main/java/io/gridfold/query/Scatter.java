@@ -9,6 +9,7 @@ import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.TileMessage.EndRead;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
+import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -82,9 +83,9 @@ final class Scatter {
     return unanswered == 0 ? State.DONE : stuck ? State.STUCK : State.WAITING;
   }
 
-  void onResults(NodeId from, List<Result> results) {
+  void onResults(NodeId from, Results results) {
     var again = new ArrayList<Pending>(0);
-    for (Result result : results) {
+    for (Result result : results.results()) {
       Pending pending = shares.get(result.share());
       if (pending.done) {
         continue;
@@ -92,7 +93,8 @@ final class Scatter {
       switch (result.outcome()) {
         case DONE -> {
           if (pending.asked.size() == 1 && isSmall()) {
-            chooser.slowness.onTook(from, context.nowNanos() - pending.askedAtNanos);
+            long nanos = context.nowNanos() - pending.askedAtNanos;
+            chooser.slowness.onTook(from, Math.max(nanos, results.longestWaitNanos()));
           }
           settle(pending);
           unanswered--;

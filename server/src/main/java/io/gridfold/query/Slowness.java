@@ -16,7 +16,7 @@ final class Slowness {
   /** Differences well below this are noise. */
   private static final double BASE_NANOS = 2.0 * Tuning.MILLIS;
 
-  private static final long MOST_NANOS = 200 * Tuning.MILLIS;
+  private static final long MOST_NANOS = Tuning.SECONDS;
 
   /** So many open shares count as twice the time, which tells of a stall before any answer does. */
   private static final double DOUBLING_SHARES = 8;
@@ -53,11 +53,11 @@ final class Slowness {
   }
 
   /**
-   * Whether a peer should take a key off this node. It takes none until it is twice as quick, and
-   * half at most, so nodes that are all busy pass nothing on.
+   * Whether a peer should take a key off this node. It takes none until it is twice as quick, so
+   * nodes that are all busy pass nothing on, and half when it is four times as quick.
    */
   boolean relieves(NodeId peer, NodeId self, int key) {
-    return (0.5 - draw(self, key)) * meanNanos(self) > BASE_NANOS + meanNanos(peer);
+    return draw(self, key) * meanNanos(self) > 2 * (BASE_NANOS + meanNanos(peer));
   }
 
   private double meanNanos(NodeId node) {
@@ -74,11 +74,6 @@ final class Slowness {
   double ticket(NodeId node, int key) {
     double nanos = expectedNanos(node);
     return -StrictMath.log(draw(node, key)) * nanos * nanos;
-  }
-
-  /** Whether a peer seems to have room for all that this node cannot get to. */
-  boolean isPrompt(NodeId peer) {
-    return expectedNanos(peer) < MOST_NANOS;
   }
 
   private double expectedNanos(NodeId node) {

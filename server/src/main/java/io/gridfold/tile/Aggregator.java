@@ -124,12 +124,12 @@ final class Aggregator {
 
     private void reply(List<Result> results) {
       if (!results.isEmpty()) {
-        context.send(from, new Results(read.read(), results));
+        context.send(from, new Results(read.read(), results, queue.longestWaitNanos()));
       }
       if (!hasMore()) {
         jobs.remove(read.read(), this);
       } else if (spentNanos < SMALL_NANOS && !Read.isLarge(read.parts())) {
-        queue.add(this);
+        queue.resume(this);
       } else {
         context.env().heavy().execute(this::runLarge);
       }

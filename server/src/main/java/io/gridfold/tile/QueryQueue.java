@@ -7,20 +7,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Small queries waiting for the foreground pool. Only a few are in that pool's queue at a time, so
- * applying a cut never waits behind a crowd of them. When it falls behind it serves the newest
- * first and turns the oldest away, so that overload costs some queries and not all. Any thread may
- * call.
+ * applying a cut never waits behind a crowd of them.
+ *
+ * <p>When it falls behind it serves the newest first, and the oldest just in time, so a burst costs
+ * only time. If that no longer keeps up, it sheds: it turns the oldest away early, so that lasting
+ * overload costs some queries and not all. Any thread may call.
  */
 final class QueryQueue {
   private static final long NEWEST_FIRST_NANOS = 150 * Tuning.MILLIS;
-  private static final long TURN_AWAY_NANOS = 600 * Tuning.MILLIS;
+  private static final long OLDEST_FIRST_NANOS = 1_200 * Tuning.MILLIS;
+
+  /** A wait or a queue longer than these starts the shedding. */
+  private static final long HOPELESS_NANOS = 2_500 * Tuning.MILLIS;
+
+  private static final int MANY = 2_048;
 
   /**
-   * So few are late because the node stalled or is cold, and turning them away would gain little.
+   * While shedding, the longest wait. Shedding ends when no query has waited so long for a while.
    */
-  private static final int FEW = 64;
+  private static final long SHED_WAIT_NANOS = 600 * Tuning.MILLIS;
 
-  private static final long TURN_FEW_AWAY_NANOS = 2_500 * Tuning.MILLIS;
+  private static final long SHED_LASTS_NANOS = 3 * Tuning.SECONDS;
+
+  /** Shedding so few would gain little. */
+  private static final int FEW = 64;
 
   private static final long IN_USE_NANOS = Tuning.SECONDS;
   private static final long CROWDED_NANOS = 2 * Tuning.MILLIS;
@@ -44,11 +54,13 @@ final class QueryQueue {
   /** The mean wait for a core, over the last few dozen queries. */
   private long meanWaitNanos;
 
-  private volatile boolean backedUp;
+  private long shedUntilNanos;
+  private volatile long longestWaitNanos;
 
   QueryQueue(Env env) {
     this.env = env;
     addedAtNanos = env.loop().nanoTime() - IN_USE_NANOS;
+    shedUntilNanos = addedAtNanos;
   }
 
   synchronized boolean isInUse() {
@@ -59,9 +71,9 @@ final class QueryQueue {
     return meanWaitNanos > CROWDED_NANOS;
   }
 
-  /** Whether the oldest query had waited long when one was last taken. */
-  boolean isBackedUp() {
-    return backedUp;
+  /** How long the oldest query had waited when one was last taken. */
+  long longestWaitNanos() {
+    return longestWaitNanos;
   }
 
   /** Sets how many queries may run at once. */
@@ -72,6 +84,20 @@ final class QueryQueue {
   synchronized void add(Query query) {
     addedAtNanos = env.loop().nanoTime();
     queue.add(new Queued(query, addedAtNanos));
+    start();
+  }
+
+  /** Adds a query for another turn. It has no time to wait out a long queue twice. */
+  synchronized void resume(Query query) {
+    if (longestWaitNanos < OLDEST_FIRST_NANOS) {
+      add(query);
+    } else {
+      queue.addFirst(new Queued(query, env.loop().nanoTime() - longestWaitNanos));
+      start();
+    }
+  }
+
+  private void start() {
     if (running < width) {
       running++;
       askForTurn();
@@ -102,13 +128,17 @@ final class QueryQueue {
     if (queue.isEmpty()) {
       return null;
     }
-    long waited = env.loop().nanoTime() - queue.getFirst().atNanos;
-    backedUp = waited > NEWEST_FIRST_NANOS && queue.size() > 1;
+    long now = env.loop().nanoTime();
+    long waited = now - queue.getFirst().atNanos;
+    longestWaitNanos = waited;
     meanWaitNanos += (waited - meanWaitNanos) / 32;
-    if (waited > (queue.size() > FEW ? TURN_AWAY_NANOS : TURN_FEW_AWAY_NANOS)) {
+    boolean shedding = queue.size() > (now - shedUntilNanos < 0 ? FEW : MANY);
+    if (waited > (shedding ? SHED_WAIT_NANOS : HOPELESS_NANOS)) {
+      shedUntilNanos = now + SHED_LASTS_NANOS;
       return queue.removeFirst().query::turnAway;
     }
-    return (waited > NEWEST_FIRST_NANOS ? queue.removeLast() : queue.removeFirst()).query::run;
+    boolean newest = waited > NEWEST_FIRST_NANOS && waited < OLDEST_FIRST_NANOS;
+    return (newest ? queue.removeLast() : queue.removeFirst()).query::run;
   }
 
   private synchronized boolean goesOn() {

@@ -70,11 +70,6 @@ public final class ReadServer {
     }
   }
 
-  /** Whether queries wait long for this node's cores. */
-  public boolean isBackedUp() {
-    return aggregator.queue.isBackedUp();
-  }
-
   public BackfillPace.Queries queries() {
     QueryQueue queue = aggregator.queue;
     if (!queue.isInUse()) {

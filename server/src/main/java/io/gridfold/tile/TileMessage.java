@@ -46,8 +46,17 @@ public sealed interface TileMessage extends Message {
     }
   }
 
-  /** Answers some of a read's shares. */
-  record Results(long read, List<Result> results) implements TileMessage {
+  /**
+   * Answers some of a read's shares.
+   *
+   * @param longestWaitNanos how long queries wait for a core there. A busy node answers the newest
+   *     first, so the time of one answer does not show it
+   */
+  record Results(long read, List<Result> results, long longestWaitNanos) implements TileMessage {
+    Results(long read, List<Result> results) {
+      this(read, results, 0);
+    }
+
     @Override
     public int bulkBytes() {
       int bytes = 0;

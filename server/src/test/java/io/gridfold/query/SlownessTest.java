@@ -38,11 +38,18 @@ class SlownessTest {
   }
 
   @Test
-  void aPeerStopsBeingPromptWhenItsAnswersPileUp() {
-    answer(NODES.getFirst(), 20 * MILLIS);
-    assertTrue(slowness.isPrompt(NODES.getFirst()));
-    IntStream.range(0, 100).forEach(_ -> slowness.onAsked(NODES.getFirst()));
-    assertFalse(slowness.isPrompt(NODES.getFirst()));
+  void aPeerRelievesThisNodeOfNearlyAllKeysButOnlyWhileItIsMuchQuicker() {
+    NodeId self = NODES.getFirst();
+    NodeId peer = NODES.getLast();
+    answer(self, 800 * MILLIS);
+    answer(peer, 18 * MILLIS);
+    assertEquals(950, (double) relieved(peer, self), 30);
+    answer(peer, 400 * MILLIS);
+    assertEquals(0, relieved(peer, self));
+  }
+
+  private long relieved(NodeId peer, NodeId self) {
+    return IntStream.range(0, 1_000).filter(key -> slowness.relieves(peer, self, key)).count();
   }
 
   @Test

@@ -1,9 +1,10 @@
 package io.gridfold.sim.fault;
 
 import io.gridfold.reading.Buckets;
+import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.Read;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 
 /** Makes searches take fake time, so that a tile can be hot for reads. */
 public final class SlowSearches {
@@ -11,15 +12,27 @@ public final class SlowSearches {
 
   /** From now on, each tile's share of a question at most so wide takes this long. */
   public static void start(World world, int widthE7, long nanos) {
-    ToLongFunction<Buckets> cost =
-        part ->
-            (long) part.bounds().lonUntilE7() - part.bounds().lonFromE7() <= widthE7 ? nanos : 0;
+    charge(
+        world,
+        (_, part) ->
+            (long) part.bounds().lonUntilE7() - part.bounds().lonFromE7() <= widthE7 ? nanos : 0);
+  }
+
+  /** From now on, each tile's share takes this long on one host. */
+  public static void on(World world, Host slow, long nanos) {
+    charge(world, (host, _) -> host.equals(slow) ? nanos : 0);
+  }
+
+  private static void charge(World world, ToLongBiFunction<Host, Buckets> cost) {
     world
         .network()
         .setWrapper((host, message) ->
             message instanceof Read read
                 ? new Read(
-                    read.read(), read.cut(), read.shares(), new Costly<>(host, read.parts(), cost))
+                    read.read(),
+                    read.cut(),
+                    read.shares(),
+                    new Costly<>(host, read.parts(), part -> cost.applyAsLong(host, part)))
                 : message);
   }
 }
