@@ -47,7 +47,7 @@ public final class Sequencer {
       controller = null;
       reports.clear();
     } else if (controller == null) {
-      LOG.info("this node now leads the ledger");
+      LOG.info("{} now leads its ledger", context.self());
       controller = new Controller(context, consensus, () -> voters);
       ticker.later();
       cutter.soon();

@@ -20,8 +20,6 @@ public final class HttpServer implements AutoCloseable {
   /** The service answers within 5 seconds, so requests in flight end within this. */
   private static final int CLOSE_SECONDS = 6;
 
-  private final HttpSettings settings;
-  private final Service service;
   private final Shared shared;
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Channel listener;
@@ -36,8 +34,6 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings.memoryBytes(), settings.meters(), limits);
-    this.settings = settings;
-    this.service = service;
     var router =
         new Router(
             new Gate(settings.tokens(), address), Routes.of(settings, service, shared, clock));
@@ -71,17 +67,9 @@ public final class HttpServer implements AutoCloseable {
     listener = bound.channel();
   }
 
-  /**
-   * Keeps {@code /readyz} at 503 until the service is ready, the other warm-up has ended and
-   * requests have been rehearsed. A cluster without readings has no load to warm up for.
-   */
-  public void warmUp(Thread other) throws InterruptedException {
-    shared.warmingUp = true;
-    try (var client = new LocalClient(settings, service)) {
-      new Rehearsal(service, client).run(other);
-    } finally {
-      shared.warmingUp = false;
-    }
+  /** While this is set, {@code /readyz} gives 503. Requests are served all the same. */
+  public void setWarmingUp(boolean warmingUp) {
+    shared.warmingUp = warmingUp;
   }
 
   public int port() {

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
+import io.gridfold.env.Tuning;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -24,22 +25,25 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * A client of a front end of its own, over a channel within the process. That front end needs no
+ * A client of a front end of its own, over channels within the process. That front end needs no
  * token and records no metrics. One thread uses it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A request that is lost only goes unanswered.
 final class LocalClient implements AutoCloseable {
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
-  private final Semaphore replies = new Semaphore(0);
+  private final BlockingQueue<Channel> idle = new LinkedBlockingQueue<>();
   private final Shared shared;
-  private final Channel client;
+  private final int connections;
 
-  LocalClient(HttpSettings settings, Service service) {
+  LocalClient(HttpSettings settings, Service service, int connections) {
+    this.connections = connections;
     shared =
         new Shared(
             settings.memoryBytes(), Meters.NONE, HttpLimits.forMemory(settings.memoryBytes()));
@@ -59,7 +63,13 @@ final class LocalClient implements AutoCloseable {
             .bind(LocalAddress.ANY)
             .syncUninterruptibly()
             .channel();
-    client =
+    for (int i = 0; i < connections; i++) {
+      idle.add(connect(listener));
+    }
+  }
+
+  private Channel connect(Channel listener) {
+    Channel client =
         new Bootstrap()
             .group(loop)
             .channel(LocalChannel.class)
@@ -73,25 +83,42 @@ final class LocalClient implements AutoCloseable {
             new SimpleChannelInboundHandler<Object>() {
               @Override
               protected void channelRead0(ChannelHandlerContext context, Object part) {
-                replies.release(part instanceof LastHttpContent ? 1 : 0);
+                if (part instanceof LastHttpContent) {
+                  idle.add(client);
+                }
               }
             });
+    return client;
   }
 
-  /** Sends a request with a CSV body, waits so long for its reply, and discards that. */
-  void send(HttpMethod method, String uri, byte[] body, long waitNanos)
+  void get(String uri, long untilNanos) throws InterruptedException {
+    send(HttpMethod.GET, uri, "text/csv", new byte[0], untilNanos);
+  }
+
+  void post(String uri, String type, byte[] body, long untilNanos) throws InterruptedException {
+    send(HttpMethod.POST, uri, type, body, untilNanos);
+  }
+
+  /** Sends a request if a connection is idle by that time. The reply is discarded. */
+  private void send(HttpMethod method, String uri, String type, byte[] body, long untilNanos)
       throws InterruptedException {
-    var request =
-        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, uri, Unpooled.wrappedBuffer(body));
-    request.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/csv");
-    request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    client.writeAndFlush(request);
-    var _ = replies.tryAcquire(waitNanos, TimeUnit.NANOSECONDS);
+    if (idle.poll(untilNanos - System.nanoTime(), TimeUnit.NANOSECONDS) instanceof Channel client) {
+      var request =
+          new DefaultFullHttpRequest(
+              HttpVersion.HTTP_1_1, method, uri, Unpooled.wrappedBuffer(body));
+      request.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
+      request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+      client.writeAndFlush(request);
+    }
   }
 
+  /** Waits for the replies that are due. */
   @Override
   public void close() {
-    client.close();
+    long untilNanos = System.nanoTime() + Tuning.REQUEST_NANOS;
+    while (idle.size() < connections && System.nanoTime() - untilNanos < 0) {
+      LockSupport.parkNanos(Tuning.MILLIS);
+    }
     loop.shutdownGracefully();
     shared.close();
   }

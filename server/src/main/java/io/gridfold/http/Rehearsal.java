@@ -2,98 +2,88 @@ package io.gridfold.http;
 
 import io.gridfold.api.ClusterStatus.TileStatus;
 import io.gridfold.api.Service;
-import io.gridfold.input.Times;
-import io.netty.handler.codec.http.HttpMethod;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sends a node's front end requests like its clients', so that the code is loaded and compiled
- * before the clients come. It stores nothing. One thread uses it.
+ * Sends a service requests like its clients', so that the code is loaded and compiled before the
+ * clients come. Each stage ends when its requests are sent or its time is up. One thread uses it.
  */
-final class Rehearsal {
-  private static final int POLL_MILLIS = 20;
+public final class Rehearsal {
   private static final int WRITES = 200;
-  private static final int ROWS = 1_000;
   private static final int QUERIES = 1_500;
+  private static final long STAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** For each of the three stages. */
-  private static final long MOST_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int STAND_IN_ROUNDS = 600;
+  private static final long STAND_IN_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int STAND_IN_CONNECTIONS = 8;
 
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final Service service;
-  private final LocalClient client;
+  private static final List<Double> A_CITY = List.of(13.3, 52.4, 13.5, 52.6);
 
-  Rehearsal(Service service, LocalClient client) {
-    this.service = service;
-    this.client = client;
-  }
+  private static final int POLL_MILLIS = 20;
+  private static final String CSV = "text/csv";
+  private static final String NDJSON = "application/x-ndjson";
 
-  /** Waits for the service and, if that has readings, for the other warm-up and its own. */
-  void run(Thread other) throws InterruptedException {
-    while (!service.isReady()) {
+  private Rehearsal() {}
+
+  /** Waits at most so long for the service to be ready. */
+  public static void awaitReady(Service service, long nanos) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!service.isReady() && System.nanoTime() - startNanos < nanos) {
       Thread.sleep(POLL_MILLIS);
     }
-    List<TileStatus> tiles = service.status().join().tiles();
-    if (!tiles.isEmpty()) {
-      write();
-      other.join(Duration.ofNanos(MOST_NANOS));
-      query(tiles);
-    }
   }
 
-  /** Posts a feed's rows and a bad one after them, so that each request is parsed and refused. */
-  private void write() throws InterruptedException {
-    var csv = new StringBuilder("sensor,time,lat,lon,value\n");
-    for (int row = 0; row < ROWS; row++) {
-      csv.append("car-").append(random.nextInt()).append(',');
-      csv.append(Times.format(random.nextLong(System.currentTimeMillis()))).append(',');
-      csv.append(random.nextInt(-899_999_999, 899_999_999) / 1e7).append(',');
-      csv.append(random.nextInt(-1_799_999_999, 1_799_999_999) / 1e7).append(',');
-      csv.append(random.nextInt(1_500) / 10.0).append('\n');
-    }
-    byte[] body = csv.append("bad\n").toString().getBytes(StandardCharsets.UTF_8);
-    long untilNanos = System.nanoTime() + MOST_NANOS;
-    for (int i = 0; i < WRITES && System.nanoTime() - untilNanos < 0; i++) {
-      client.send(HttpMethod.POST, "/v1/datasets/rehearsal/readings", body, MOST_NANOS);
-    }
-  }
-
-  /** Asks for boxes in the smallest of the live tiles, which is where the readings are densest. */
-  private void query(List<TileStatus> tiles) throws InterruptedException {
+  /**
+   * Rehearses on a cluster that has these tiles, and stores nothing: each write ends in a bad row.
+   * The queries wait a while for the store's own warm-up.
+   */
+  public static void onCluster(
+      HttpSettings settings, Service service, List<TileStatus> tiles, Thread storeWarmUp)
+      throws InterruptedException {
+    // The smallest of the live tiles is where the readings are densest.
     TileStatus tile =
         tiles.stream()
             .min(
                 Comparator.comparing((TileStatus one) -> one.toMs() != null)
-                    .thenComparingDouble(one -> extent(one, 0) * extent(one, 1)))
+                    .thenComparingDouble(one -> MadeUpRequests.area(one.bbox())))
             .orElseThrow();
-    long untilNanos = System.nanoTime() + MOST_NANOS;
-    for (int i = 0; i < QUERIES && System.nanoTime() - untilNanos < 0; i++) {
-      double west = tile.bbox().get(0) + random.nextDouble() * extent(tile, 0);
-      double south = tile.bbox().get(1) + random.nextDouble() * extent(tile, 1);
-      double side = 0.003 * (1 << random.nextInt(i % 50 == 0 ? 12 : 6));
-      client.send(
-          HttpMethod.GET,
-          String.format(
-              Locale.ROOT,
-              "/v1/datasets/%s/aggregate?bbox=%f,%f,%f,%f&to=now&from=%s",
-              tile.dataset(),
-              west,
-              south,
-              west + side,
-              Math.min(90, south + side),
-              i % 10 == 1 ? "now-19m&window=10m&step=1m" : "now-10m"),
-          new byte[0],
-          MOST_NANOS);
+    var requests = new MadeUpRequests(tile.dataset(), tile.bbox());
+    try (var client = new LocalClient(settings, service, 1)) {
+      byte[] body = requests.refusedCsv(1_000);
+      long untilNanos = System.nanoTime() + STAGE_NANOS;
+      for (int i = 0; i < WRITES && System.nanoTime() - untilNanos < 0; i++) {
+        client.post("/v1/datasets/rehearsal/readings", CSV, body, untilNanos);
+      }
+      storeWarmUp.join(Duration.ofNanos(STAGE_NANOS));
+      untilNanos = System.nanoTime() + STAGE_NANOS;
+      for (int i = 0; i < QUERIES && System.nanoTime() - untilNanos < 0; i++) {
+        client.get(requests.aggregate(), untilNanos);
+      }
     }
   }
 
-  private static double extent(TileStatus tile, int axis) {
-    return tile.bbox().get(axis + 2) - tile.bbox().get(axis);
+  /** Rehearses on a service that is thrown away afterwards, so its writes are stored. */
+  public static void onStandIn(HttpSettings settings, Service standIn) throws InterruptedException {
+    var requests = new MadeUpRequests("stand-in", A_CITY);
+    long untilNanos = System.nanoTime() + STAND_IN_NANOS;
+    awaitReady(standIn, STAND_IN_NANOS);
+    try (var client = new LocalClient(settings, standIn, STAND_IN_CONNECTIONS)) {
+      for (int i = 0; i < STAND_IN_ROUNDS && System.nanoTime() - untilNanos < 0; i++) {
+        if (i % 4 == 3) {
+          client.post(requests.readings(), NDJSON, requests.ndjson(40), untilNanos);
+        } else {
+          client.post(requests.readings(), CSV, requests.csv(i % 16 == 0 ? 1_000 : 40), untilNanos);
+        }
+        for (int query = 0; query < 3; query++) {
+          client.get(requests.aggregate(), untilNanos);
+        }
+        if (i % 2 == 0) {
+          client.get(requests.otherRead(), untilNanos);
+        }
+      }
+    }
   }
 }

@@ -16,6 +16,7 @@ import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.Warmth;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,12 @@ public final class Node {
             env.loop().schedule(Tuning.SECONDS, () -> whenPacked(task));
           }
         });
+  }
+
+  /** Whether the cluster holds no readings, and this node has cores to spare meanwhile. */
+  public CompletableFuture<Boolean> isIdle() {
+    return CompletableFuture.supplyAsync(
+        () -> running != null && running.isEmpty() && !running.isPacked(), env.loop());
   }
 
   public Service service() {

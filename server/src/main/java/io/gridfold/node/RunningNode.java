@@ -114,6 +114,10 @@ final class RunningNode {
     return serving && roles.heart.hasCaughtUp() && context.freshness().isInTouch();
   }
 
+  boolean isEmpty() {
+    return context.map().tiles().isEmpty();
+  }
+
   boolean isPacked() {
     return context.map().isLarge()
         && context.map().nodes().stream()
@@ -132,7 +136,7 @@ final class RunningNode {
     if (serving) {
       roles.advance();
     } else if (context.view().isRegistered()) {
-      LOG.info("joined the cluster at cut {}", context.view().incarnation());
+      LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
       serving = true;
       roles.start(folders);
       context.freshness().fresh(_ -> {});

@@ -4,32 +4,40 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class RehearsalTest {
+  // A rehearsal has a thread of its own.
+  private final HttpSettings settings = TestNode.settings(null, Tokens.NONE, 256 << 20);
+
   @Test
-  void aNodeIsReadyOnlyAfterItsRehearsalWhichStoresNothing() throws Exception {
-    try (var node = new TestNode();
-        var threads = Executors.newSingleThreadExecutor()) {
+  void aNodeThatWarmsUpServesButIsNotReady() throws Exception {
+    try (var node = new TestNode()) {
+      node.server.setWarmingUp(true);
       node.write("car,2027-01-05T08:00:00Z,52.5,13.4,47.5\n").ok();
-      var gate = new CompletableFuture<Void>();
-      node.service.gate = gate;
-      var warmUp =
-          threads.submit(() -> {
-            node.server.warmUp(Thread.startVirtualThread(() -> {}));
-            return true;
-          });
-      while (node.service.queries.get() == 0 && !warmUp.isDone()) {
-        Thread.sleep(10);
-      }
       assertEquals(503, node.get("/readyz").status());
-      gate.complete(null);
-      assertTrue(warmUp.get());
+      node.server.setWarmingUp(false);
       node.get("/readyz").ok();
+    }
+  }
+
+  @Test
+  void aRehearsalOnTheClusterAsksAndStoresNothing() throws Exception {
+    try (var node = new TestNode()) {
+      node.write("car,2027-01-05T08:00:00Z,52.5,13.4,47.5\n").ok();
+      var tiles = node.service.status().join().tiles();
+      Rehearsal.onCluster(settings, node.service, tiles, Thread.startVirtualThread(() -> {}));
+      assertTrue(node.service.queries.get() > 0);
       assertEquals(Set.of("speed"), node.service.readings.keySet());
       assertEquals(1, node.service.readings.get("speed").size());
     }
+  }
+
+  @Test
+  void aRehearsalOnAStandInStoresAndAsks() throws Exception {
+    var standIn = new MemoryService();
+    Rehearsal.onStandIn(settings, standIn);
+    assertTrue(standIn.readings.get("stand-in").size() >= 1_000);
+    assertTrue(standIn.queries.get() > 0);
   }
 }

@@ -62,21 +62,23 @@ final class NodeProcess {
     try (var lock = new FolderLock(options.dir)) {
       lock.claim("node " + options.name + " of cluster " + options.cluster);
       Env env = RealEnv.start(options.dir, config.cores(), peerSettings, meters);
+      env.disk().delete(StandIn.NAME);
       var warmUp = new StoreWarmUp(env.disk(), thresholds.store());
       var node = new Node(env, config, thresholds.tuning(), thresholds.store(), warmUp);
       // Both ports are open before the node acts, so a mistyped one disturbs no cluster.
       HttpServer http = HttpServer.start(httpSettings, node.service());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
+      http.setWarmingUp(true);
       announce();
       node.start();
       if (thresholds.tuning().isSmall()) {
         node.whenPacked(() ->
             httpSettings.loops().forEach(loop -> loop.execute(() -> Nice.set(PACKED_HTTP_NICE))));
       }
-      // Small nodes come many to a machine, so only those that are given a tile warm up.
-      if (heapBytes >= WARM_UP_HEAP_BYTES) {
-        http.warmUp(warmUp.started());
-      }
+      // Small nodes come many to a machine, so only those that are given a tile warm their store.
+      new RequestWarmUp(node, httpSettings, options.dir.resolve(StandIn.NAME))
+          .run(heapBytes >= WARM_UP_HEAP_BYTES ? warmUp.started() : null);
+      http.setWarmingUp(false);
       new CountDownLatch(1).await();
     }
   }

@@ -40,6 +40,20 @@ class ThreeNodesIT {
   }
 
   @Test
+  void aNewClusterWarmsUpOnStandInsThatLeaveNothing() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3)) {
+      for (int node = 0; node < 3; node++) {
+        String log = Files.readString(cluster.log(node));
+        assertTrue(log.contains("warms up on a stand-in"), log);
+        assertFalse(Files.exists(Path.of(cluster.node(node).dir(), "stand-in")));
+        assertEquals(0, cluster.json(node, "/v1/datasets").required("datasets").size());
+        String metrics = cluster.get(node, "/metrics").body();
+        assertTrue(metrics.contains("gridfold_rows_acknowledged_total 0.0"), metrics);
+      }
+    }
+  }
+
+  @Test
   void anOperatorInspectsShrinksAndTidiesACluster() throws Exception {
     try (var cluster = TestCluster.start(dir, 4)) {
       String url = "--url=" + cluster.url(1);
