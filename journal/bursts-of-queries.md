@@ -3,7 +3,7 @@
 ## The problem
 
 A rolling upgrade of three machines under a crowd gave 429 to 65 of 404,656 queries, on nodes that were not
-restarting. The same run on one machine, with two cores for each node and 70% of the load, refused about 2,000. The
+restarting. The same run on one machine, with two cores for each node and 70% of the load, refused 2,000 to 7,000. The
 refusals came in bursts of 3 to 20 seconds, when a crowd, a hand-over or a wave of seals met a node that was still
 compiling. In a restarted node's first 40 s the compilers took 28% of its CPU, and queries 3%.
 
@@ -22,8 +22,8 @@ failed on a node which owed an answer, of about 250,000.
 | the oldest are served at 1.2 s; shedding starts at 2.5 s; replies carry the longest wait | 3 | 12,209 | 799 |
 | an upgrade from the first to the second | 3,456 | 17,540 | 1,002 |
 
-Nearly all of the third row's failures came while two nodes still ran 0.3.0, in a burst that was worse than any of the first row's.
-The three were 503s. A query of many tiles takes several turns, and by reading it waited out the whole queue for
+Nearly all of the third row's failures came in one burst, while only one node ran the new code.
+The second row's three were 503s. A query of many tiles takes several turns, and by reading it waited out the whole queue for
 each. It now keeps its place.
 
 At 85% of the load, while the host was slower, every variant was overloaded for most of the run:

@@ -3,7 +3,7 @@
 ## The problem
 
 `chaos --nodes 4 --secure --seed 821504197`, on four cores, had queries with no reply for 8 s, just after its start. Its
-first 15 seconds failed in 11 of 15 runs. The cause was written down as cold nodes that were short of CPU.
+first 15 seconds failed in 10 of 13 runs. The cause was written down as cold nodes that were short of CPU.
 
 ## The wrong guess
 
