@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A {@link Disk} on a real folder. It holds no mutable state, so any thread may call it. */
 public final class FileDisk implements Disk {
@@ -28,9 +29,15 @@ public final class FileDisk implements Disk {
   private static final int STEP_BYTES = 256 << 10;
 
   private final Path root;
+  private final Consumer<Output> onCreated;
 
   /** Creates the folder if it does not exist. */
   public FileDisk(Path root) {
+    this(root, _ -> {});
+  }
+
+  FileDisk(Path root, Consumer<Output> onCreated) {
+    this.onCreated = onCreated;
     this.root = root.toAbsolutePath().normalize();
     writing("", () -> Files.createDirectories(this.root));
   }
@@ -44,7 +51,9 @@ public final class FileDisk implements Disk {
           Files.createDirectories(file.getParent());
           // Truncating instead would change what a mapping of the old file shows.
           Files.deleteIfExists(file);
-          return new FileOutput(path, FileChannel.open(file, CREATE_NEW, WRITE));
+          var output = new FileOutput(path, FileChannel.open(file, CREATE_NEW, WRITE));
+          onCreated.accept(output);
+          return output;
         });
   }
 

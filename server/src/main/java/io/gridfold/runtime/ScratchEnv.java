@@ -10,14 +10,17 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Wire;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The world of a lone node that is thrown away: one thread for all its work, a folder, and no
- * socket. Closing it ends the thread and deletes the folder. Any thread may call it.
+ * socket. Closing it ends the thread, closes the files and deletes the folder. Any thread may call
+ * it.
  */
 public final class ScratchEnv implements AutoCloseable {
   private final ScheduledThreadPoolExecutor thread =
@@ -28,8 +31,11 @@ public final class ScratchEnv implements AutoCloseable {
   private final Loop loop = new OneThread();
   private final Disk disk;
 
+  /** A node never closes its logs, and a deleted file keeps its room while it is open. */
+  private final Queue<Disk.Output> files = new ConcurrentLinkedQueue<>();
+
   public ScratchEnv(Path folder) {
-    disk = new FileDisk(folder);
+    disk = new FileDisk(folder, files::add);
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
 
@@ -44,6 +50,7 @@ public final class ScratchEnv implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+    files.forEach(Disk.Output::close);
     disk.delete("");
   }
 
