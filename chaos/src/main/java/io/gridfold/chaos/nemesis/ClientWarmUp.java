@@ -25,10 +25,11 @@ public record ClientWarmUp(Path launcher, int port, boolean secure) {
   private static final int ROUND_MILLIS = 1_000;
   private static final int CONNECTIONS_A_ROUND = 60;
 
-  /** Uses a new folder, and deletes it unless the spare node fails. */
-  public void run(Path dir) throws IOException, GeneralSecurityException {
-    Path security = Files.createDirectory(dir).resolve("security");
-    Shell.run(launcher, "init", "--dir", security, Spare.NAME + "=127.0.0.1");
+  /** Uses a new folder within this one, and deletes it unless the spare node fails. */
+  public void run(Path parent) throws IOException, GeneralSecurityException {
+    Path dir = Files.createTempDirectory(parent, "warm-up-");
+    Path security = dir.resolve("security");
+    Shell.run(launcher, "init", "--dir", security, Spare.NAME + "=" + Spare.HOST);
     String token = Files.readString(security.resolve("admin.token")).strip();
     Path authority = security.resolve("ca.pem");
     Path keys = secure ? security.resolve("nodes").resolve(Spare.NAME) : null;

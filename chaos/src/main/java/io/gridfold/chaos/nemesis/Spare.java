@@ -6,6 +6,9 @@ import io.gridfold.chaos.load.Pause;
 import io.gridfold.chaos.load.Target;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,16 +18,19 @@ import org.jspecify.annotations.Nullable;
 /** A cluster of one node, apart from the one under test. Closing it deletes its folder. */
 final class Spare implements Closeable {
   static final String NAME = "spare";
+  static final String HOST = "127.0.0.1";
 
   final Target target;
   private final Path dir;
+  private final int port;
   private final NodeProcess node;
 
   /** It takes two ports from {@code port} on, and uses TLS if it is given its {@code security}. */
   Spare(Path launcher, Path dir, int port, String memory, @Nullable Path security, History history)
       throws IOException {
     this.dir = Files.createDirectory(dir);
-    target = new Target(NAME, (security == null ? "http" : "https") + "://127.0.0.1:" + port);
+    this.port = port;
+    target = new Target(NAME, (security == null ? "http" : "https") + "://" + HOST + ":" + port);
     var command =
         new ArrayList<>(
             List.of(
@@ -34,7 +40,7 @@ final class Spare implements Closeable {
                 "--dir=" + dir,
                 "--port=" + port,
                 "--peer-port=" + (port + 1),
-                "--founders=" + NAME + "=127.0.0.1:" + (port + 1),
+                "--founders=" + NAME + "=" + HOST + ":" + (port + 1),
                 "--memory=" + memory));
     if (security != null) {
       command.add("--security=" + security);
@@ -47,9 +53,19 @@ final class Spare implements Closeable {
 
   /** Starts it, and waits until it is ready. */
   void start(Api api) throws IOException {
+    checkPort();
     node.start();
     if (!Pause.until(Stage.HEAL_LIMIT, () -> api.isReady(target))) {
       throw new IOException("the spare node did not start; see " + dir.resolveSibling("spare.log"));
+    }
+  }
+
+  /** Another cluster on the port would be taken for this one, and be written to. */
+  private void checkPort() throws IOException {
+    try {
+      new ServerSocket(port, 1, InetAddress.ofLiteral(HOST)).close();
+    } catch (BindException e) {
+      throw new IOException("port " + port + " is in use or not allowed. Give --port", e);
     }
   }
 
