@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetAddress;
@@ -92,22 +93,21 @@ final class LocalClient implements AutoCloseable {
   }
 
   void get(String uri, long untilNanos) throws InterruptedException {
-    send(HttpMethod.GET, uri, "text/csv", new byte[0], untilNanos);
+    send(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri), untilNanos);
   }
 
   void post(String uri, String type, byte[] body, long untilNanos) throws InterruptedException {
-    send(HttpMethod.POST, uri, type, body, untilNanos);
+    var request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.POST, uri, Unpooled.wrappedBuffer(body));
+    request.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
+    request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    send(request, untilNanos);
   }
 
   /** Sends a request if a connection is idle by that time. The reply is discarded. */
-  private void send(HttpMethod method, String uri, String type, byte[] body, long untilNanos)
-      throws InterruptedException {
+  private void send(HttpRequest request, long untilNanos) throws InterruptedException {
     if (idle.poll(untilNanos - System.nanoTime(), TimeUnit.NANOSECONDS) instanceof Channel client) {
-      var request =
-          new DefaultFullHttpRequest(
-              HttpVersion.HTTP_1_1, method, uri, Unpooled.wrappedBuffer(body));
-      request.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
-      request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
       client.writeAndFlush(request);
     }
   }

@@ -21,10 +21,6 @@ final class MadeUpRequests {
     this.bbox = bbox;
   }
 
-  static double area(List<Double> bbox) {
-    return (bbox.get(2) - bbox.get(0)) * (bbox.get(3) - bbox.get(1));
-  }
-
   String readings() {
     return path + "/readings";
   }

@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
  * clients come. Each stage ends when its requests are sent or its time is up. One thread uses it.
  */
 public final class Rehearsal {
-  private static final int WRITES = 200;
-  private static final int QUERIES = 1_500;
-  private static final long STAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int CLUSTER_WRITES = 200;
+  private static final int CLUSTER_QUERIES = 1_500;
+  private static final long CLUSTER_STAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final int STAND_IN_ROUNDS = 600;
   private static final long STAND_IN_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -48,21 +48,25 @@ public final class Rehearsal {
         tiles.stream()
             .min(
                 Comparator.comparing((TileStatus one) -> one.toMs() != null)
-                    .thenComparingDouble(one -> MadeUpRequests.area(one.bbox())))
+                    .thenComparingDouble(one -> area(one.bbox())))
             .orElseThrow();
     var requests = new MadeUpRequests(tile.dataset(), tile.bbox());
     try (var client = new LocalClient(settings, service, 1)) {
       byte[] body = requests.refusedCsv(1_000);
-      long untilNanos = System.nanoTime() + STAGE_NANOS;
-      for (int i = 0; i < WRITES && System.nanoTime() - untilNanos < 0; i++) {
+      long untilNanos = System.nanoTime() + CLUSTER_STAGE_NANOS;
+      for (int i = 0; i < CLUSTER_WRITES && System.nanoTime() - untilNanos < 0; i++) {
         client.post("/v1/datasets/rehearsal/readings", CSV, body, untilNanos);
       }
-      storeWarmUp.join(Duration.ofNanos(STAGE_NANOS));
-      untilNanos = System.nanoTime() + STAGE_NANOS;
-      for (int i = 0; i < QUERIES && System.nanoTime() - untilNanos < 0; i++) {
+      storeWarmUp.join(Duration.ofNanos(CLUSTER_STAGE_NANOS));
+      untilNanos = System.nanoTime() + CLUSTER_STAGE_NANOS;
+      for (int i = 0; i < CLUSTER_QUERIES && System.nanoTime() - untilNanos < 0; i++) {
         client.get(requests.aggregate(), untilNanos);
       }
     }
+  }
+
+  private static double area(List<Double> bbox) {
+    return (bbox.get(2) - bbox.get(0)) * (bbox.get(3) - bbox.get(1));
   }
 
   /** Rehearses on a service that is thrown away afterwards, so its writes are stored. */

@@ -17,10 +17,11 @@ final class QueryQueue {
   private static final long NEWEST_FIRST_NANOS = 150 * Tuning.MILLIS;
   private static final long OLDEST_FIRST_NANOS = 1_200 * Tuning.MILLIS;
 
-  /** A wait or a queue longer than these starts the shedding. */
+  /** A longer wait starts the shedding. */
   private static final long HOPELESS_NANOS = 2_500 * Tuning.MILLIS;
 
-  private static final int MANY = 2_048;
+  /** So does a longer queue, once its oldest query has waited {@link #SHED_WAIT_NANOS}. */
+  private static final int HOPELESS_QUERIES = 2_048;
 
   /**
    * While shedding, the longest wait. Shedding ends when no query has waited so long for a while.
@@ -84,7 +85,7 @@ final class QueryQueue {
   synchronized void add(Query query) {
     addedAtNanos = env.loop().nanoTime();
     queue.add(new Queued(query, addedAtNanos));
-    start();
+    useFreeCore();
   }
 
   /** Adds a query for another turn. It has no time to wait out a long queue twice. */
@@ -93,11 +94,11 @@ final class QueryQueue {
       add(query);
     } else {
       queue.addFirst(new Queued(query, env.loop().nanoTime() - longestWaitNanos));
-      start();
+      useFreeCore();
     }
   }
 
-  private void start() {
+  private void useFreeCore() {
     if (running < width) {
       running++;
       askForTurn();
@@ -132,7 +133,7 @@ final class QueryQueue {
     long waited = now - queue.getFirst().atNanos;
     longestWaitNanos = waited;
     meanWaitNanos += (waited - meanWaitNanos) / 32;
-    boolean shedding = queue.size() > (now - shedUntilNanos < 0 ? FEW : MANY);
+    boolean shedding = queue.size() > (now - shedUntilNanos < 0 ? FEW : HOPELESS_QUERIES);
     if (waited > (shedding ? SHED_WAIT_NANOS : HOPELESS_NANOS)) {
       shedUntilNanos = now + SHED_LASTS_NANOS;
       return queue.removeFirst().query::turnAway;
