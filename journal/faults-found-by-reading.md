@@ -132,3 +132,31 @@ Left:
 
 This reading also found that peers' unsent buffers had no bound in all. See
 [the peer transport](peer-transport.md#many-stuck-peers).
+
+## The fourth reading, for 0.3.1
+
+It covered the stand-in, the clients' warm-up in `chaos`, the query queue, the links' steps and the ledger's
+patience. The libraries were judged by running them and by their known contracts; their sources were not opened again.
+
+| fault | evidence | now | test |
+| --- | --- | --- | --- |
+| A node never closes its logs, so the stand-in's stayed open until the collector found them. | Two deleted files were still open 22 s after `/readyz`. | `ScratchEnv` closes every file. | `ScratchEnvTest` |
+| `chaos` took any server on its first port for its spare node, and would have sent it the warm-up's writes or a restore. | Another server's `/readyz` passed for the spare's. | The port is checked first. | `SpareTest` |
+| A run of `chaos` that ended during the warm-up left a folder that made the next run in that `--dir` fail. | by reading | Each warm-up has a folder of its own. | none |
+
+What held, on real nodes:
+
+- A stand-in on a disk of 200 KiB, or on one that fills while it runs, neither stops its node nor keeps it from
+  being ready.
+- After SIGTERM or SIGKILL during a rehearsal, the next start deletes the folder.
+- A node that loses its majority during either rehearsal is ready once the majority is back.
+- Nodes of 384 MiB that took a flood of writes during their stand-ins answered each with 200 or 429. Only the
+  real dataset existed afterwards.
+- The stand-in's threads end, and its node is collected.
+- 0.3.0 and 0.3.1 read each other's `Results`. Jackson ignores the second constructor, and an absent wait is 0.
+
+Left:
+
+- The stand-in's deleted segments stay mapped until the collector finds them, as a real node's do. That took up to
+  40 s on an idle node.
+- A bug or a disk error in the stand-in stops the node, like one in its own work. It is the same code and disk.

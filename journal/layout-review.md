@@ -145,3 +145,15 @@ Left:
   do not say which is worse. The second reaches `ReplicaChooser` through four other classes.
 - A *part* is some of a chunk's rows, a run or tail in `cell`, and one set of a query's buckets. A *step* is a cut
   in `Backlog` and one write to a socket in `Link`.
+
+## The fifth review, for 0.3.1
+
+| found | now |
+| --- | --- |
+| `LocalClient.get` made up a content type and a body to share a method with `post` | each builds its own request |
+| `MadeUpRequests.area` drew no request, and only `Rehearsal` used it | it is in `Rehearsal` |
+| Only one of the two rehearsals was named in its constants | `CLUSTER_WRITES` and the like |
+| `QueryQueue.start` and `MANY` did not say what starts, or many for what | `useFreeCore`, `HOPELESS_QUERIES` |
+
+`isPrompt` and `isBackedUp`, which the fourth review left, are gone. `Spare` and `gridfold local` each check a port
+with one line; the two modules share no place for it that is worth the dependency.
