@@ -6,7 +6,8 @@ their day; [the benchmarks](../docs/benchmarks.md) have the current ones.
 | subject | entries |
 | --- | --- |
 | the ledger | [Consensus](consensus.md), [every node follows the ledger](every-node-follows-the-ledger.md), [groups that are over](groups-that-are-over.md) |
-| writes and placement | [The intake buffer](the-intake-buffer.md), [tiles in layers](tiles-in-layers.md), [overload](overload.md), [writes past the limit](writes-past-the-limit.md), [bursts of queries](bursts-of-queries.md), [late refusals](late-refusals.md), [one full disk](one-full-disk.md), [thirty machines and a thousand nodes](thirty-and-a-thousand.md), [the crowd](the-crowd.md), [a cold start under load](a-cold-start-under-load.md) |
+| writes and placement | [The intake buffer](the-intake-buffer.md), [tiles in layers](tiles-in-layers.md), [one full disk](one-full-disk.md), [thirty machines and a thousand nodes](thirty-and-a-thousand.md), [the crowd](the-crowd.md) |
+| too much load | [Overload](overload.md), [writes past the limit](writes-past-the-limit.md), [bursts of queries](bursts-of-queries.md), [late refusals](late-refusals.md), [a cold start under load](a-cold-start-under-load.md) |
 | storage | [The live slab](the-live-slab.md), [a window's two ends](the-windows-ends.md), [timelines](timelines.md), [the heap under a flood](the-heap-under-a-flood.md), [checking what is read](checking-what-is-read.md) |
 | the process | [The peer transport](peer-transport.md), [starting a node](starting-a-node.md), [the first seconds](the-first-seconds.md), [the failure tail](the-failure-tail.md) |
 | clients | [What a request costs](http-costs.md), [the memory of requests](http-memory.md), [reading input](reading-input.md), [retries and hedging](client-retries.md) |

@@ -41,7 +41,8 @@ was dropped.
 Twice, cold nodes at a light load gave 429 to a handful of queries: 8 in a `chaos` run on a crowded machine, and 2 in
 `ChaosIT` on two cores. The first was put down to too little CPU, which was true and no reason to refuse. They came after
 1.7 to 2.5 s of their 3.5, because any query that had waited 600 ms for a core was turned away. A queue of up to 64 may now
-wait 2.5 s (`QueryQueueTest`). Real overload makes far longer queues, and is shed as before.
+wait 2.5 s (`QueryQueueTest`). Real overload makes far longer queues, and was shed as before,
+until [bursts of queries](bursts-of-queries.md) changed that.
 
 Busy loops on `ChaosIT`'s two cores did not bring that failure back, so the fix rests on the records and the unit test.
 
