@@ -136,7 +136,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${vector.module} --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- A test starts a cluster, so there is one at a time for each ten cores. -->
+          <forkCount>0.1C</forkCount>
           <systemPropertyVariables>
+            <gridfold.fork>0${surefire.forkNumber}</gridfold.fork>
             <gridfold.launcher>${project.parent.basedir}/bin/gridfold</gridfold.launcher>
             <gridfold.release>${project.build.directory}/gridfold-${project.version}.tar.gz</gridfold.release>
           </systemPropertyVariables>
