@@ -52,3 +52,9 @@ With warm clients, side by side:
 | three nodes of three cores, the full load for 30 s: queries over 200 ms | 2,054, 1,691 | 385, 1,331 |
 
 That was with a limit of 6 s and 1,000 rounds. It is now 5 s and 600, since every first start pays it.
+
+## What it cost
+
+On two cores `ChaosIT` then ran past the 120 s that any command of a test has. It had taken 77 to 92 s. The limit stands. The
+clients now warm up only for TLS, where they were shown to be at fault, so `ChaosIT` is again the test that it was. A lone
+founder, as which each backup is restored, no longer warms up on a stand-in.

@@ -16,6 +16,7 @@
         <include>bin/gridfold</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>

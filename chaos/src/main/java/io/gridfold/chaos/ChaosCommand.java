@@ -104,7 +104,9 @@ public final class ChaosCommand implements Callable<Integer> {
         new Run.Setting(
             Path.of(launcher), folder, port, memory, rates, Duration.ofSeconds(seconds), out);
     Run run = remote == null ? local : remote;
-    new ClientWarmUp(setting.launcher(), port, run.usesTls()).run(folder);
+    if (run.usesTls()) {
+      new ClientWarmUp(setting.launcher(), port).run(folder);
+    }
     try (var history = new History(record, seed, run.skewMs())) {
       Api api = run.connect(setting, history);
       var targets = new Targets();

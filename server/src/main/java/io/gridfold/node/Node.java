@@ -83,10 +83,15 @@ public final class Node {
         });
   }
 
-  /** Whether the cluster holds no readings, and this node has cores to spare meanwhile. */
-  public CompletableFuture<Boolean> isIdle() {
+  /**
+   * Whether the cluster holds no readings yet, and this node has cores to spare meanwhile. A lone
+   * founder is for development, and awaits no load.
+   */
+  public CompletableFuture<Boolean> awaitsLoad() {
     return CompletableFuture.supplyAsync(
-        () -> running != null && running.isEmpty() && !running.isPacked(), env.loop());
+        () ->
+            running != null && running.isEmpty() && !running.isLoneFounder() && !running.isPacked(),
+        env.loop());
   }
 
   public Service service() {

@@ -118,6 +118,10 @@ final class RunningNode {
     return context.map().tiles().isEmpty();
   }
 
+  boolean isLoneFounder() {
+    return config.founders().size() == 1;
+  }
+
   boolean isPacked() {
     return context.map().isLarge()
         && context.map().nodes().stream()

@@ -13,13 +13,13 @@ import java.security.GeneralSecurityException;
 import java.util.concurrent.Executors;
 
 /**
- * Runs the clients against a spare node until their own code is compiled. Cold clients hold
- * requests back for many seconds, most of all over TLS, and the record would blame the nodes. The
- * nodes under test see none of this, and stay cold.
+ * Runs the clients against a spare node until their own code is compiled. Over TLS, cold clients
+ * hold requests back for many seconds, and the record would blame the nodes. The nodes under test
+ * see none of this, and stay cold.
  *
  * @param port the first of two free ones
  */
-public record ClientWarmUp(Path launcher, int port, boolean secure) {
+public record ClientWarmUp(Path launcher, int port) {
   private static final Workload.Rates RATES = new Workload.Rates(2_000, 200, 5, 0);
   private static final int ROUNDS = 10;
   private static final int ROUND_MILLIS = 1_000;
@@ -32,7 +32,7 @@ public record ClientWarmUp(Path launcher, int port, boolean secure) {
     Shell.run(launcher, "init", "--dir", security, Spare.NAME + "=" + Spare.HOST);
     String token = Files.readString(security.resolve("admin.token")).strip();
     Path authority = security.resolve("ca.pem");
-    Path keys = secure ? security.resolve("nodes").resolve(Spare.NAME) : null;
+    Path keys = security.resolve("nodes").resolve(Spare.NAME);
     try (var history = new History(dir.resolve("record.jsonl.gz"), 0, 0);
         var spare = new Spare(launcher, dir.resolve("node"), port, "512m", keys, history);
         var api = new Api(history, token, authority)) {

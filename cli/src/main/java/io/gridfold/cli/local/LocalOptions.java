@@ -10,7 +10,9 @@ import picocli.CommandLine.Option;
 
 /** Where a local cluster lives, and what its nodes are given. */
 final class LocalOptions {
-  @Option(names = "--dir", description = "Holds the nodes' data and logs. Default: gridfold-data.")
+  @Option(
+      names = "--dir",
+      description = "Holds the nodes' data and logs. Default for local: gridfold-data.")
   @Nullable Path dir;
 
   @Option(names = "--port", description = "Node i serves HTTP on this port plus i. Default: 8400.")

@@ -29,7 +29,7 @@ record RequestWarmUp(Node node, HttpSettings settings, Path folder) {
    */
   void run(@Nullable Thread storeWarmUp) throws InterruptedException {
     Rehearsal.awaitReady(node.service(), Long.MAX_VALUE);
-    if (node.isIdle().join()) {
+    if (node.awaitsLoad().join()) {
       onStandIn();
     } else if (storeWarmUp != null) {
       List<TileStatus> tiles = node.service().status().join().tiles();
