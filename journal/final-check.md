@@ -4,6 +4,115 @@ The promises of the design, the API, the README and the docs were listed and com
 checks of `gridfold chaos`, by a reader who wrote none of the code. No run gave a wrong or stale
 answer, or lost a reading. The misses are all in availability.
 
+## Release 0.3.1
+
+The commit checked is e4de410. It passed on seven machines, in a rolling restart and on one machine, seed 821504197
+included. **The [rolling upgrade](#three-machines-at-e4de410) failed `queries-go-on` again, on a machine that lost 18 to 38% of its CPU
+to its host. That is not fixed, and the upgrade was not run again.**
+
+### Seven machines, at e4de410
+
+Seed 945870037 had the load, faults and duties of [d626e22's run](#separate-machines-at-d626e22), with the rollback at its planned second.
+One duty was added: no write may blame the one full disk. It passed: 177,300,425 readings read back, 904,366 exact answers,
+4 undecided. It split 19 tiles, made 280 moves and relayed 52,019 rounds. `full-disks-refuse-writes` was not tried.
+
+| what | result |
+| --- | --- |
+| requests that failed on a node with no fault | No query. **91 writes got 503 in seconds 151 to 157**, while another node caught up after a power loss. 89 were on a machine whose host then took 55% of its CPU. Writes went on, so no check broke |
+| the power loss of all | **Queries failed for 10 s from the restart, and writes for 20 s. 54 refusals took over 5 s, and up to 5.4 s** |
+| backups | Two met a fault and broke. The third, of 5.6 GB, was restored and read back |
+| the emptied member; the rolled-back one | They were ready 31 and 21 s after their starts |
+| `/readyz` | All 15 queries after a change to 200 were answered, within 174 ms |
+
+### Three machines, at e4de410
+
+Seed 260176035 had the load, timing and duties of [the last upgrade](#the-rolling-upgrade-at-d626e22). The three runs followed each other on the same machines,
+once each. "Stolen" is the share of CPU that the host kept from the worst machine, by halves of a minute.
+
+| run | stolen | queries sent | owed queries that failed | readings read back | exact, undecided |
+| --- | --- | --- | --- | --- | --- |
+| upgrade from 0.2.0 | 18-38% | 424,012 | **1,411 of 358,971** | 92,205,279 | 417,846, 0 |
+| restart, all on e4de410 | up to 9% | 484,032 | none of 409,022 | 94,940,210 | 480,964, 47 |
+| a control: upgrade from 0.2.0 to 0.3.0 | up to 15% | 484,386 | **613**, all but one with 429 | not judged | not judged |
+
+These are the upgrade's failures. Every node was a replica of every tile, and the third was the starved one.
+
+| seconds | the three nodes ran | failed | through |
+| --- | --- | --- | --- |
+| 26, 44 | 0.2.0, 0.2.0, 0.2.0 | 70 with 429 | the third |
+| 85, 100-104 | 0.3.1, 0.2.0, 0.2.0 | 48 with 429 | the third |
+| 112-120, 144-147 | 0.3.1, 0.3.1, 0.2.0 | 1,199 with 429 | the third 935, the first 264 |
+| 158-236 | 0.3.1, 0.3.1, 0.3.1 | 94 with 503, after 3.5 s | the first 46, the second 45, the third 3 |
+
+- **The 429s came from 0.2.0.** By the metrics only the third node turned shares away, and only before its upgrade.
+- **The 503s are 0.3.1's own.** All three nodes were over 90% busy. The third was ready after 55 s, and the others after 30.
+- **The count understates the overload.** `chaos` lets 256 queries wait for each node, and sends none while all are full. So it left out
+  about 60,000, nearly all after second 140, when some seconds' median passed 1 s. No check counts those. A node that queues and does not
+  refuse meets this limit sooner, and `chaos` cannot fill a queue of 2,048 on three nodes.
+- 438 owed writes got 429 or 503, against 2 in the restart and 16 in the control. `writes-go-on` was kept.
+- Before it was ready, the third node refused 94 requests after more than 5 s, and up to 5.3 s. In the restart it was 40, and 5.2 s.
+
+The restart and the control had about the same CPU, and suggest that the longer queue helps. But one began on 0.3.1 and
+the other on 0.2.0, and 439 of the control's failures came while its third node still ran 0.2.0.
+**No run shows an upgrade of three busy machines to 0.3.1 that keeps `queries-go-on`.**
+
+### One machine, at e4de410
+
+The machine's other cores were busy.
+
+| seed | run | result |
+| --- | --- | --- |
+| 821504197 | 4 nodes on 4 cores, TLS, disks that fill, every fault, 600 s | passed all 21 checks: 73,218 exact answers, 28 undecided. The slowest query of the first 12 s took 1.6 s. **After a kill of all, 450 refusals took over 5 s, and up to 7.9 s**; 34 more took up to 5.4 s |
+| 772882442 | 7 nodes on 8 cores, every fault but full disks, 480 s | passed: 61,282 exact answers, 9 undecided. 2 refusals took 5.1 s |
+| 5, 6 | 3 nodes on 4 cores, `--faults deafen,mute` and `deafen`, 200 s | both passed: 23,239 and 23,603 exact answers |
+| 1-100,000 | the simulation, with 5,000 crowd seeds | all passed: 9,544,246 answers equal to a scan |
+| 0-99,999 | storms | all passed |
+| -200 to 200 | the nine planted bugs | [all were caught](planted-bugs.md), and every patch applied |
+
+By 58609c7, `chaos` warmed its clients only over TLS, and a lone founder had no stand-in. That commit had only three short runs, and
+passed them: seed 821504197 for 15 s, and seeds 772882442 and 6 for 60 s.
+
+### The warm-up of chaos
+
+3d6c081 changed `chaos` after seed 821504197 had failed, and the change is sound. That seed's first 15 s ran on four cores, three times
+for each pair of `chaos` and nodes, in turn. A Python client on other cores asked 20 times a second, each time on a new TLS connection.
+The figures are for the load's first 12 s, in which about 1,490 queries are due.
+
+| `chaos` | nodes | slowest query by `chaos`, s | by the outside client, s | queries sent | `queries-go-on` |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 0.3.0 | 24.6, 17.3, 16.4 | 2.0, 2.3, 2.4 | 1,108-1,186 | **broke in all three** |
+| 0.3.0 | 0.3.1 | 11.4, 15.5, 13.8 | 0.7, 0.8, 0.8 | 1,176-1,331 | **broke in all three** |
+| 0.3.1 | 0.3.0 | 2.5, 4.6, 5.0 | 2.5, 4.6, 5.2 | 1,476-1,489 | kept |
+| 0.3.1 | 0.3.1 | 1.7, 1.6, 0.9 | 1.7, 1.6, 0.8 | 1,488-1,489 | kept |
+
+The outside client had no failure in any run. So the old `chaos` lost the time itself, and the new one agrees with an outsider.
+It sends more, and the nodes are slower under it. No check, limit, seed or fault changed. With a node stopped for 9 s behind its back,
+it failed `queries-go-on`, as it should. It is gentler in one way: the nodes held 275 to 750 connections, and before 1,100 to 1,700.
+The nodes of 0.3.0 pass it too, so it is the change of the test that makes this seed pass, and not the stand-in.
+
+### Other changes to tests
+
+| test | change | verdict |
+| --- | --- | --- |
+| `QueryQueueTest` | A stall of 700 ms sheds a queue of 3,000, where it shed one of 1,000. Three tests are new. | Sound: it follows the design, and asks for fewer refusals. Three cases fail with the old limit of 64, and two with no early shedding. |
+| `SlownessTest`, `SlowNodeTest` | The case of `isPrompt` went with its code. | Stricter. Both fail with the old rule that moved half. **They and `QueryQueueTest` all pass if `Scatter` ignores a reply's longest wait.** |
+| `RehearsalTest` | It sets the flag for warming up itself, where a rehearsal did. | **A little weaker**, by reading. `ThreeNodesIT` shows that readiness waits for a stand-in, but no test that it waits for a rehearsal on a cluster with readings. |
+| `RestoreDrill`, `SlowSearches`, the others | shared code, and added tests | Nothing is loosened. |
+
+### New promises that no named check covers
+
+These were tried on local nodes of 512 MiB. The [older ones](#promises-that-no-named-check-covers) were not tried again, but for `/readyz`.
+
+| promise | trial | result |
+| --- | --- | --- |
+| Nodes of 0.2.0, 0.3.0 and 0.3.1 work together. | one of each under `chaos --url` for 100 s, each killed once | 13,218 exact answers; only the killed node failed requests |
+| A burst of queries costs time. | 500, then 1,000 series at once, on one core | all answered within 2.2 s; 0.3.0 refused 291 and 646 |
+| A node refuses only after a wait of 2.5 s, or with over 2,048 waiting. | 1,500 series at once; 1,900 plain queries | **206 and 342 got 429 within 0.5 s**, for too many queries in hand. That limit of the gateway's is as in 0.3.0. The promise holds only of a replica's queue |
+| A slow node passes nearly all of its work on. | one of three shared its core with 4, then 10 busy loops | It passed on 60% and 82%, and refused nothing. **0.3.0 passed on 55% and 80%**, so this trial shows no gain |
+| An empty cluster's nodes warm up for 3 to 5 s, and keep nothing. | three nodes; then a write to a dataset `stand-in` and a kill, both during the warm-up | 5.0 to 5.1 s, with no dataset or folder left. The write survived, and the next start had no stand-in |
+| The log names the node that joined or leads. | the same logs | as documented |
+| `chaos` warms up for about 15 s, and not on another server. | one timed start on a busy machine; a cluster on its port | **23 s**; it exited with 1, named the port and wrote nothing there |
+
 ## Release 0.3.0
 
 The last commit checked is d626e22. It passed [on seven machines](#separate-machines-at-d626e22). **Two of its runs failed

@@ -19,6 +19,8 @@ A ninth came with the seeds that have a crowd: `redraw-around-a-closed-tile` let
 
 At f3fadab, `run -200..200` gave each of the nine 411 seeds, half of them with a crowd. The eight above failed 118, 401, 326, 46, 396, 36, 190 and 223, in that order, and the ninth 7.
 
+At e4de410 the same command gave 114, 401, 331, 49, 396, 36, 194 and 215, and the ninth 5.
+
 What this taught:
 
 - **Lost rows show as `HEALS`, not as a wrong answer.** A tile that lacks rows refuses to answer, so trimming early and unsynced segments leave a cluster that never gets ready. Checking answers alone would have missed both.
