@@ -58,3 +58,14 @@ That was with a limit of 6 s and 1,000 rounds. It is now 5 s and 600, since ever
 On two cores `ChaosIT` then ran past the 120 s that any command of a test has. It had taken 77 to 92 s. The limit stands. The
 clients now warm up only for TLS, where they were shown to be at fault, so `ChaosIT` is again the test that it was. A lone
 founder, as which each backup is restored, no longer warms up on a stand-in.
+
+It then ended in time, and once broke `refusals-take-five-seconds-at-most` on a machine whose other cores were full. Its
+command was therefore run 30 times on two cores each, 15 at once. No answer was wrong.
+
+| build | runs of 10 that broke a check |
+| --- | --- |
+| 0.3.0 | 5 |
+| b0eb550 | 1 |
+| the same with [less inlining](bursts-of-queries.md) | 1 |
+
+So two slow cores are still too few for three new nodes and their clients to be on time in every run.
