@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class QueryQueueTest implements Loop, QueryQueue.Query {
+class QueryQueueTest implements Loop {
   private final ArrayDeque<Runnable> pool = new ArrayDeque<>();
   private long nowNanos;
   private final QueryQueue queue =
@@ -33,12 +33,10 @@ class QueryQueueTest implements Loop, QueryQueue.Query {
   })
   void aStallTurnsAwayOnlyAHugeOrHopelessQueue(int queries, long stallMillis, int expected) {
     for (int i = 0; i < queries; i++) {
-      queue.add(this);
+      queue.add(query(() -> served++));
     }
     nowNanos += stallMillis * Tuning.MILLIS;
-    while (!pool.isEmpty()) {
-      pool.remove().run();
-    }
+    drain();
     assertEquals(stallMillis * Tuning.MILLIS, queue.longestWaitNanos());
     assertEquals(expected, served);
     assertEquals(queries - expected, turnedAway);
@@ -70,9 +68,7 @@ class QueryQueueTest implements Loop, QueryQueue.Query {
     queue.add(query(() -> queue.resume(query(() -> order.add("resumed")))));
     queue.add(query(() -> order.add("other")));
     nowNanos += 2 * Tuning.SECONDS;
-    while (!pool.isEmpty()) {
-      pool.remove().run();
-    }
+    drain();
     assertEquals(List.of("resumed", "other"), order);
   }
 
@@ -87,12 +83,18 @@ class QueryQueueTest implements Loop, QueryQueue.Query {
       nowNanos = Math.max(nowNanos, dueNanos);
       queue.add(
           query(() -> {
-            run();
+            served++;
             nowNanos += Tuning.MILLIS;
             servedPromptly += nowNanos - dueNanos < 200 * Tuning.MILLIS ? 1 : 0;
           }));
     }
-    while (perSecond < 1_000 && !pool.isEmpty()) {
+    if (perSecond < 1_000) {
+      drain();
+    }
+  }
+
+  private void drain() {
+    while (!pool.isEmpty()) {
       pool.remove().run();
     }
   }
@@ -109,16 +111,6 @@ class QueryQueueTest implements Loop, QueryQueue.Query {
         turnedAway++;
       }
     };
-  }
-
-  @Override
-  public void run() {
-    served++;
-  }
-
-  @Override
-  public void turnAway() {
-    turnedAway++;
   }
 
   @Override

@@ -29,7 +29,7 @@ public record ClientWarmUp(Path launcher, int port) {
   public void run(Path parent) throws IOException, GeneralSecurityException {
     Path dir = Files.createTempDirectory(parent, "warm-up-");
     Path security = dir.resolve("security");
-    Shell.run(launcher, "init", "--dir", security, Spare.NAME + "=" + Spare.HOST);
+    Shell.run(launcher, "init", "--dir", security, Spare.NAME + "=" + LocalCluster.HOST);
     String token = Files.readString(security.resolve("admin.token")).strip();
     Path authority = security.resolve("ca.pem");
     Path keys = security.resolve("nodes").resolve(Spare.NAME);

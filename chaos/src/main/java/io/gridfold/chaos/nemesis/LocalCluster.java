@@ -32,7 +32,7 @@ public final class LocalCluster implements Closeable {
   static final long RESERVE_BYTES = 64 << 20;
   static final int GIVE_UP_SECONDS = 10;
 
-  private static final String HOST = "127.0.0.1";
+  static final String HOST = "127.0.0.1";
   private static final int FOUNDERS = 3;
 
   /** So small that a minute of light load splits, moves, seals, trims and snapshots. */

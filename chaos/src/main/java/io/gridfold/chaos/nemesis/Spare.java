@@ -1,5 +1,7 @@
 package io.gridfold.chaos.nemesis;
 
+import static io.gridfold.chaos.nemesis.LocalCluster.HOST;
+
 import io.gridfold.chaos.history.History;
 import io.gridfold.chaos.load.Api;
 import io.gridfold.chaos.load.Pause;
@@ -18,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** A cluster of one node, apart from the one under test. Closing it deletes its folder. */
 final class Spare implements Closeable {
   static final String NAME = "spare";
-  static final String HOST = "127.0.0.1";
 
   final Target target;
   private final Path dir;
@@ -45,9 +46,7 @@ final class Spare implements Closeable {
     if (security != null) {
       command.add("--security=" + security);
     }
-    node =
-        new NodeProcess(
-            0, target, new Folder(dir, dir), command, dir.resolveSibling("spare.log"), history);
+    node = new NodeProcess(0, target, new Folder(dir, dir), command, log(), history);
     Runtime.getRuntime().addShutdownHook(new Thread(node::kill));
   }
 
@@ -56,8 +55,12 @@ final class Spare implements Closeable {
     checkPort();
     node.start();
     if (!Pause.until(Stage.HEAL_LIMIT, () -> api.isReady(target))) {
-      throw new IOException("the spare node did not start; see " + dir.resolveSibling("spare.log"));
+      throw new IOException("the spare node did not start; see " + log());
     }
+  }
+
+  private Path log() {
+    return dir.resolveSibling("spare.log");
   }
 
   /** Another cluster on the port would be taken for this one, and be written to. */
