@@ -7,6 +7,7 @@ import io.gridfold.reading.Totals;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster, as seen through one node. Any thread may call, and no call blocks. Each future ends
@@ -69,6 +70,11 @@ public interface Service {
 
   /** What this node knows of the cluster. It works without a majority too. */
   CompletableFuture<ClusterStatus> status();
+
+  /**
+   * The id of the cluster that this node belongs to, which never changes; null until it has one.
+   */
+  @Nullable String clusterId();
 
   /** Whether this node has caught up and has lately reached a majority. */
   boolean isReady();

@@ -72,6 +72,11 @@ final class Exchange {
     keepAlive = HttpUtil.isKeepAlive(request);
   }
 
+  /** Refuses a request that is meant for a cluster which this node is not in. */
+  void checkCluster() {
+    shared.cluster.check(request.headers());
+  }
+
   /** Collects the body and passes it on. Without this call, a body is discarded. */
   void readBody(Body collector) {
     body = collector;
@@ -180,6 +185,7 @@ final class Exchange {
     body = null;
     shared.meters.replied(status.code());
     replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, type).set(NOSNIFF_NAME, NOSNIFF);
+    shared.cluster.addTo(replyHeaders);
     replyHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (!keepAlive) {
       replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

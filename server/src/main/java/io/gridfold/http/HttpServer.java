@@ -33,7 +33,7 @@ public final class HttpServer implements AutoCloseable {
   HttpServer(HttpSettings settings, Service service, HttpLimits limits, InstantSource clock)
       throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
-    shared = new Shared(settings.memoryBytes(), settings.meters(), limits);
+    shared = new Shared(settings.memoryBytes(), settings.meters(), limits, service);
     var router =
         new Router(
             new Gate(settings.tokens(), address), Routes.of(settings, service, shared, clock));

@@ -47,7 +47,10 @@ final class LocalClient implements AutoCloseable {
     this.connections = connections;
     shared =
         new Shared(
-            settings.memoryBytes(), Meters.NONE, HttpLimits.forMemory(settings.memoryBytes()));
+            settings.memoryBytes(),
+            Meters.NONE,
+            HttpLimits.forMemory(settings.memoryBytes()),
+            service);
     var gate = new Gate(Tokens.NONE, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     var router = new Router(gate, Routes.of(settings, service, shared, InstantSource.system()));
     Channel listener =

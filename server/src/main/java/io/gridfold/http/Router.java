@@ -30,6 +30,7 @@ final class Router {
         && !request.headers().contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
       throw new HttpError(HttpError.Code.EXPECTATION_FAILED, "Expect may only be 100-continue");
     }
+    exchange.checkCluster();
     var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
     String path = uri.rawPath();
     String name = "";

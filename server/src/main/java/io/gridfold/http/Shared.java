@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
@@ -21,6 +22,7 @@ final class Shared implements AutoCloseable {
   static final int INLINE_BYTES = 16 << 10;
   static final int BULK_BYTES = 512 << 10;
 
+  final ClusterHeader cluster;
   final HttpLimits limits;
   final MemoryBudget memory;
   final HeldBuffers buffers;
@@ -33,7 +35,8 @@ final class Shared implements AutoCloseable {
   /** Whether the code is still too cold for clients. */
   volatile boolean warmingUp;
 
-  Shared(long memoryBytes, Meters recorder, HttpLimits limits) {
+  Shared(long memoryBytes, Meters recorder, HttpLimits limits, Service service) {
+    cluster = new ClusterHeader(service);
     this.limits = limits;
     memory = new MemoryBudget(memoryBytes);
     buffers = new HeldBuffers(Math.min(memoryBytes / 3, PlatformDependent.maxDirectMemory() / 3));

@@ -104,6 +104,11 @@ final class NodeService implements Service {
   }
 
   @Override
+  public @Nullable String clusterId() {
+    return running instanceof RunningNode node ? node.clusterId : null;
+  }
+
+  @Override
   public boolean isReady() {
     return ready;
   }

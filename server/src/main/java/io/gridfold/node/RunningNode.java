@@ -16,6 +16,7 @@ import io.gridfold.peer.Peers;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.Warmth;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -32,6 +33,9 @@ final class RunningNode {
 
   final Roles roles;
   final StatusDesk statusDesk;
+
+  /** The folder's cluster, or else the one that this node has joined. Any thread may read it. */
+  volatile @Nullable String clusterId;
 
   private final Context context;
   private final Sequencer sequencer;
@@ -105,6 +109,9 @@ final class RunningNode {
             env.io(),
             () -> Identity.read(env.disk()),
             identity -> {
+              if (identity != null) {
+                clusterId = HexFormat.of().toHexDigits(identity.clusterId());
+              }
               registrar = new Registrar(context, config, identity);
               registrar.wake();
             });
@@ -141,6 +148,7 @@ final class RunningNode {
       roles.advance();
     } else if (context.view().isRegistered()) {
       LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
+      clusterId = HexFormat.of().toHexDigits(context.map().header().clusterId());
       serving = true;
       roles.start(folders);
       context.freshness().fresh(_ -> {});

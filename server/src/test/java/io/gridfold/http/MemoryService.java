@@ -36,6 +36,7 @@ final class MemoryService implements Service {
   final AtomicInteger queries = new AtomicInteger();
   final AtomicInteger pages = new AtomicInteger();
   final AtomicInteger openExports = new AtomicInteger();
+  volatile String clusterId = "00c0ffee00c0ffee";
   volatile Refusal refusal;
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   volatile int failingPage = -1;
@@ -242,6 +243,11 @@ final class MemoryService implements Service {
   @Override
   public boolean isFullOfWrites() {
     return false;
+  }
+
+  @Override
+  public String clusterId() {
+    return clusterId;
   }
 
   @Override
