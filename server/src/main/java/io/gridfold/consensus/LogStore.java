@@ -2,6 +2,7 @@ package io.gridfold.consensus;
 
 import io.gridfold.env.NodeId;
 import io.microraft.RaftEndpoint;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -11,13 +12,17 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Presents a {@link Log} to MicroRaft. Owned by the consensus loop. */
 final class LogStore implements RaftStore {
   private final Log log;
   private final RaftLoop loop;
+  private final Supplier<RaftLog> raftLog;
 
-  LogStore(Log log, RaftLoop loop) {
+  /** {@code raftLog} is not asked until MicroRaft has started. */
+  LogStore(Log log, RaftLoop loop, Supplier<RaftLog> raftLog) {
+    this.raftLog = raftLog;
     this.log = log;
     this.loop = loop;
   }
@@ -97,7 +102,8 @@ final class LogStore implements RaftStore {
 
   @Override
   public void truncateLogEntriesUntil(long index) {
-    // The snapshot has already replaced them.
+    // On disk the snapshot has already replaced them. MicroRaft drops its own right after this.
+    loop.callBack(() -> RaftRing.skipThrough(raftLog.get(), index));
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
@@ -83,7 +84,7 @@ final class Member implements RaftLoop.Listener, Transport {
     this.owner = owner;
     patience = new Patience(options.heartbeatNanos());
     loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), patience, this);
-    var store = new LogStore(log, loop);
+    var store = new LogStore(log, loop, this::raftLog);
     raft =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -116,6 +117,10 @@ final class Member implements RaftLoop.Listener, Transport {
         .setAppendEntriesRequestBatchSize(ENTRIES_PER_APPEND)
         .setTransferSnapshotsFromFollowersEnabled(false)
         .build();
+  }
+
+  private RaftLog raftLog() {
+    return state.log();
   }
 
   void start() {

@@ -1,0 +1,35 @@
+package io.gridfold.consensus;
+
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.util.ArrayRingbuffer;
+import java.lang.reflect.Field;
+
+/**
+ * Reaches the ring in which MicroRaft keeps its entries. To install a snapshot MicroRaft clears one
+ * slot for every index that the snapshot skips, which for an empty member is the ledger's whole
+ * life.
+ */
+final class RaftRing {
+  private RaftRing() {}
+
+  /** Empties the ring and moves it just past this index, if all of its entries are before that. */
+  static void skipThrough(RaftLog log, long index) {
+    ArrayRingbuffer<?> ring = ring(log);
+    // The ring counts from 0, and the log from 1.
+    if (ring.tailSequence() < index - 1) {
+      ring.clear();
+      ring.setHeadSequence(index);
+      ring.setTailSequence(index - 1);
+    }
+  }
+
+  private static ArrayRingbuffer<?> ring(RaftLog log) {
+    try {
+      Field ring = RaftLog.class.getDeclaredField("log");
+      ring.setAccessible(true);
+      return (ArrayRingbuffer<?>) ring.get(log);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of MicroRaft keeps its entries differently", e);
+    }
+  }
+}
