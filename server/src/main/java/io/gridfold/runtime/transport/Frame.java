@@ -2,6 +2,7 @@ package io.gridfold.runtime.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.gridfold.env.Wire;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -10,7 +11,7 @@ import java.util.zip.CRC32C;
  * One record on a connection: the body's length (4 bytes), a CRC-32C of the tag and the body (4),
  * the tag's length (1), the tag, and the body.
  *
- * @param tag the simple name of the record's class
+ * @param tag the record's {@link JsonTypeName}, or else the simple name of its class
  * @param body the record as {@link Wire} encodes it
  */
 record Frame(String tag, byte[] body) {
@@ -18,7 +19,12 @@ record Frame(String tag, byte[] body) {
   static final int MAX_BODY_BYTES = 512 << 20;
 
   static Frame of(Object record) {
-    return new Frame(record.getClass().getSimpleName(), Wire.encode(record));
+    return new Frame(tagOf(record.getClass()), Wire.encode(record));
+  }
+
+  static String tagOf(Class<?> type) {
+    JsonTypeName fixed = type.getAnnotation(JsonTypeName.class);
+    return fixed == null ? type.getSimpleName() : fixed.value();
   }
 
   /** All that comes before the body. */

@@ -45,9 +45,7 @@ public final class PeerNetwork implements Network {
   public PeerNetwork(PeerSettings settings, PeerThreads threads, Meters meters) throws IOException {
     this.settings = settings;
     main = threads.main();
-    types =
-        settings.messageTypes().stream()
-            .collect(toUnmodifiableMap(Class::getSimpleName, type -> type));
+    types = settings.messageTypes().stream().collect(toUnmodifiableMap(Frame::tagOf, type -> type));
     addresses = new AddressBook(settings);
     traffic = new Traffic(meters);
     small = new Lane(this, false, threads);
