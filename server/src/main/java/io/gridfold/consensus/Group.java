@@ -1,5 +1,6 @@
 package io.gridfold.consensus;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,10 @@ import java.util.stream.Stream;
  *
  * @param index the entry that set them, or 0 for the founders
  */
-public record Group(long index, List<NodeId> voters, List<NodeId> learners) {
+public record Group(
+    @JsonProperty("index") long index,
+    @JsonProperty("voters") List<NodeId> voters,
+    @JsonProperty("learners") List<NodeId> learners) {
   /**
    * With four voters MicroRaft commits on two, which a majority of the next three need not meet. So
    * a full group shrinks before it grows.

@@ -1,10 +1,11 @@
 package io.gridfold.consensus;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.Checksums;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Wire;
+import io.gridfold.env.Stored;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +16,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one file that holds all of a member's state: a run of frames, each a length, a CRC-32C and a
- * {@link Frame} in {@link Wire}'s versioned format. The first frame is a whole state and the others
- * are changes to it, so whatever precedes a torn or damaged frame is a state that the member once
- * had: an old disk, which every start allows for. Owned by the consensus loop.
+ * {@link Frame} in {@link Stored}'s versioned format. The first frame is a whole state and the
+ * others are changes to it, so whatever precedes a torn or damaged frame is a state that the member
+ * once had: an old disk, which every start allows for. Owned by the consensus loop.
  */
 final class LogFile {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
@@ -33,14 +34,18 @@ final class LogFile {
    * @param blank the member started with no log, and has not caught up since
    */
   record Standing(
-      List<NodeId> founders, int term, @Nullable NodeId votedFor, Group known, boolean blank) {}
+      @JsonProperty("founders") List<NodeId> founders,
+      @JsonProperty("term") int term,
+      @JsonProperty("votedFor") @Nullable NodeId votedFor,
+      @JsonProperty("known") Group known,
+      @JsonProperty("blank") boolean blank) {}
 
   /** One atomic change: the log is cut off before {@code fromIndex}, and the entries follow. */
   record Frame(
-      @Nullable Standing standing,
-      @Nullable Snapshot snapshot,
-      long fromIndex,
-      List<Entry> entries) {}
+      @JsonProperty("standing") @Nullable Standing standing,
+      @JsonProperty("snapshot") @Nullable Snapshot snapshot,
+      @JsonProperty("fromIndex") long fromIndex,
+      @JsonProperty("entries") List<Entry> entries) {}
 
   private final Disk disk;
   private Disk.@Nullable Output output;
@@ -69,7 +74,7 @@ final class LogFile {
       if (Checksums.crc32c(body) != checksum) {
         break;
       }
-      frames.add(Wire.decode(body, Frame.class));
+      frames.add(Stored.decode(body, Frame.class));
       goodBytes = bytes.position();
     }
     if (goodBytes < bytes.limit()) {
@@ -101,7 +106,7 @@ final class LogFile {
   /** Durably adds a change, with one write and one sync. */
   void append(Frame change) {
     Disk.Output file = Objects.requireNonNull(output);
-    byte[] body = Wire.encode(change);
+    byte[] body = Stored.encode(change);
     var frame = ByteBuffer.allocate(HEADER_BYTES + body.length);
     file.append(frame.putInt(body.length).putInt(Checksums.crc32c(body)).put(body).flip());
     file.sync();

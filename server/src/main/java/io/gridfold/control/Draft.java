@@ -32,6 +32,7 @@ final class Draft {
   long trim;
   long wishCut;
   String pressure;
+  int featureLevel;
 
   private final Map<Integer, Tile> tiles = new TreeMap<>();
   private int nextTile;
@@ -47,6 +48,7 @@ final class Draft {
     trim = header.trim();
     wishCut = header.wishCut();
     pressure = header.pressure();
+    featureLevel = header.featureLevel();
     nextTile = header.nextIds().tile();
     nextStream = header.nextIds().stream();
     nextDataset = header.nextIds().dataset();
@@ -118,7 +120,8 @@ final class Draft {
             trim,
             catalog ? cut : map.header().catalogCut(),
             wishCut,
-            pressure);
+            pressure,
+            featureLevel);
     if (header.equals(map.header())
         && nodes.isEmpty()
         && removedNodes.isEmpty()

@@ -6,6 +6,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.TrafficSampler;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Relays;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Tiles;
@@ -109,7 +110,8 @@ public final class Heart {
             freeBytes,
             context.env().wallClock().millis(),
             loads,
-            sampler.take());
+            sampler.take(),
+            Feature.LEVEL);
     NodeId to = relays.isLeaf() ? relays.parent() : context.view().leader();
     if (to != null) {
       context.send(to, new Heartbeats(List.of(beat), relays.isLeaf()));

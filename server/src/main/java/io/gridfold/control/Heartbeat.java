@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cut the cut whose map the holdings refer to
  * @param loads sent about once a second, and null between
+ * @param featureLevel the highest that its release understands
  */
 public record Heartbeat(
     NodeId node,
@@ -22,4 +23,5 @@ public record Heartbeat(
     long freeBytes,
     long wallMillis,
     @Nullable List<Holdings.Load> loads,
-    List<TrafficSampler.Sample> samples) {}
+    List<TrafficSampler.Sample> samples,
+    int featureLevel) {}

@@ -4,6 +4,7 @@ import io.gridfold.consensus.Consensus;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Health;
@@ -110,6 +111,7 @@ final class Membership implements Policy {
    */
   private void found(Draft draft) {
     draft.clusterId = context.env().random().nextLong() | 1;
+    draft.featureLevel = Feature.LEVEL;
     draft.seats = draft.seats.moved(voters.get(), List.of(), draft.cut);
     voters
         .get()

@@ -3,7 +3,6 @@ package io.gridfold.control;
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
-import io.gridfold.env.Wire;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -116,7 +115,7 @@ public final class Sequencer {
     context
         .loop()
         .after(
-            consensus.propose(Wire.encode(new Entry(context.self(), chunks, change))),
+            consensus.propose(new Entry(context.self(), chunks, change).encode()),
             _ -> {
               proposing = false;
               if (controller != null && (controller.isDue() || !reports.nextChunks().isEmpty())) {

@@ -7,6 +7,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
@@ -139,6 +140,13 @@ final class StatusBuilder {
     int copies = Placement.copies(map);
     if (!map.header().pressure().isEmpty()) {
       warnings.add("Writes are refused: " + map.header().pressure() + ".");
+    }
+    List<NodeId> older = Upgrade.below(Feature.LEVEL, map, heartbeats);
+    if (!older.isEmpty()) {
+      warnings.add(
+          "The newest features stay off until these nodes are up and upgraded: "
+              + String.join(", ", names(older.subList(0, Math.min(older.size(), 10))))
+              + ".");
     }
     if (copies < Placement.COPIES) {
       warnings.add(

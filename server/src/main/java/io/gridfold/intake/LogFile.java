@@ -3,7 +3,7 @@ package io.gridfold.intake;
 import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
-import io.gridfold.env.Wire;
+import io.gridfold.env.Stored;
 import io.gridfold.ledger.ChunkKey;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -108,7 +108,7 @@ public final class LogFile {
     int start = unwritten.size();
     unwritten.reserve(chunk.bytes());
     unwritten.writeBytes(new byte[HEADER_BYTES]);
-    Wire.encode(chunk, unwritten);
+    Stored.encode(chunk, unwritten);
     int length = unwritten.size() - start - HEADER_BYTES;
     ByteBuffer bytes = unwritten.view().position(start);
     bytes.putInt(length).putInt(key.stream()).putLong(key.index());
@@ -160,7 +160,7 @@ public final class LogFile {
   /** The chunk, or null if it is damaged or gone. */
   public static @Nullable Chunk read(Disk disk, Place place) {
     byte[] record = readRecord(disk, place);
-    return record == null ? null : Wire.decode(record, HEADER_BYTES, Chunk.class);
+    return record == null ? null : Stored.decode(record, HEADER_BYTES, Chunk.class);
   }
 
   private static byte @Nullable [] readRecord(Disk disk, Place place) {

@@ -1,6 +1,8 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Stored;
 import java.util.List;
 
 /**
@@ -8,15 +10,15 @@ import java.util.List;
  * that it was planned for, so whatever its planner checked in the map still holds.
  */
 public record Change(
-    long cut,
-    Header header,
-    List<NodeInfo> nodes,
-    List<NodeId> removedNodes,
-    List<StreamInfo> streams,
-    List<Dataset> datasets,
-    List<Integer> removedDatasets,
-    List<Tile> tiles,
-    List<Integer> removedTiles) {
+    @JsonProperty("cut") long cut,
+    @JsonProperty("header") Header header,
+    @JsonProperty("nodes") List<NodeInfo> nodes,
+    @JsonProperty("removedNodes") List<NodeId> removedNodes,
+    @JsonProperty("streams") List<StreamInfo> streams,
+    @JsonProperty("datasets") List<Dataset> datasets,
+    @JsonProperty("removedDatasets") List<Integer> removedDatasets,
+    @JsonProperty("tiles") List<Tile> tiles,
+    @JsonProperty("removedTiles") List<Integer> removedTiles) {
   /**
    * The map's single values.
    *
@@ -24,18 +26,28 @@ public record Change(
    * @param catalogCut the last cut that changed a dataset
    * @param wishCut the last cut that granted a client's wish
    * @param pressure why writes are refused; empty if they are not
+   * @param featureLevel what every node understands; see {@link Feature}
    */
   public record Header(
-      long clusterId,
-      Seats seats,
-      NextIds nextIds,
-      long trim,
-      long catalogCut,
-      long wishCut,
-      String pressure) {
-    static final Header NONE = new Header(0, Seats.NONE, new NextIds(1, 1, 1), 0, 0, 0, "");
+      @JsonProperty("clusterId") long clusterId,
+      @JsonProperty("seats") Seats seats,
+      @JsonProperty("nextIds") NextIds nextIds,
+      @JsonProperty("trim") long trim,
+      @JsonProperty("catalogCut") long catalogCut,
+      @JsonProperty("wishCut") long wishCut,
+      @JsonProperty("pressure") String pressure,
+      @JsonProperty("featureLevel") int featureLevel) {
+    static final Header NONE = new Header(0, Seats.NONE, new NextIds(1, 1, 1), 0, 0, 0, "", 0);
   }
 
   /** The lowest ids that have never been used. */
-  public record NextIds(int tile, int stream, int dataset) {}
+  public record NextIds(
+      @JsonProperty("tile") int tile,
+      @JsonProperty("stream") int stream,
+      @JsonProperty("dataset") int dataset) {}
+
+  /** A release that has no feature levels reads only the first version, so it stops at this. */
+  int formatVersion() {
+    return header.featureLevel == 0 ? Stored.FIRST_VERSION : Stored.STRICT_VERSION;
+  }
 }

@@ -1,4 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /** A chunk's name. Its stream has one writer, so a name never has two contents. */
-public record ChunkKey(int stream, long index) {}
+public record ChunkKey(@JsonProperty("stream") int stream, @JsonProperty("index") long index) {}

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.BitSet;
 
 /**
@@ -7,7 +8,11 @@ import java.util.BitSet;
  *
  * @param unknownFromTile the lowest tile id that the map lacked when the rows were routed
  */
-public record ChunkRef(ChunkKey key, int bytes, TileSet tiles, int unknownFromTile) {
+public record ChunkRef(
+    @JsonProperty("key") ChunkKey key,
+    @JsonProperty("bytes") int bytes,
+    @JsonProperty("tiles") TileSet tiles,
+    @JsonProperty("unknownFromTile") int unknownFromTile) {
   /** Counts every tile that was made since the rows were routed as touched. */
   ChunkRef knowingTilesBelow(int nextTile) {
     if (unknownFromTile >= nextTile) {

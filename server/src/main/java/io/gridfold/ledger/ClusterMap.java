@@ -34,6 +34,11 @@ public final class ClusterMap {
     return header;
   }
 
+  /** Whether every node understands the feature, so that it may be used. This never goes back. */
+  public boolean has(Feature feature) {
+    return header.featureLevel() >= feature.level;
+  }
+
   /** The cut of the last change. */
   public long changedAt() {
     return changedAt;
@@ -138,6 +143,7 @@ public final class ClusterMap {
   }
 
   void apply(Change change) {
+    Feature.checkKnown(change.header().featureLevel());
     header = change.header();
     changedAt = change.cut();
     if (!change.nodes().isEmpty() || !change.removedNodes().isEmpty()) {

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,14 +14,24 @@ import org.agrona.collections.Long2LongHashMap;
 /** The cuts since the trim point, and what they add up to for each stream and tile. */
 public final class CutLog {
   /** The chunks that one cut added. */
-  public record Cut(long number, List<ChunkRef> chunks) {}
+  public record Cut(
+      @JsonProperty("number") long number, @JsonProperty("chunks") List<ChunkRef> chunks) {}
 
   /** A stream's chunks from {@code trimmed} up to {@code length} are in the buffer. */
-  public record Progress(int stream, long trimmed, long length) {}
+  public record Progress(
+      @JsonProperty("stream") int stream,
+      @JsonProperty("trimmed") long trimmed,
+      @JsonProperty("length") long length) {}
 
-  record Touch(int tile, long last, long trimmed) {}
+  record Touch(
+      @JsonProperty("tile") int tile,
+      @JsonProperty("last") long last,
+      @JsonProperty("trimmed") long trimmed) {}
 
-  record Image(List<Cut> cuts, List<Progress> streams, List<Touch> tiles) {}
+  record Image(
+      @JsonProperty("cuts") List<Cut> cuts,
+      @JsonProperty("streams") List<Progress> streams,
+      @JsonProperty("tiles") List<Touch> tiles) {}
 
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
 
@@ -9,7 +10,11 @@ import io.gridfold.reading.Box;
  * @param retentionMillis 0 keeps everything
  * @param horizonMillis earlier readings do not count; it never goes back
  */
-public record Dataset(int id, String name, long retentionMillis, long horizonMillis) {
+public record Dataset(
+    @JsonProperty("id") int id,
+    @JsonProperty("name") String name,
+    @JsonProperty("retentionMillis") long retentionMillis,
+    @JsonProperty("horizonMillis") long horizonMillis) {
   public static final int MAX_COUNT = 1_000;
 
   public Service.DatasetInfo info() {

@@ -4,8 +4,8 @@ import io.gridfold.env.Backoff;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
+import io.gridfold.env.Stored;
 import io.gridfold.env.Tuning;
-import io.gridfold.env.Wire;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
@@ -96,7 +96,7 @@ public final class EntryFeed {
     env.loop()
         .offload(
             env.foreground(),
-            () -> new LedgerState(Wire.decode(message.image(), LedgerState.Image.class)),
+            () -> new LedgerState(Stored.decode(message.image(), LedgerState.Image.class)),
             state -> {
               if (isOurs(message.clusterId())) {
                 view.learn(state);

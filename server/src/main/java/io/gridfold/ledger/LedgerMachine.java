@@ -4,7 +4,7 @@ import io.gridfold.consensus.Consensus;
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Wire;
+import io.gridfold.env.Stored;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +50,13 @@ public final class LedgerMachine implements Consensus.Machine {
   public void apply(byte[] command) {
     long cut = state.cut + 1;
     mainLoop.execute(() -> view.learn(cut, command));
-    state.apply(Wire.decode(command, Entry.class));
+    state.apply(Stored.decode(command, Entry.class));
     appliedCut = cut;
   }
 
   @Override
   public byte[] snapshot() {
-    byte[] snapshot = Wire.encode(state.image());
+    byte[] snapshot = state.image().encode();
     snapshotsCounter.accept(1);
     snapshotGauge.accept(snapshot.length);
     return snapshot;
@@ -64,7 +64,7 @@ public final class LedgerMachine implements Consensus.Machine {
 
   @Override
   public void restore(byte[] snapshot) {
-    var image = Wire.decode(snapshot, LedgerState.Image.class);
+    var image = Stored.decode(snapshot, LedgerState.Image.class);
     var viewsCopy = new LedgerState(image);
     mainLoop.execute(() -> view.learn(viewsCopy));
     state = new LedgerState(image);

@@ -1,6 +1,8 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Stored;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +10,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class LedgerState {
   /** A snapshot. */
-  record Image(long cut, @Nullable NodeId leader, Change map, CutLog.Image cuts) {}
+  record Image(
+      @JsonProperty("cut") long cut,
+      @JsonProperty("leader") @Nullable NodeId leader,
+      @JsonProperty("map") Change map,
+      @JsonProperty("cuts") CutLog.Image cuts) {
+    byte[] encode() {
+      return Stored.encode(this, map.formatVersion());
+    }
+  }
 
   final ClusterMap map = new ClusterMap();
   final CutLog cuts;

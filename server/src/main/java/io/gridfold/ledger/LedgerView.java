@@ -1,8 +1,8 @@
 package io.gridfold.ledger;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Stored;
 import io.gridfold.env.Tuning;
-import io.gridfold.env.Wire;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +80,7 @@ public final class LedgerView {
     if (cut != state.cut + 1) {
       return;
     }
-    state.apply(Wire.decode(entry, Entry.class));
+    state.apply(Stored.decode(entry, Entry.class));
     recent.add(entry);
     recentBytes += entry.length;
     while (recentBytes > recentBytesLimit && recent.size() > 1) {

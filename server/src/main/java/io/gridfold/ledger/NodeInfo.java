@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 
 /**
@@ -9,22 +10,25 @@ import io.gridfold.env.NodeId;
  * @param bootNonce what that start chose, so that it can recognise its own registration
  */
 public record NodeInfo(
-    NodeId id,
-    String address,
-    String url,
-    String machine,
-    String zone,
-    int cores,
-    long incarnation,
-    long bootNonce,
-    Health health,
-    boolean draining) {
+    @JsonProperty("id") NodeId id,
+    @JsonProperty("address") String address,
+    @JsonProperty("url") String url,
+    @JsonProperty("machine") String machine,
+    @JsonProperty("zone") String zone,
+    @JsonProperty("cores") int cores,
+    @JsonProperty("incarnation") long incarnation,
+    @JsonProperty("bootNonce") long bootNonce,
+    @JsonProperty("health") Health health,
+    @JsonProperty("draining") boolean draining) {
   /** How long the leader has gone without hearing from a node. */
   public enum Health {
+    @JsonProperty("UP")
     UP,
     /** Gets no new work, but keeps its replicas. */
+    @JsonProperty("DOWN")
     DOWN,
     /** Its replicas are made again elsewhere. */
+    @JsonProperty("GIVEN_UP")
     GIVEN_UP
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
 import java.util.List;
@@ -13,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param raft Raft's committed members, as the leader knew them at the last registration or later;
  *     null until a leader has recorded them
  */
-public record Seats(List<NodeId> current, List<NodeId> next, long changedAt, @Nullable Group raft) {
+public record Seats(
+    @JsonProperty("current") List<NodeId> current,
+    @JsonProperty("next") List<NodeId> next,
+    @JsonProperty("changedAt") long changedAt,
+    @JsonProperty("raft") @Nullable Group raft) {
   public static final Seats NONE = new Seats(List.of(), List.of(), 0, null);
 
   public Seats moved(List<NodeId> nowCurrent, List<NodeId> nowNext, long cut) {

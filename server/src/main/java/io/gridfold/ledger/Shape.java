@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.reading.Box;
 
 /**
@@ -7,4 +8,8 @@ import io.gridfold.reading.Box;
  * of one older tile, between them. A tile's box only ever shrinks, so rows sliced for an older box
  * cover a newer one.
  */
-public record Shape(int tile, int dataset, int layer, Box box) {}
+public record Shape(
+    @JsonProperty("tile") int tile,
+    @JsonProperty("dataset") int dataset,
+    @JsonProperty("layer") int layer,
+    @JsonProperty("box") Box box) {}

@@ -3,7 +3,6 @@ package io.gridfold.ledger;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
-import io.gridfold.env.Wire;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
@@ -83,7 +82,7 @@ final class Subscribers {
     wantImage.clear();
     env.foreground()
         .execute(() -> {
-          var message = new LedgerImage(image.map().header().clusterId(), Wire.encode(image));
+          var message = new LedgerImage(image.map().header().clusterId(), image.encode());
           nodes.forEach(node -> peers.send(node, message));
         });
   }

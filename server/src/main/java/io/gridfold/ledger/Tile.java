@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import io.gridfold.reading.Box;
 import java.util.List;
@@ -14,19 +15,22 @@ import java.util.stream.Stream;
  * @param incoming those that are still copying it
  */
 public record Tile(
-    Shape shape,
-    Stage stage,
-    long bornAt,
-    long placedAt,
-    List<NodeId> replicas,
-    List<NodeId> incoming) {
+    @JsonProperty("shape") Shape shape,
+    @JsonProperty("stage") Stage stage,
+    @JsonProperty("bornAt") long bornAt,
+    @JsonProperty("placedAt") long placedAt,
+    @JsonProperty("replicas") List<NodeId> replicas,
+    @JsonProperty("incoming") List<NodeId> incoming) {
   /** Where a tile's first rows come from, and whether it answers yet. */
   public enum Stage {
     /** A dataset's first tile, which began empty. */
+    @JsonProperty("FIRST")
     FIRST,
     /** Taking over rows from the tiles that it will replace. */
+    @JsonProperty("PLANNED")
     PLANNED,
     /** Has taken over. */
+    @JsonProperty("SUCCESSOR")
     SUCCESSOR
   }
 

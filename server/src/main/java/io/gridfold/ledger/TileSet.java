@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
  *
  * @param runs pairs of a first id and the id after the last, ascending
  */
-public record TileSet(int[] runs) {
+public record TileSet(@JsonProperty("runs") int[] runs) {
   public static TileSet of(BitSet ids) {
     var runs = IntStream.builder();
     for (int from = ids.nextSetBit(0); from >= 0; ) {

@@ -1,9 +1,10 @@
 package io.gridfold.node;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.Checksums;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
-import io.gridfold.env.Wire;
+import io.gridfold.env.Stored;
 import io.gridfold.ledger.Dataset;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * The file that says which cluster a folder belongs to, and what its datasets were called, so that
  * the folder is never mixed into another cluster and can be salvaged without the ledger.
  */
-record Identity(long clusterId, long cut, int nextDataset, List<Dataset> datasets) {
+record Identity(
+    @JsonProperty("clusterId") long clusterId,
+    @JsonProperty("cut") long cut,
+    @JsonProperty("nextDataset") int nextDataset,
+    @JsonProperty("datasets") List<Dataset> datasets) {
   private static final String PATH = "identity";
 
   /** Null if the file is missing or damaged. Blocks on the disk. */
@@ -25,13 +30,13 @@ record Identity(long clusterId, long cut, int nextDataset, List<Dataset> dataset
     byte[] file = disk.read(PATH, 0, (int) disk.size(PATH));
     byte[] body = Arrays.copyOfRange(file, Long.BYTES, file.length);
     return ByteBuffer.wrap(file).getLong() == checksum(body)
-        ? Wire.decode(body, Identity.class)
+        ? Stored.decode(body, Identity.class)
         : null;
   }
 
   /** Says whether there was room. Blocks on the disk. */
   boolean write(Disk disk) {
-    byte[] body = Wire.encode(this);
+    byte[] body = Stored.encode(this);
     try (Disk.Output output = disk.create(PATH + ".new")) {
       output.append(
           ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body).flip());

@@ -1,13 +1,15 @@
 package io.gridfold.reading;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /** A region of place and time. Every range includes its start and excludes its end. */
 public record Box(
-    int lonFromE7,
-    int lonUntilE7,
-    int latFromE7,
-    int latUntilE7,
-    long fromMillis,
-    long untilMillis) {
+    @JsonProperty("lonFromE7") int lonFromE7,
+    @JsonProperty("lonUntilE7") int lonUntilE7,
+    @JsonProperty("latFromE7") int latFromE7,
+    @JsonProperty("latUntilE7") int latUntilE7,
+    @JsonProperty("fromMillis") long fromMillis,
+    @JsonProperty("untilMillis") long untilMillis) {
   /** The end of a time range that has none. */
   public static final long FOREVER = Long.MAX_VALUE;
 

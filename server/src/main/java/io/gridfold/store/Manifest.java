@@ -1,16 +1,22 @@
 package io.gridfold.store;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.Wire;
+import io.gridfold.env.Stored;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** The segments that hold a tile's readings at a cut. Stored as {@link Wire} bytes and a CRC32C. */
-record Manifest(long cut, List<Entry> segments) {
+/**
+ * The segments that hold a tile's readings at a cut. Stored as {@link Stored} bytes and a CRC32C.
+ */
+record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<Entry> segments) {
   /** A segment's file. */
-  record Entry(long number, long bytes, int crc32c) {
+  record Entry(
+      @JsonProperty("number") long number,
+      @JsonProperty("bytes") long bytes,
+      @JsonProperty("crc32c") int crc32c) {
     String name() {
       return name(number);
     }
@@ -21,7 +27,7 @@ record Manifest(long cut, List<Entry> segments) {
   }
 
   byte[] encode() {
-    byte[] body = Wire.encode(this);
+    byte[] body = Stored.encode(this);
     return ByteBuffer.allocate(body.length + Integer.BYTES)
         .put(body)
         .putInt(Checksums.crc32c(body))
@@ -33,6 +39,6 @@ record Manifest(long cut, List<Entry> segments) {
     if (body.length == 0 || ByteBuffer.wrap(bytes).getInt(body.length) != Checksums.crc32c(body)) {
       throw new DamagedFileException(path, "it fails its checksum");
     }
-    return Wire.decode(body, Manifest.class);
+    return Stored.decode(body, Manifest.class);
   }
 }

@@ -8,7 +8,6 @@ import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
-import io.gridfold.env.Wire;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Entry;
@@ -96,7 +95,8 @@ class ReadersTest implements Loop {
     long cut = context.view().cut();
     var holdings = new Holdings(cut, List.of(), List.of(), true, false, 0);
     heartbeats.take(
-        new Heartbeat(node, 1, nowNanos, cut, true, holdings, Long.MAX_VALUE, 0, loads, List.of()));
+        new Heartbeat(
+            node, 1, nowNanos, cut, true, holdings, Long.MAX_VALUE, 0, loads, List.of(), 0));
   }
 
   private void commit(Consumer<Draft> policy) {
@@ -104,7 +104,7 @@ class ReadersTest implements Loop {
     var draft = new Draft(context.map(), cut);
     policy.accept(draft);
     Change change = draft.build();
-    byte[] entry = Wire.encode(new Entry(nodes.getFirst(), List.of(), change));
+    byte[] entry = new Entry(nodes.getFirst(), List.of(), change).encode();
     context.feed().onEntries(nodes.getFirst(), new LedgerMessage.Entries(0, cut, List.of(entry)));
   }
 

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Wire;
+import io.gridfold.env.Stored;
 import io.gridfold.reading.Box;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,10 +60,10 @@ class LedgerStateTest {
   @Test
   void aSnapshotGoesOnAsTheStateWould() {
     commit(chunk(0));
-    var copy = new LedgerState(Wire.decode(Wire.encode(state.image()), LedgerState.Image.class));
+    var copy = new LedgerState(Stored.decode(state.image().encode(), LedgerState.Image.class));
     commit(chunk(1));
     copy.apply(new Entry(A, List.of(chunk(1)), null));
-    assertArrayEquals(Wire.encode(state.image()), Wire.encode(copy.image()));
+    assertArrayEquals(state.image().encode(), copy.image().encode());
     assertEquals(20, copy.cuts.bufferBytes());
   }
 
@@ -74,7 +74,7 @@ class LedgerStateTest {
   private void change(
       long cut, int nextTile, long trim, List<StreamInfo> streams, List<Tile> tiles) {
     var header =
-        new Change.Header(7, Seats.NONE, new Change.NextIds(nextTile, 2, 2), trim, 0, 0, "");
+        new Change.Header(7, Seats.NONE, new Change.NextIds(nextTile, 2, 2), trim, 0, 0, "", 0);
     state.apply(
         new Entry(
             A,

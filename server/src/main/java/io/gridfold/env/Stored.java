@@ -1,0 +1,45 @@
+package io.gridfold.env;
+
+import java.io.OutputStream;
+import tools.jackson.core.util.ByteArrayBuilder;
+
+/**
+ * Turns the records that outlive a release into bytes and back. Each of their fields has a fixed
+ * name, in a {@code @JsonProperty}. An absent field is zero, and an unknown one is refused, since
+ * to skip it would be to lose it. So a release that adds a field must leave it out until every node
+ * knows it. {@code StoredFormatTest} lists every field.
+ */
+public final class Stored {
+  public static final int FIRST_VERSION = 1;
+
+  /** The same encoding, for a record that no reader may half understand. */
+  public static final int STRICT_VERSION = 2;
+
+  private static final VersionedCbor CBOR = VersionedCbor.refusingUnknownFields(STRICT_VERSION);
+
+  private Stored() {}
+
+  public static byte[] encode(Object value) {
+    return encode(value, FIRST_VERSION);
+  }
+
+  public static byte[] encode(Object value, int version) {
+    var bytes = new ByteArrayBuilder(512);
+    CBOR.write(version, value, bytes);
+    return bytes.toByteArray();
+  }
+
+  /** Appends to a buffer in memory, which the caller may use again. */
+  public static void encode(Object value, OutputStream bytes) {
+    CBOR.write(FIRST_VERSION, value, bytes);
+  }
+
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    return decode(bytes, 0, type);
+  }
+
+  /** Reads the bytes from an offset to their end. */
+  public static <T> T decode(byte[] bytes, int from, Class<T> type) {
+    return CBOR.read(bytes, from, type);
+  }
+}

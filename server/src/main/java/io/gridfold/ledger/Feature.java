@@ -1,0 +1,31 @@
+package io.gridfold.ledger;
+
+/**
+ * What an earlier release would ignore or misread. The ledger holds a level, which rises only when
+ * every node understands it, and nothing uses a feature before {@link ClusterMap#has} allows it.
+ */
+public enum Feature {
+  /** A drain can be cancelled, and a draining node takes copies when nobody else can. */
+  REVERSIBLE_DRAINS(1);
+
+  /** The highest level that this release understands. */
+  public static final int LEVEL = 1;
+
+  final int level;
+
+  Feature(int level) {
+    this.level = level;
+  }
+
+  /** Stops a node that is older than its cluster. */
+  static void checkKnown(int clusterLevel) {
+    if (clusterLevel > LEVEL) {
+      throw new IllegalStateException(
+          "the cluster uses feature level "
+              + clusterLevel
+              + ", and this release has only "
+              + LEVEL
+              + "; upgrade this node");
+    }
+  }
+}
