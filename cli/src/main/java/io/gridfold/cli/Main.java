@@ -18,6 +18,7 @@ import io.gridfold.cli.local.LocalCommand;
 import io.gridfold.cli.node.NodeCommand;
 import io.gridfold.cli.recover.RecoverCommand;
 import io.gridfold.cli.security.InitCommand;
+import io.gridfold.cli.security.TokenCommand;
 import io.gridfold.sim.SimCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -44,6 +45,7 @@ public final class Main {
     commands.put("local", () -> new LocalCommand());
     commands.put("node", () -> new NodeCommand());
     commands.put("init", () -> new InitCommand());
+    commands.put("token", () -> new TokenCommand());
     commands.put("status", () -> new StatusCommand());
     commands.put("drain", () -> new DrainCommand());
     commands.put("retention", () -> new RetentionCommand());

@@ -34,26 +34,24 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from closing a channel.
 final class Connection extends ChannelInboundHandlerAdapter {
   enum Event {
-    SHUTDOWN
+    SHUTDOWN,
+    TOKENS_CHANGED
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final long NEVER = Long.MAX_VALUE;
   private static final int PARKED_HEAD_BYTES = 1024;
 
-  /** Connections past the limit that are still told why. Later ones are just closed. */
-  private static final int COURTESY_CONNECTIONS = 256;
-
   private final Channel channel;
   private final Shared shared;
   private final Router router;
   private final ClientPipeline pipeline;
+  private final boolean overLimit;
   private final long openedNanos = System.nanoTime();
   private final ArrayDeque<HttpObject> parked = new ArrayDeque<>(1);
   private final MemoryBudget.Lease parkedLease;
   private @Nullable Exchange current;
   private boolean betweenRequests = true;
-  private boolean overLimit;
   private boolean resuming;
   private boolean closing;
   private boolean holding;
@@ -63,13 +61,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.shared = shared;
     this.router = router;
+    overLimit = ConnectionLimit.isExcess(channel);
     parkedLease = shared.memory.new Lease();
     pipeline = new ClientPipeline(channel, tls, this::onInput);
   }
 
   void install() {
-    int excess = shared.connections.incrementAndGet() - shared.limits.connections();
-    overLimit = excess > 0;
     long periodNanos = shared.limits.patience().toNanos() / 10;
     allow(overLimit ? Duration.ofNanos(periodNanos) : shared.limits.idle());
     ScheduledFuture<?> timer =
@@ -79,9 +76,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 this::checkDeadline, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
     channel.closeFuture().addListener(_ -> closed(timer));
     channel.pipeline().addLast(this);
-    if (excess > COURTESY_CONNECTIONS) {
-      channel.close();
-    }
   }
 
   private void onInput() {
@@ -130,14 +124,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (message instanceof HttpRequest request) {
         betweenRequests = false;
         current = new Exchange(this, channel, shared, request);
+        if (overLimit) {
+          current.closeAfterReply();
+        }
       }
       Exchange exchange = Objects.requireNonNull(current);
       if (message.decoderResult().isFailure()) {
         exchange.abandon(malformed(message.decoderResult().cause()));
-      } else if (overLimit) {
-        exchange.abandon(
-            HttpError.overloaded(
-                "this node has its limit of " + shared.limits.connections() + " connections"));
+      } else if (overLimit && !exchange.isProbe()) {
+        exchange.abandon(HttpError.overloaded(shared.limits.describeFull()));
       } else if (message instanceof HttpContent content) {
         exchange.receive(content);
       } else {
@@ -266,6 +261,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
       } else {
         current.closeAfterReply();
       }
+    } else if (event == Event.TOKENS_CHANGED && current != null) {
+      endUnlessAllowed(current);
+    }
+  }
+
+  private void endUnlessAllowed(Exchange exchange) {
+    try {
+      router.checkRight(exchange);
+    } catch (HttpError refusal) {
+      if (exchange.hasReplied()) {
+        ClientPipeline.drop(channel);
+      } else {
+        exchange.abandon(refusal);
+      }
     }
   }
 
@@ -278,7 +287,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void closed(ScheduledFuture<?> timer) {
     closing = true;
     timer.cancel(false);
-    shared.connections.decrementAndGet();
     parked.forEach(ReferenceCountUtil::release);
     parked.clear();
     parkedLease.resize(0);

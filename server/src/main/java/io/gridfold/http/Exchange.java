@@ -48,6 +48,10 @@ final class Exchange {
   final MemoryBudget.Lease lease;
   final HttpHeaders replyHeaders =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false).newHeaders();
+
+  /** What the request needs. Null if it is open to all, or has no route. */
+  @Nullable Right right;
+
   private final Connection connection;
   private final Shared shared;
   private final long startNanos = System.nanoTime();
@@ -183,7 +187,9 @@ final class Exchange {
   private void describe(HttpResponseStatus status, CharSequence type) {
     replied = true;
     body = null;
-    shared.meters.replied(status.code());
+    if (!isProbe()) {
+      shared.meters.replied(status.code());
+    }
     replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, type).set(NOSNIFF_NAME, NOSNIFF);
     shared.cluster.addTo(replyHeaders);
     replyHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
@@ -307,6 +313,10 @@ final class Exchange {
 
   void closeAfterReply() {
     keepAlive = false;
+  }
+
+  boolean isProbe() {
+    return StatusEndpoints.isProbe(request.uri());
   }
 
   boolean isRead() {

@@ -10,17 +10,21 @@ import java.net.InetSocketAddress;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides who may make a request. Immutable. */
+/** Decides who may make a request. Any thread may call. */
 final class Gate {
   private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
   private static final String BEARER = "Bearer ";
 
-  private final Tokens tokens;
   private final InetSocketAddress address;
+  private volatile Tokens tokens;
 
   Gate(Tokens tokens, InetSocketAddress address) {
     this.tokens = tokens;
     this.address = address;
+  }
+
+  void use(Tokens replacement) {
+    tokens = replacement;
   }
 
   /** Throws a 401 or 403 unless the request has the right. */

@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -24,14 +26,49 @@ record HttpLimits(
   /** A body must keep up this average once its patience has run out. */
   static final int MIN_BODY_BYTES_PER_SECOND = 4096;
 
-  /** Scales the connections so that their buffers cannot outgrow a small node. */
+  /** Connections past the limit that are kept until they have had a reply. */
+  static final int EXCESS_CONNECTIONS = 128;
+
+  /** The least limit on open files at which clients' sockets fit in half of them. */
+  private static final int LEAST_FILES = 1024;
+
+  /** The limits of this process. */
   static HttpLimits forMemory(long memoryBytes) {
-    int connections = Math.clamp(memoryBytes / (LINE_BYTES + HEADER_BYTES), 1000, 20_000);
+    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    return of(memoryBytes, system.getMaxFileDescriptorCount());
+  }
+
+  /**
+   * Scales the connections so that their buffers cannot outgrow a small node, and so that half of
+   * the process's files are left for its data and its peers.
+   */
+  static HttpLimits of(long memoryBytes, long files) {
+    if (files < LEAST_FILES) {
+      throw new IllegalArgumentException(
+          "a node needs a limit of at least "
+              + LEAST_FILES
+              + " open files, but has "
+              + files
+              + ". Raise 'ulimit -n', or LimitNOFILE");
+    }
+    int byMemory = Math.clamp(memoryBytes / (LINE_BYTES + HEADER_BYTES), 1000, 20_000);
+    int connections = (int) Math.min(byMemory, files / 2 - 2 * EXCESS_CONNECTIONS);
     return new HttpLimits(
         connections,
         connections / 2,
         Duration.ofSeconds(10),
         Duration.ofMinutes(1),
         Duration.ofMinutes(5));
+  }
+
+  /** The most that are open: the connections, those in excess, and as many that are closing. */
+  int sockets() {
+    return connections + 2 * EXCESS_CONNECTIONS;
+  }
+
+  String describeFull() {
+    return "this node has its limit of "
+        + connections
+        + " connections, which follows its --memory and its limit on open files";
   }
 }

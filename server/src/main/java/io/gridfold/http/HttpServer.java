@@ -8,12 +8,14 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP listener. Any thread but the event loops may start and close it. */
 public final class HttpServer implements AutoCloseable {
@@ -22,7 +24,9 @@ public final class HttpServer implements AutoCloseable {
 
   private final Shared shared;
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final Gate gate;
   private final Channel listener;
+  private volatile @Nullable SslContext tls;
 
   /** Binds, and serves until closed. */
   public static HttpServer start(HttpSettings settings, Service service) throws IOException {
@@ -34,21 +38,22 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings.memoryBytes(), settings.meters(), limits, service);
-    var router =
-        new Router(
-            new Gate(settings.tokens(), address), Routes.of(settings, service, shared, clock));
+    tls = settings.tls();
+    gate = new Gate(settings.tokens(), address);
+    var router = new Router(gate, Routes.of(settings, service, shared, clock));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(settings.loops())
             .channel(settings.channelType())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new ConnectionLimit(shared))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
                     clients.add(channel);
-                    new Connection(channel, settings.tls(), shared, router).install();
+                    new Connection(channel, tls, shared, router).install();
                   }
                 })
             .bind(address)
@@ -72,6 +77,26 @@ public final class HttpServer implements AutoCloseable {
     shared.warmingUp = warmingUp;
   }
 
+  /** While there is one, {@code /readyz} gives 503 and names it. */
+  public void setObstacle(@Nullable String obstacle) {
+    shared.obstacle = obstacle;
+  }
+
+  /** Replaces the tokens, and ends the requests and streams that the new ones do not allow. */
+  public void use(Tokens tokens) {
+    gate.use(tokens);
+    tellClients(Connection.Event.TOKENS_CHANGED);
+  }
+
+  /** Replaces the certificate for new connections. */
+  public void use(SslContext renewed) {
+    tls = renewed;
+  }
+
+  private void tellClients(Connection.Event event) {
+    clients.forEach(client -> client.pipeline().fireUserEventTriggered(event));
+  }
+
   public int port() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
@@ -93,7 +118,7 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     var closed = clients.newCloseFuture();
-    clients.forEach(client -> client.pipeline().fireUserEventTriggered(Connection.Event.SHUTDOWN));
+    tellClients(Connection.Event.SHUTDOWN);
     closed.awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
     clients.close().awaitUninterruptibly();
     shared.close();

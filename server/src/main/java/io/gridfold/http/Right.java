@@ -3,12 +3,15 @@ package io.gridfold.http;
 import java.util.Locale;
 
 /** What a token may do. {@link #ADMIN} includes the others. */
-enum Right {
+public enum Right {
+  /** Totals, the status and the metrics, but never a sensor's id. */
   READ,
   WRITE,
+  /** The readings themselves, with their sensors' ids. */
+  EXPORT,
   ADMIN;
 
-  String word() {
+  public String word() {
     return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -49,11 +49,16 @@ final class Router {
           "there is nothing at " + quote(uri.rawPath()) + "; /openapi.json lists the paths");
     }
     Route route = choose(routes, exchange);
-    Right right = route.right();
-    if (right != null) {
+    exchange.right = route.right();
+    checkRight(exchange);
+    route.endpoint().serve(exchange, Parameters.of(name, uri, route.parameters()));
+  }
+
+  /** Throws unless the request may go on, by the tokens that count now. */
+  void checkRight(Exchange exchange) {
+    if (exchange.right instanceof Right right) {
       gate.check(exchange, right);
     }
-    route.endpoint().serve(exchange, Parameters.of(name, uri, route.parameters()));
   }
 
   private static Route choose(List<Route> routes, Exchange exchange) {

@@ -1,6 +1,7 @@
 package io.gridfold.http;
 
 import static io.gridfold.http.Right.ADMIN;
+import static io.gridfold.http.Right.EXPORT;
 import static io.gridfold.http.Right.READ;
 import static io.gridfold.http.Right.WRITE;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
@@ -43,7 +44,8 @@ final class Routes {
         new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate),
         new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid),
         new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve),
-        new Route(GET, DATASET + "/readings", READ, ExportEndpoints.PARAMETERS, exports::readings),
+        new Route(
+            GET, DATASET + "/readings", EXPORT, ExportEndpoints.PARAMETERS, exports::readings),
         new Route(GET, "/v1/datasets", READ, NONE, (e, _) -> status.datasets(e)),
         new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
         new Route(PUT, DATASET, ADMIN, NONE, admin::create),

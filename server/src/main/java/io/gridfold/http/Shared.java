@@ -35,6 +35,9 @@ final class Shared implements AutoCloseable {
   /** Whether the code is still too cold for clients. */
   volatile boolean warmingUp;
 
+  /** What else keeps this node from serving. */
+  volatile @Nullable String obstacle;
+
   Shared(long memoryBytes, Meters recorder, HttpLimits limits, Service service) {
     cluster = new ClusterHeader(service);
     this.limits = limits;

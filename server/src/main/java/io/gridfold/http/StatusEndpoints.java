@@ -3,6 +3,7 @@ package io.gridfold.http;
 import io.gridfold.api.Service;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
@@ -10,14 +11,29 @@ import tools.jackson.core.JsonGenerator;
 record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsText) {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
+  private static final List<String> PROBES = List.of("/healthz", "/readyz", "/metrics");
+
   /** Enough to keep the printing of a status or of the metrics off the event loop. */
   private static final int REPORT_BYTES = 64 << 10;
+
+  /**
+   * Probes are answered past the limit on connections, and are not counted as clients' requests.
+   */
+  static boolean isProbe(String uri) {
+    int query = uri.indexOf('?');
+    return PROBES.contains(query < 0 ? uri : uri.substring(0, query));
+  }
 
   void healthz(Exchange exchange) {
     exchange.replyJson(Json.object(out -> out.writeStringProperty("status", "up")));
   }
 
   void readyz(Exchange exchange) {
+    String obstacle =
+        ConnectionLimit.isExcess(exchange.channel) ? shared.limits.describeFull() : shared.obstacle;
+    if (obstacle != null) {
+      throw new HttpError(HttpError.Code.UNAVAILABLE, obstacle);
+    }
     if (shared.warmingUp || !service.isReady()) {
       throw new HttpError(
           HttpError.Code.UNAVAILABLE, "this node is catching up or cannot reach a majority");

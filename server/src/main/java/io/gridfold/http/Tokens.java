@@ -16,9 +16,9 @@ public final class Tokens {
   public static final Tokens NONE = new Tokens(List.of());
 
   private static final Pattern LINE =
-      Pattern.compile("(?i)(read|write|admin)\\s+([A-Za-z0-9._~+/=-]{16,512})");
+      Pattern.compile("(?i)(read|write|export|admin)\\s+([A-Za-z0-9._~+/=-]{16,512})");
 
-  private record Grant(Right right, byte[] token) {}
+  private record Grant(Right right, String token) {}
 
   private final List<Grant> grants;
 
@@ -27,8 +27,8 @@ public final class Tokens {
   }
 
   /**
-   * Reads lines of {@code read|write|admin TOKEN}, skipping empty ones and {@code #} comments. A
-   * token on several lines has each of those rights.
+   * Reads lines of {@code RIGHT TOKEN}, skipping empty ones and {@code #} comments. A token on
+   * several lines has each of those rights.
    *
    * @throws IllegalArgumentException if a line is wrong or there is no token, since an emptied file
    *     must not open the node to everybody
@@ -36,7 +36,7 @@ public final class Tokens {
   public static Tokens parse(List<String> lines) {
     var grants = new ArrayList<Grant>();
     for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).replace("\uFEFF", "").strip();
+      String line = trim(lines.get(i));
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
@@ -45,18 +45,30 @@ public final class Tokens {
         throw new IllegalArgumentException(
             "line "
                 + (i + 1)
-                + " of the tokens must be read, write or admin, a space, and a token"
+                + " of the tokens must be read, write, export or admin, a space, and a token"
                 + " of 16 to 512 letters, digits and ._~+/=-");
       }
-      grants.add(
-          new Grant(
-              Right.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
-              parts.group(2).getBytes(StandardCharsets.UTF_8)));
+      grants.add(new Grant(Right.valueOf(parts.group(1).toUpperCase(Locale.ROOT)), parts.group(2)));
     }
     if (grants.isEmpty()) {
       throw new IllegalArgumentException("the list of tokens holds none");
     }
     return new Tokens(List.copyOf(grants));
+  }
+
+  /** Whether a line of the list gives this token a right. */
+  public static boolean grants(String line, String token) {
+    Matcher parts = LINE.matcher(trim(line));
+    return parts.matches() && parts.group(2).equals(token);
+  }
+
+  private static String trim(String line) {
+    return line.replace("\uFEFF", "").strip();
+  }
+
+  /** Whether both lists give the same tokens the same rights, in whatever order. */
+  public boolean isSameAs(Tokens other) {
+    return Set.copyOf(grants).equals(Set.copyOf(other.grants));
   }
 
   public boolean isEmpty() {
@@ -71,7 +83,7 @@ public final class Tokens {
     Set<Right> rights = EnumSet.noneOf(Right.class);
     for (Grant grant : grants) {
       // Takes time by the length of its first argument alone.
-      if (MessageDigest.isEqual(offered, grant.token())) {
+      if (MessageDigest.isEqual(offered, grant.token().getBytes(StandardCharsets.UTF_8))) {
         rights.add(grant.right());
       }
     }

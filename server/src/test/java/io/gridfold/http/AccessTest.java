@@ -4,11 +4,13 @@ import static io.gridfold.http.TestNode.SPEED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +52,81 @@ class AccessTest {
       anonymous.refused(401, "Bearer");
       assertEquals("Bearer", anonymous.header("www-authenticate"));
       node.get("/readyz").ok();
+    }
+  }
+
+  private static Tokens tokens(String... rights) {
+    return Tokens.parse(Stream.of(rights).map(right -> right + " " + right + PAD).toList());
+  }
+
+  private static String[] as(String right) {
+    return new String[] {"Authorization", "Bearer " + right + PAD, "Content-Type", "text/csv"};
+  }
+
+  private static TestNode withOneCar() {
+    var node =
+        new TestNode(
+            tokens("read", "write", "export", "admin"),
+            TestNode.LIMITS,
+            64 << 20,
+            InstantSource.fixed(TestNode.NOW));
+    node.send(
+            "POST",
+            SPEED + "/readings",
+            TestNode.HEADER + "van-4711,1799136000000,1,2,3\n",
+            as("write"))
+        .ok();
+    return node;
+  }
+
+  private static RawClient open(TestNode node, String path, String right) throws IOException {
+    RawClient client = node.connect();
+    client.send(
+        "GET " + SPEED + path + " HTTP/1.1\r\nAuthorization: Bearer " + right + PAD + "\r\n\r\n");
+    assertEquals(200, client.reply().status());
+    return client;
+  }
+
+  @Test
+  void onlyExportAndAdminSeeASensor() {
+    try (var node = withOneCar()) {
+      for (String right : List.of("export", "admin")) {
+        assertTrue(node.get(SPEED + "/readings", as(right)).text().contains("van-4711"));
+      }
+      node.get(SPEED + "/readings", as("read")).refused(403, "export");
+      node.get(SPEED + "/readings", as("write")).refused(403, "export");
+      node.get("/v1/backup", as("export")).refused(403, "admin");
+      for (String path : node.get("/openapi.json").ok().get("paths").propertyNames()) {
+        for (String query :
+            List.of("", "?bbox=2,1,2,1", "?bbox=1,0,3,2&cols=9&rows=9", "?from=x")) {
+          String reply = node.get(path.replace("{name}", "speed") + query, as("read")).text();
+          assertFalse(reply.contains("4711"), path + query);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRevokedTokensRequestsEndAndNoOthers() throws Exception {
+    try (var node = withOneCar()) {
+      node.service.exportRepeats = Integer.MAX_VALUE;
+      try (RawClient watch = open(node, "/watch?step=1h", "read");
+          RawClient export = open(node, "/readings", "export");
+          RawClient kept = open(node, "/watch?step=1h", "admin");
+          RawClient write = node.connect()) {
+        write.post(
+            "Authorization: Bearer write" + PAD + "\r\nContent-Length: 9\r\nExpect: 100-continue");
+        assertEquals(100, write.reply().status());
+        node.server.use(Tokens.parse(List.of("admin admin" + PAD, "read new" + PAD)));
+        watch.drain();
+        export.drain();
+        write.reply().refused(401, "does not know");
+        TestNode.eventually("the export is closed", () -> node.service.openExports.get() == 0);
+        node.get("/v1/status", as("read")).refused(401, "does not know");
+        node.get("/v1/status", as("new")).ok();
+        assertTrue(kept.chunk().startsWith("data: "));
+        assertEquals(1, node.server.openWatches());
+      }
     }
   }
 

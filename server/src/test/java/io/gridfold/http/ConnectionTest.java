@@ -4,6 +4,7 @@ import static io.gridfold.http.TestNode.SPEED;
 import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -156,9 +157,37 @@ class ConnectionTest {
     try (var small = new TestNode(new HttpLimits(1, 1, LONG, LONG, LONG), 8 << 20);
         RawClient first = small.connect()) {
       first.get("/healthz").reply().ok();
-      small.get("/healthz").refused(429, "1 connections");
+      small.get("/v1/datasets").refused(429, "1 connections");
       first.get("/healthz").reply().ok();
     }
+  }
+
+  @Test
+  void answersProbesHoweverManyClientsWait() throws Exception {
+    var crowd = new ArrayList<RawClient>();
+    try (var small = new TestNode(new HttpLimits(1, 1, Duration.ofHours(1), LONG, LONG), 8 << 20)) {
+      for (int i = 0; i < 4 * HttpLimits.EXCESS_CONNECTIONS; i++) {
+        crowd.add(small.connect());
+      }
+      small.get("/healthz").ok();
+      assertEquals("up 1\n", small.get("/metrics").text());
+      small.get("/readyz").refused(503, "1 connections");
+      eventually(
+          "the oldest in excess are closed",
+          () -> small.server.openConnections() <= 1 + HttpLimits.EXCESS_CONNECTIONS);
+      crowd.getFirst().get("/v1/datasets").reply().ok();
+    } finally {
+      for (RawClient client : crowd) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void leavesHalfOfTheFilesToTheNode() {
+    assertEquals(2048, HttpLimits.of(1 << 30, 4096).sockets());
+    assertEquals(20_000, HttpLimits.of(1 << 30, 131_072).connections());
+    assertThrows(IllegalArgumentException.class, () -> HttpLimits.of(1 << 30, 256));
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.gridfold.runtime.FolderLock;
 import io.gridfold.runtime.Nice;
 import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.runtime.RealEnv;
-import io.gridfold.runtime.SecurityFolder;
 import io.gridfold.runtime.transport.PeerSettings;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -41,12 +40,13 @@ final class NodeProcess {
   private final PrometheusMeters meters = new PrometheusMeters();
   private final NodeOptions options;
   private final NodeConfig config;
-  private final @Nullable SecurityFolder security;
+  private final @Nullable Secrets secrets;
 
   private NodeProcess(NodeOptions options) throws IOException {
     this.options = options;
     config = options.toNodeConfig(Runtime.getRuntime().availableProcessors());
-    security = options.security == null ? null : new SecurityFolder(options.security);
+    secrets =
+        options.security == null ? null : new Secrets(options.security, config.self(), meters);
   }
 
   /** Returns only by failing to start. */
@@ -71,6 +71,9 @@ final class NodeProcess {
       http.setWarmingUp(true);
       announce();
       node.start();
+      if (secrets != null) {
+        secrets.follow(http, _ -> {});
+      }
       if (thresholds.tuning().isSmall()) {
         node.whenPacked(() ->
             httpSettings.loops().forEach(loop -> loop.execute(() -> Nice.set(PACKED_HTTP_NICE))));
@@ -83,7 +86,7 @@ final class NodeProcess {
     }
   }
 
-  private PeerSettings peerSettings() throws IOException {
+  private PeerSettings peerSettings() {
     return new PeerSettings(
         options.cluster,
         config.self(),
@@ -93,15 +96,10 @@ final class NodeProcess {
         NodeOptions.addresses(options.peerAddresses),
         Node.messageTypes(),
         heapBytes / 10,
-        security == null ? null : security.peerTls());
+        secrets == null ? null : secrets.peerTls());
   }
 
-  private HttpSettings httpSettings() throws IOException {
-    if (security != null) {
-      meters
-          .gauge("gridfold_certificate_expiry_seconds", "When this node's certificate ends")
-          .accept(security.checkCertificate(config.self()).getEpochSecond());
-    }
+  private HttpSettings httpSettings() {
     return new HttpSettings(
         options.bind,
         options.port,
@@ -110,8 +108,8 @@ final class NodeProcess {
             new DefaultThreadFactory("http", true),
             EpollIoHandler.newFactory()),
         EpollServerSocketChannel.class,
-        security == null ? null : security.httpTls(),
-        security == null ? Tokens.NONE : Tokens.parse(security.tokenLines()),
+        secrets == null ? null : secrets.clientTls(),
+        secrets == null ? Tokens.NONE : secrets.tokens(),
         meters,
         meters::text,
         heapBytes / 4,

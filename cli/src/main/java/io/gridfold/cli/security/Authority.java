@@ -1,5 +1,6 @@
 package io.gridfold.cli.security;
 
+import io.gridfold.runtime.transport.HostPort;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -60,8 +61,16 @@ record Authority(Pem pem) {
   /** The hosts in a comma-separated list, and loopback. */
   static List<String> hosts(String list) {
     var hosts =
-        Stream.of((list + ",localhost,127.0.0.1").split(",", -1)).map(String::strip).toList();
+        Stream.of((list + ",localhost,127.0.0.1").split(",", -1))
+            .map(host -> HostPort.withoutBrackets(host.strip()))
+            .toList();
     for (String host : hosts) {
+      if (host.contains("_")) {
+        throw new IllegalArgumentException(
+            "TLS allows no underscore in a host's name, as in '"
+                + host
+                + "'. Give the host's address, or another name for it");
+      }
       if (!IPAddress.isValid(host) && !host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*")) {
         throw new IllegalArgumentException(
             "expected a host's name or address, with no port, but got '" + host + "'");
@@ -73,6 +82,12 @@ record Authority(Pem pem) {
   /** A node's certificate, with which it serves clients, and both dials and accepts peers. */
   Pem issue(String node, List<String> hosts)
       throws IOException, GeneralSecurityException, OperatorCreationException {
+    return issue(node, hosts, NODE_LIFE);
+  }
+
+  /** Its life is counted from yesterday. */
+  Pem issue(String node, List<String> hosts, Duration life)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
     if (!(parse(pem.certificate()) instanceof X509CertificateHolder own
         && parse(pem.key()) instanceof PrivateKeyInfo ownKey)) {
       throw new IOException("ca.pem and ca.key must hold a certificate and a PKCS #8 key");
@@ -83,7 +98,7 @@ record Authority(Pem pem) {
     var signer =
         new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.getSubjectPublicKeyInfo());
     var draft =
-        draft(own.getSubject(), new X500Name("CN=" + node), keys, NODE_LIFE)
+        draft(own.getSubject(), new X500Name("CN=" + node), keys, life)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

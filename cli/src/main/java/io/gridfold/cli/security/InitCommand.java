@@ -1,39 +1,36 @@
 package io.gridfold.cli.security;
 
-import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
-import static java.nio.file.attribute.PosixFilePermissions.fromString;
+import static io.gridfold.cli.security.SecretsFolder.write;
 
 import io.gridfold.cli.node.Names;
+import io.gridfold.http.Right;
+import io.gridfold.http.Tokens;
 import io.gridfold.runtime.SecurityFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
-import java.util.HexFormat;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.bouncycastle.operator.OperatorCreationException;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Makes what is missing of a cluster's secrets, in files that only their owner can read. */
+/** Makes what is missing of a cluster's secrets, and new certificates for the named nodes. */
 @Command(
     name = "init",
     description = {
       "Make the certificates and tokens for a cluster.",
-      "Run it again on the same folder to add nodes, or to renew their certificates."
+      "Run it again on the same folder to add nodes, or to renew their certificates. That keeps the tokens."
     })
 public final class InitCommand implements Callable<Integer> {
-  private static final List<String> RIGHTS = List.of("read", "write", "admin");
   private static final String AUTHORITY_KEY = "ca.key";
 
-  @Option(names = "--dir", description = "Where to keep them. Default: gridfold-security.")
-  private Path dir = Path.of("gridfold-security");
+  @Mixin private SecretsFolder secrets = new SecretsFolder();
 
   @Parameters(
       arity = "1..*",
@@ -46,27 +43,34 @@ public final class InitCommand implements Callable<Integer> {
     var hosts = new LinkedHashMap<String, List<String>>();
     nodes.forEach((name, list) -> hosts.put(Names.check(name), Authority.hosts(list)));
     Authority authority = authority();
-    String tokens = tokens();
     for (var node : hosts.entrySet()) {
-      Path folder = dir.resolve("nodes").resolve(node.getKey());
+      Path folder = secrets.nodes().resolve(node.getKey());
       Authority.Pem issued = authority.issue(node.getKey(), node.getValue());
+      boolean isNew = !Files.exists(folder.resolve(SecurityFolder.TOKENS));
+      if (isNew) {
+        write(folder.resolve(SecurityFolder.TOKENS), tokensOfANewNode());
+      }
       write(folder.resolve(SecurityFolder.AUTHORITY), authority.pem().certificate());
       write(folder.resolve(SecurityFolder.CERTIFICATE), issued.certificate());
       write(folder.resolve(SecurityFolder.KEY), issued.key());
-      write(folder.resolve(SecurityFolder.TOKENS), tokens);
-      System.out.printf("Copy %s to node %s, for its --security.%n", folder, node.getKey());
+      System.out.printf(
+          isNew
+              ? "Copy the files in %s to node %s, for its --security.%n"
+              : "Copy node.pem and node.key from %s to node %s, which takes them as it runs.%n",
+          folder,
+          node.getKey());
     }
     System.out.printf(
-        "Give clients %s and one of read.token, write.token and admin.token beside it.%n"
+        "Give each client %s, and the one .token file beside it that its job needs.%n"
             + "Keep %s off the nodes. It is needed only to add or renew one.%n",
-        dir.resolve(SecurityFolder.AUTHORITY), dir.resolve(AUTHORITY_KEY));
+        secrets.file(SecurityFolder.AUTHORITY), secrets.file(AUTHORITY_KEY));
     return 0;
   }
 
   private Authority authority()
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    Path certificate = dir.resolve(SecurityFolder.AUTHORITY);
-    Path key = dir.resolve(AUTHORITY_KEY);
+    Path certificate = secrets.file(SecurityFolder.AUTHORITY);
+    Path key = secrets.file(AUTHORITY_KEY);
     if (!Files.exists(certificate)) {
       Authority fresh = Authority.create();
       write(key, fresh.pem().key());
@@ -75,25 +79,30 @@ public final class InitCommand implements Callable<Integer> {
     return new Authority(new Authority.Pem(Files.readString(certificate), Files.readString(key)));
   }
 
-  /** The text of a node's token file. */
-  private String tokens() throws IOException {
-    var lines = new StringBuilder();
-    for (String right : RIGHTS) {
-      Path file = dir.resolve(right + ".token");
-      if (!Files.exists(file)) {
-        byte[] secret = new byte[24];
-        new SecureRandom().nextBytes(secret);
-        write(file, HexFormat.of().formatHex(secret) + "\n");
-      }
-      lines.append(right).append(' ').append(Files.readString(file).strip()).append('\n');
+  /** Those of the other nodes. Where they differ, either choice could revive a revoked token. */
+  private List<String> tokensOfANewNode() throws IOException {
+    var lists = secrets.tokenLists();
+    if (lists.isEmpty()) {
+      return firstTokens();
     }
-    return lines.toString();
+    var first = lists.firstEntry();
+    for (var other : lists.entrySet()) {
+      if (!Tokens.parse(first.getValue()).isSameAs(Tokens.parse(other.getValue()))) {
+        throw new IOException(
+            "%s and %s list different tokens. Copy the right one over the other, so that it is clear which a new node gets"
+                .formatted(first.getKey(), other.getKey()));
+      }
+    }
+    return first.getValue();
   }
 
-  private static void write(Path file, String text) throws IOException {
-    Path folder =
-        Files.createDirectories(file.resolveSibling(""), asFileAttribute(fromString("rwx------")));
-    Path draft = Files.createTempFile(folder, "", ".new", asFileAttribute(fromString("rw-------")));
-    Files.move(Files.writeString(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
+  private List<String> firstTokens() throws IOException {
+    var lines = new ArrayList<String>();
+    for (Right right : Right.values()) {
+      String name = right.word();
+      boolean kept = Files.exists(secrets.tokenFile(name));
+      lines.add(name + " " + (kept ? secrets.token(name) : secrets.newToken(name)));
+    }
+    return lines;
   }
 }

@@ -1,4 +1,5 @@
 /**
- * {@code gridfold init}: a cluster's certificate authority, its nodes' certificates, and tokens.
+ * {@code gridfold init} and {@code gridfold token}: a cluster's certificate authority, its nodes'
+ * certificates, and tokens.
  */
 package io.gridfold.cli.security;

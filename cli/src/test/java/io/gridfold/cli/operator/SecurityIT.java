@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import io.gridfold.cli.fixture.Gridfold;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,8 +121,9 @@ class SecurityIT {
     assertKeptOut(secret("nodes/a"), 3, "is for CN=a, not for d");
     Path foreign = dir.resolve("foreign");
     Gridfold.run("init", "--dir", foreign, "d=localhost").succeeded();
-    Files.copy(
-        secret("ca.pem"), foreign.resolve("nodes/d/ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+    Files.writeString(
+        foreign.resolve("nodes/d/ca.pem"),
+        Files.readString(secret("ca.pem")) + Files.readString(foreign.resolve("ca.pem")));
     assertKeptOut(foreign.resolve("nodes/d"), 3, "Cannot reach [^\\n]*(alert|ALERT)");
 
     Gridfold.run("init", "--dir", secret(""), "d=localhost").succeeded();

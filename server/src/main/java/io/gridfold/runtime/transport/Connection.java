@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -52,8 +51,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       var _ = channel.write(Preamble.of(tls != null, lane.isBulk()));
     }
     if (tls != null) {
-      SslContext side = dialler == null ? tls.accepting() : tls.dialling();
-      channel.pipeline().addLast(side.newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.newHandler(channel, dialler != null));
     }
     channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_SECONDS), decoder, this);
     lane.network().traffic().connectionsChanged(1);

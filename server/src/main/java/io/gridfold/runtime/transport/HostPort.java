@@ -8,9 +8,15 @@ public record HostPort(String host, int port) {
   private static final Pattern FORM = Pattern.compile("(?:\\[(.+)]|([^:\\s/]+)):(\\d{1,5})");
 
   public HostPort {
+    host = withoutBrackets(host);
     if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException("a port must be 1 to 65535, but got " + port);
     }
+  }
+
+  /** People write an IPv6 address with the brackets that it has in a URL. */
+  public static String withoutBrackets(String host) {
+    return host.replaceFirst("^\\[(.+)]$", "$1");
   }
 
   public static HostPort parse(String text) {

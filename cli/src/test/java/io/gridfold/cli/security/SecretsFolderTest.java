@@ -1,0 +1,124 @@
+package io.gridfold.cli.security;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.runtime.Certificates;
+import io.gridfold.runtime.SecurityFolder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** What {@code init} and {@code token} leave in the operator's folder. */
+class SecretsFolderTest {
+  @TempDir Path dir;
+
+  /** Gives what the command complained of. */
+  private String run(Object command, String arguments) {
+    var complaint = new StringWriter();
+    new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setErr(new PrintWriter(complaint))
+        .execute((arguments + " --dir=" + dir).split(" "));
+    return complaint.toString();
+  }
+
+  private String read(String name) throws IOException {
+    return Files.readString(dir.resolve(name));
+  }
+
+  @BeforeEach
+  void init() {
+    assertEquals("", run(new InitCommand(), "a=a.example b=[::1]"));
+  }
+
+  @Test
+  void aRevokedTokenStaysOutThroughRenewalAndGrowth() throws IOException {
+    String revoked = read("read.token").strip();
+    String certificate = read("nodes/a/node.pem");
+    assertEquals("", run(new TokenCommand(), "add wall read export"));
+    assertEquals("", run(new TokenCommand(), "revoke read"));
+    assertEquals("", run(new InitCommand(), "a=a.example c=c.example"));
+
+    assertNotEquals(certificate, read("nodes/a/node.pem"));
+    assertFalse(Files.exists(dir.resolve("read.token")));
+    for (String node : List.of("a", "b", "c")) {
+      String list = read("nodes/" + node + "/tokens");
+      assertFalse(list.contains(revoked));
+      assertTrue(list.endsWith("read " + read("wall.token") + "export " + read("wall.token")));
+    }
+    try (var files = Files.walk(dir)) {
+      for (Path file : files.skip(1).toList()) {
+        String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+        assertTrue(mode.endsWith("------"), file + " is " + mode);
+      }
+    }
+  }
+
+  @Test
+  void aListEditedByHandIsKeptAndNeverGuessedAt() throws IOException {
+    String edited = "# ours\nadmin 0123456789abcdef-by-hand\n";
+    Files.writeString(dir.resolve("nodes/a/tokens"), edited);
+    assertEquals("", run(new InitCommand(), "a=a.example"));
+    assertEquals(edited, read("nodes/a/tokens"));
+    assertTrue(run(new InitCommand(), "c=c.example").contains("list different tokens"));
+    Files.writeString(dir.resolve("nodes/b/tokens"), edited);
+    assertEquals("", run(new InitCommand(), "c=c.example"));
+    assertEquals(edited, read("nodes/c/tokens"));
+  }
+
+  @Test
+  void aTokenCommandThatWouldMisleadChangesNothing() throws IOException {
+    for (String name : List.of("read", "write.token", "export")) {
+      assertEquals("", run(new TokenCommand(), "revoke " + name));
+    }
+    String list = read("nodes/a/tokens");
+    Files.writeString(dir.resolve("stray.token"), "0123456789abcdef-stray");
+    assertTrue(run(new TokenCommand(), "revoke admin").contains("the last token"));
+    assertTrue(run(new TokenCommand(), "revoke stray").contains("no node's list"));
+    assertTrue(run(new TokenCommand(), "revoke nobody").contains("there is no"));
+    assertTrue(run(new TokenCommand(), "add admin read").contains("exists already"));
+    assertEquals("admin " + read("admin.token"), list);
+    assertEquals(list, read("nodes/a/tokens"));
+  }
+
+  @Test
+  void anUnderscoreInAHostIsNamed() {
+    assertTrue(run(new InitCommand(), "c=depot_db_1").contains("underscore"));
+  }
+
+  @Test
+  void certificatesThatPeersWouldRefuseAreRefusedAtHome() throws Exception {
+    var a = new SecurityFolder(dir.resolve("nodes/a")).certificates();
+    var authority = new Authority(new Authority.Pem(a.authority(), read("ca.key")));
+    var ended = authority.issue("a", List.of("localhost"), Duration.ofHours(1));
+    String foreign = Authority.create().pem().certificate();
+    Certificates.of(a, new NodeId("a"));
+    assertRefused("do not work together", a.authority(), a.certificate(), ended.key());
+    assertRefused("do not work together", a.authority(), a.certificate(), "");
+    assertRefused("do not work together", foreign, a.certificate(), a.key());
+    assertRefused("ended at", a.authority(), ended.certificate(), ended.key());
+    assertRefused("node.pem", a.authority(), a.certificate().substring(0, 200), a.key());
+    assertRefused("is for CN=b", a.authority(), read("nodes/b/node.pem"), read("nodes/b/node.key"));
+  }
+
+  private static void assertRefused(String why, String authority, String certificate, String key) {
+    var pem = new Certificates.Pem(authority, certificate, key);
+    String message =
+        assertThrows(IOException.class, () -> Certificates.of(pem, new NodeId("a"))).getMessage();
+    assertTrue(message.contains(why), message);
+  }
+}
