@@ -3,16 +3,21 @@ package io.gridfold.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers readings into batches and sends several at once. Readings are durable once {@link #flush}
- * or {@link #close} has returned. If a batch fails for good, every later call throws: add
- * everything since the last flush to a new writer, which is always safe. Thread-safe, through its
- * own lock.
+ * Gathers readings into batches and sends several at once. Once {@link #flush} or {@link #close}
+ * has returned, each reading is durable or was taken by the listener. If a batch fails for good,
+ * every later call throws: add everything since the last flush to a new writer, which is always
+ * safe. A call that is interrupted throws, and what was added is still sent. Thread-safe, through
+ * its own lock, which no thread holds while it waits.
  */
 public final class BatchWriter implements AutoCloseable {
   /**
@@ -20,8 +25,9 @@ public final class BatchWriter implements AutoCloseable {
    *
    * @param linger the longest that a reading waits for its batch to fill
    * @param maxInFlight with this many batches unacknowledged, {@link #add} waits
-   * @param onRejected told of each bad reading and why, on a sending thread; the rest of its batch
-   *     is stored. If it throws, as the default does, the writer fails
+   * @param onRejected told of each reading that is bad or past the retention, and why, on a sending
+   *     thread; the others are stored. It may add readings. If it throws, as the default does, the
+   *     next flush throws {@link RejectedReadingsException}
    */
   public record Settings(
       int batchRows, Duration linger, int maxInFlight, BiConsumer<Reading, String> onRejected) {
@@ -43,6 +49,10 @@ public final class BatchWriter implements AutoCloseable {
             "a batch has 1 to %d rows and lingers 1 ms or more, not %d and %s"
                 .formatted(MAX_BATCH_ROWS, batchRows, linger));
       }
+      if (maxInFlight < 1) {
+        throw new IllegalArgumentException(
+            "at least 1 write must be in flight, not " + maxInFlight);
+      }
     }
 
     public Settings withOnRejected(BiConsumer<Reading, String> listener) {
@@ -50,81 +60,138 @@ public final class BatchWriter implements AutoCloseable {
     }
   }
 
-  private final Gridfold cluster;
-  private final String dataset;
+  private final BatchSender sender;
   private final Settings settings;
-  private final Pipeline pipeline;
-  private final ScheduledExecutorService timer;
-  private List<Reading> batch = new ArrayList<>();
-  private boolean closed;
+  private final Rejections rejections;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Transport::daemon);
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Transport::daemon);
+  private final List<Reading> waiting = new ArrayList<>();
 
-  @SuppressWarnings("FutureReturnValueIgnored") // the pipeline keeps the failure for the next call
+  /** How many of the waiting readings go as soon as they can, even in a batch that is not full. */
+  private int due;
+
+  private int inFlight;
+  private int flushing;
+  private boolean closed;
+  private @Nullable Throwable failure;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // a failed batch is kept for the next call
   BatchWriter(Gridfold cluster, String dataset, Settings settings) {
-    this.cluster = cluster;
-    this.dataset = dataset;
+    sender = new BatchSender(cluster, dataset);
     this.settings = settings;
-    pipeline = new Pipeline(settings.maxInFlight());
-    timer = Executors.newSingleThreadScheduledExecutor(Pipeline::daemon);
+    rejections = new Rejections(settings.onRejected());
     long millis = settings.linger().toMillis();
-    timer.scheduleWithFixedDelay(this::sendBatch, millis, millis, TimeUnit.MILLISECONDS);
+    timer.scheduleWithFixedDelay(this::sendAll, millis, millis, TimeUnit.MILLISECONDS);
   }
 
-  /** Waits while the cluster is behind. */
+  /** Waits while the cluster is behind, or another thread flushes. */
   public synchronized void add(Reading reading) {
+    Objects.requireNonNull(reading, "the reading is null");
+    if (rejections.isListening()) {
+      // It must not wait, since its own batch holds one of the places.
+      waiting.add(reading);
+      return;
+    }
+    await(() -> flushing == 0);
     if (closed) {
       throw new IllegalStateException("the writer is closed");
     }
-    pipeline.throwIfFailed();
-    batch.add(reading);
-    if (batch.size() >= settings.batchRows()) {
-      sendBatch();
-    }
-  }
-
-  /** Returns once every reading added so far is acknowledged. */
-  public synchronized void flush() {
-    sendBatch();
-    pipeline.await();
-  }
-
-  /** Flushes, and ends the writer's threads. */
-  @Override
-  public synchronized void close() {
-    if (!closed) {
-      closed = true;
-      try {
-        flush();
-      } finally {
-        batch.clear();
-        timer.shutdownNow();
-        pipeline.close();
-      }
-    }
-  }
-
-  private synchronized void sendBatch() {
-    if (!batch.isEmpty()) {
-      List<Reading> full = batch;
-      pipeline.submit(() -> send(full));
-      batch = new ArrayList<>();
-    }
+    waiting.add(reading);
+    dispatch();
+    await(() -> waiting.size() < settings.batchRows());
   }
 
   /**
-   * A reply lists 100 bad rows at most, so the rest of the batch goes again to learn the others.
+   * Returns once every reading added so far is acknowledged.
+   *
+   * @throws RejectedReadingsException once the others are, if some could not be stored
    */
-  private void send(List<Reading> readings) {
-    for (List<Reading> rest = readings; !rest.isEmpty(); ) {
-      WriteResult result = cluster.write(dataset, rest, "skip");
-      int judged = 0;
-      for (WriteResult.BadRow error : result.errors()) {
-        judged = (int) error.line();
-        settings.onRejected().accept(rest.get(judged - 1), error.message());
-      }
-      rest =
-          result.rejected() > result.errors().size()
-              ? rest.subList(judged, rest.size())
-              : List.of();
+  public synchronized void flush() {
+    refuseListener();
+    flushing++;
+    try {
+      dispatch();
+      await(this::isIdle);
+    } finally {
+      flushing--;
+      notifyAll();
     }
+    rejections.throwIfAny();
+  }
+
+  /** Flushes, and ends the writer's threads. If it is interrupted, call it again. */
+  @Override
+  public synchronized void close() {
+    refuseListener();
+    closed = true;
+    timer.shutdown();
+    flush();
+  }
+
+  private void refuseListener() {
+    if (rejections.isListening()) {
+      throw new IllegalStateException("onRejected cannot flush or close: it would wait for itself");
+    }
+  }
+
+  private boolean isIdle() {
+    return waiting.isEmpty() && inFlight == 0;
+  }
+
+  private void await(BooleanSupplier condition) {
+    try {
+      while (failure == null && !condition.getAsBoolean()) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      throw GridfoldException.interrupted(e);
+    }
+    if (failure != null) {
+      // A new exception each time, since try-with-resources cannot suppress one with itself.
+      int status = failure instanceof GridfoldException refusal ? refusal.status() : 0;
+      throw new GridfoldException(status, String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  private synchronized void sendAll() {
+    due = waiting.size();
+    dispatch();
+  }
+
+  private void dispatch() {
+    if (closed || flushing > 0) {
+      due = waiting.size();
+    }
+    while (failure == null
+        && inFlight < settings.maxInFlight()
+        && (due > 0 || waiting.size() >= settings.batchRows())) {
+      List<Reading> head = waiting.subList(0, Math.min(waiting.size(), settings.batchRows()));
+      List<Reading> batch = List.copyOf(head);
+      threads.execute(() -> send(batch));
+      head.clear();
+      due = Math.max(0, due - batch.size());
+      inFlight++;
+    }
+    if (failure != null || (closed && isIdle())) {
+      timer.shutdown();
+      threads.shutdownNow();
+    }
+  }
+
+  private void send(List<Reading> batch) {
+    try {
+      sender.send(batch).forEach(rejections::report);
+      ended(null);
+    } catch (RuntimeException | Error e) {
+      ended(e);
+    }
+  }
+
+  private synchronized void ended(@Nullable Throwable cause) {
+    failure = failure == null ? cause : failure;
+    inFlight--;
+    dispatch();
+    notifyAll();
   }
 }

@@ -3,6 +3,7 @@ package io.gridfold.client;
 import io.gridfold.client.Transport.Body;
 import io.gridfold.client.Transport.Request;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -13,6 +14,11 @@ final class Caller {
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final int MAX_DOUBLINGS = 6;
 
+  /** One try at a call. */
+  private interface Try<T> {
+    T run(Attempts attempts) throws InterruptedException;
+  }
+
   private final Transport transport;
   private final Nodes nodes;
   private final Duration retryWritesFor;
@@ -21,6 +27,8 @@ final class Caller {
 
   /** A second copy of a write or a download costs the cluster far more than that of a query. */
   private final HedgeDelay bulk = new HedgeDelay(Duration.ofSeconds(1), Duration.ofSeconds(6));
+
+  private volatile boolean surveyed;
 
   Caller(
       Transport transport,
@@ -37,32 +45,79 @@ final class Caller {
 
   /** The second round covers a kept connection that its node has closed meanwhile. */
   Body read(Request request) {
-    return call(request, request.streamed() ? bulk : queries, rounds -> rounds < 2, failure -> {});
+    return repeat(
+        attempts -> {
+          survey();
+          return round(request, request.streamed() ? bulk : queries, attempts);
+        },
+        rounds -> rounds < 2,
+        failure -> {});
   }
 
-  /** A dataset is a set, so a write may reach any number of nodes. */
-  Body write(Request request) {
-    long startNanos = System.nanoTime();
-    IntPredicate inTime =
-        rounds -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryWritesFor) < 0;
-    return call(request, bulk, inTime, onRetry);
+  /** A dataset is a set, so a write may reach any number of nodes, though of one cluster only. */
+  WriteResult write(Request request) {
+    return persist(attempts -> {
+      requireCluster();
+      return Json.writeResult(round(request, bulk, attempts).bytes(), attempts);
+    });
   }
 
   /** A late second copy of an admin call could undo a later one, so it reaches one node at most. */
   Body change(Request request) {
-    return call(request, null, rounds -> false, failure -> {});
+    return repeat(
+        attempts -> {
+          survey();
+          return round(request, null, attempts);
+        },
+        rounds -> false,
+        failure -> {});
   }
 
-  private Body call(
-      Request request,
-      @Nullable HedgeDelay hedge,
-      IntPredicate goesOnAfter,
-      Consumer<GridfoldException> listener) {
+  Optional<String> clusterId() {
+    return persist(attempts -> {
+      requireCluster();
+      return transport.cluster().get();
+    });
+  }
+
+  /** Gives a node's refusal while none is in a cluster. Only a write has to wait for that. */
+  private Optional<GridfoldException> survey() throws InterruptedException {
+    if (surveyed) {
+      return Optional.empty();
+    }
+    Optional<GridfoldException> noCluster = new Survey(transport, nodes).run();
+    if (noCluster.isEmpty()) {
+      surveyed = true;
+    }
+    return noCluster;
+  }
+
+  private void requireCluster() throws InterruptedException {
+    Optional<GridfoldException> noCluster = survey();
+    if (noCluster.isPresent()) {
+      throw noCluster.get();
+    }
+  }
+
+  private Body round(Request request, @Nullable HedgeDelay hedge, Attempts attempts)
+      throws InterruptedException {
+    return new Round(transport, nodes, request, hedge, attempts).run();
+  }
+
+  private <T> T persist(Try<T> once) {
+    long startNanos = System.nanoTime();
+    IntPredicate inTime =
+        rounds -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryWritesFor) < 0;
+    return repeat(once, inTime, onRetry);
+  }
+
+  private static <T> T repeat(
+      Try<T> once, IntPredicate goesOnAfter, Consumer<GridfoldException> listener) {
+    var attempts = new Attempts();
     try {
       for (int rounds = 1; ; rounds++) {
-        var round = new Round(transport, nodes, request, hedge);
         try {
-          return round.run();
+          return once.run(attempts);
         } catch (GridfoldException e) {
           if (!e.isTransient() || !goesOnAfter.test(rounds)) {
             throw e;
@@ -71,7 +126,7 @@ final class Caller {
         }
         long pause = FIRST_PAUSE_MILLIS << Math.min(rounds - 1, MAX_DOUBLINGS);
         Thread.sleep(
-            Math.max(round.retryAfterMillis(), pause)
+            Math.max(attempts.takeRetryAfterMillis(), pause)
                 + ThreadLocalRandom.current().nextLong(pause));
       }
     } catch (InterruptedException e) {

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -26,7 +27,19 @@ public final class Gridfold {
     return new ClientBuilder(urls);
   }
 
-  /** Stores all of the readings or none, with retries, and returns once they are durable. */
+  /**
+   * The id of the one cluster that this client talks to. It waits as a write does. It is empty if
+   * the nodes name none, as those before 0.4.0 do.
+   */
+  public Optional<String> clusterId() {
+    return caller.clusterId();
+  }
+
+  /**
+   * Stores the readings at one cut, with retries, and returns once they are durable. One bad
+   * reading refuses them all. Those past the dataset's retention are left out, and counted in the
+   * result.
+   */
   public WriteResult write(String dataset, List<Reading> readings) {
     return write(dataset, readings, "fail");
   }
@@ -40,8 +53,7 @@ public final class Gridfold {
   public WriteResult write(
       String dataset, String contentType, byte[] body, Map<String, String> parameters) {
     String path = new Query(dataset, parameters).path("readings");
-    return Json.writeResult(
-        caller.write(new Request("POST", path, contentType, body, false)).bytes());
+    return caller.write(new Request("POST", path, contentType, body, false));
   }
 
   /** A writer that gathers single readings into batches. Close it. */

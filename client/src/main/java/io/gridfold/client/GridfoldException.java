@@ -1,9 +1,13 @@
 package io.gridfold.client;
 
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A call that failed, after any retries. The message names the cause. */
-public final class GridfoldException extends RuntimeException {
+public sealed class GridfoldException extends RuntimeException permits RejectedReadingsException {
   private final int status;
 
   GridfoldException(int status, String message, @Nullable Throwable cause) {
@@ -18,11 +22,32 @@ public final class GridfoldException extends RuntimeException {
 
   /** Whether the same call may succeed later. If not, the request itself is wrong. */
   public boolean isTransient() {
+    return isTransient(status);
+  }
+
+  static boolean isTransient(int status) {
     return status == 0 || status == 408 || status == 429 || status >= 500;
   }
 
   static GridfoldException interrupted(InterruptedException e) {
     Thread.currentThread().interrupt();
     return new GridfoldException(0, "interrupted while waiting for the cluster", e);
+  }
+
+  static GridfoldException unreachable(URI node, Throwable cause) {
+    String why =
+        neverConnected(cause)
+            ? "no node accepts connections there"
+            : cause instanceof SSLException
+                ? "TLS failed, so check the CA file and the host name (" + cause.getMessage() + ")"
+                : cause.getMessage();
+    if ("http".equals(node.getScheme()) && String.valueOf(why).endsWith("received no bytes")) {
+      why = "it hung up without a reply; if it uses TLS, give https://";
+    }
+    return new GridfoldException(0, "cannot reach " + node + ": " + why, cause);
+  }
+
+  static boolean neverConnected(Throwable cause) {
+    return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
   }
 }

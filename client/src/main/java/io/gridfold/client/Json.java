@@ -19,6 +19,9 @@ final class Json {
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .build();
 
+  /** More than a node takes, so a sensor that is cut here is never stored. */
+  private static final int MAX_SENSOR_CHARS = 65;
+
   private Json() {}
 
   static <T> T read(byte[] reply, Class<T> type) {
@@ -29,19 +32,23 @@ final class Json {
     }
   }
 
-  static WriteResult writeResult(byte[] reply) {
+  static WriteResult writeResult(byte[] reply, Attempts attempts) {
     JsonNode tree = read(reply, JsonNode.class);
     if (!tree.has("accepted") || !tree.has("cut")) {
       throw new GridfoldException(200, "the reply is no acknowledgement; check the URL", null);
     }
+    long cut = tree.path("cut").asLong();
     return new WriteResult(
         tree.path("accepted").asLong(),
-        tree.path("cut").asLong(),
+        cut,
         tree.path("rejected").asLong(0),
         tree.path("errors")
             .valueStream()
             .map(error -> MAPPER.treeToValue(error, WriteResult.BadRow.class))
-            .toList());
+            .toList(),
+        tree.path("expired").asLong(0),
+        attempts.othersMayCount() ? 0 : tree.path("earliest_cut").asLong(cut),
+        attempts.sent());
   }
 
   static String errorMessage(int status, byte[] reply) {
@@ -58,10 +65,17 @@ final class Json {
     try (JsonGenerator json = MAPPER.createGenerator(out)) {
       json.writeStartArray();
       for (Reading reading : readings) {
+        // Whatever a reading holds, the node refuses it alone and not the whole body.
+        String sensor = reading.sensor();
         json.writeStartObject()
-            .writeStringProperty("sensor", reading.sensor())
-            .writeNumberProperty("time", reading.time().toEpochMilli())
-            .writeNumberProperty("lat", reading.lat())
+            .writeStringProperty(
+                "sensor", sensor.substring(0, Math.min(sensor.length(), MAX_SENSOR_CHARS)));
+        if (Math.abs(reading.time().getEpochSecond()) < Long.MAX_VALUE / 1000) {
+          json.writeNumberProperty("time", reading.time().toEpochMilli());
+        } else {
+          json.writeStringProperty("time", reading.time().toString());
+        }
+        json.writeNumberProperty("lat", reading.lat())
             .writeNumberProperty("lon", reading.lon())
             .writeNumberProperty("value", reading.value())
             .writeEndObject();

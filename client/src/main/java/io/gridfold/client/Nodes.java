@@ -21,6 +21,10 @@ final class Nodes {
     this.urls = urls;
   }
 
+  List<URI> all() {
+    return urls;
+  }
+
   /** Every node, in the order to try them. */
   Deque<URI> order() {
     long now = System.nanoTime();

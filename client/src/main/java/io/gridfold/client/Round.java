@@ -1,9 +1,7 @@
 package io.gridfold.client;
 
 import io.gridfold.client.Transport.Body;
-import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.util.ArrayList;
@@ -14,7 +12,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Round {
   /** A node that works answers within 5 seconds, if only to refuse. */
-  private static final long ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(15);
+  static final long ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final int MAX_OPEN = 3;
 
@@ -33,11 +30,11 @@ final class Round {
   private final Nodes nodes;
   private final Transport.Request request;
   private final @Nullable HedgeDelay hedge;
+  private final Attempts attempts;
   private final Deque<URI> untried;
   private final List<Attempt> open = new ArrayList<>();
   private final BlockingQueue<Attempt> ended;
   private GridfoldException failure = new GridfoldException(0, "no node was asked", null);
-  private long retryAfterMillis;
   private long nextStartNanos = System.nanoTime();
 
   /**
@@ -45,11 +42,17 @@ final class Round {
    *
    * @param hedge null if the request must not reach two nodes
    */
-  Round(Transport transport, Nodes nodes, Transport.Request request, @Nullable HedgeDelay hedge) {
+  Round(
+      Transport transport,
+      Nodes nodes,
+      Transport.Request request,
+      @Nullable HedgeDelay hedge,
+      Attempts attempts) {
     this.transport = transport;
     this.nodes = nodes;
     this.request = request;
     this.hedge = hedge;
+    this.attempts = attempts;
     untried = nodes.order();
     ended = new ArrayBlockingQueue<>(untried.size());
   }
@@ -84,15 +87,11 @@ final class Round {
     }
   }
 
-  /** The longest wait that a node asked for. */
-  long retryAfterMillis() {
-    return retryAfterMillis;
-  }
-
   @SuppressWarnings("FutureReturnValueIgnored") // the queue has room for every node
   private void start(URI node, long now) {
     var attempt = new Attempt(node, now, transport.send(node, request));
     open.add(attempt);
+    attempts.started();
     attempt.reply().whenComplete((reply, cause) -> ended.add(attempt));
     nextStartNanos = now + (hedge == null ? 0 : hedge.nanos() * open.size());
   }
@@ -104,6 +103,12 @@ final class Round {
     } catch (CompletionException e) {
       failed(attempt.node(), e.getCause() == null ? e : e.getCause());
       return null;
+    }
+    try {
+      ClusterId.Member.of(attempt.node(), reply).ifPresent(transport.cluster()::admit);
+    } catch (GridfoldException anotherCluster) {
+      reply.body().discard();
+      throw anotherCluster;
     }
     int status = reply.statusCode();
     if (status / 100 == 2) {
@@ -117,9 +122,12 @@ final class Round {
     if (!failure.isTransient() || hedge == null) {
       throw failure;
     }
+    if (status / 100 == 4) {
+      attempts.hadNoEffect();
+    }
     String seconds = reply.headers().firstValue("Retry-After").orElse("");
     if (seconds.matches("\\d{1,4}")) {
-      retryAfterMillis = Math.max(retryAfterMillis, 1000 * Long.parseLong(seconds));
+      attempts.askedToWait(1000 * Long.parseLong(seconds));
     }
     passOver(attempt.node());
     return null;
@@ -135,20 +143,11 @@ final class Round {
   }
 
   private void failed(URI node, Throwable cause) {
-    boolean unsent =
-        cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
-    String why =
-        unsent
-            ? "no node accepts connections there"
-            : cause instanceof SSLException
-                ? "TLS failed, so check the CA file and the host name (" + cause.getMessage() + ")"
-                : cause.getMessage();
-    if ("http".equals(node.getScheme()) && String.valueOf(why).endsWith("received no bytes")) {
-      why = "it hung up without a reply; if it uses TLS, give https://";
-    }
-    var unreachable = new GridfoldException(0, "cannot reach " + node + ": " + why, cause);
+    var unreachable = GridfoldException.unreachable(node, cause);
     passOver(node);
-    if (hedge == null && !unsent) {
+    if (GridfoldException.neverConnected(cause)) {
+      attempts.hadNoEffect();
+    } else if (hedge == null) {
       throw unreachable;
     }
     // A node's own refusal says more than another's silence.

@@ -14,7 +14,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one request to one node. Thread-safe. */
-record Transport(HttpClient http, @Nullable String token) {
+record Transport(HttpClient http, @Nullable String token, ClusterId cluster) {
   /**
    * What to send.
    *
@@ -41,7 +41,7 @@ record Transport(HttpClient http, @Nullable String token) {
    * The JDK's {@code sendAsync} delivers replies on the common pool, so callers that fill that pool
    * would wait for ever. Each attempt therefore blocks a thread of these.
    */
-  private static final ExecutorService THREADS = Executors.newCachedThreadPool(Pipeline::daemon);
+  private static final ExecutorService THREADS = Executors.newCachedThreadPool(Transport::daemon);
 
   /** Cancelling the future ends the attempt. */
   @SuppressWarnings("FutureReturnValueIgnored") // cancelling does not fail
@@ -74,6 +74,7 @@ record Transport(HttpClient http, @Nullable String token) {
     if (token != null) {
       built.header("Authorization", "Bearer " + token);
     }
+    cluster.get().ifPresent(id -> built.header(ClusterId.HEADER, id));
     return built.build();
   }
 
@@ -82,6 +83,12 @@ record Transport(HttpClient http, @Nullable String token) {
         ? BodySubscribers.mapping(
             new Download(head.headers()).new Feeder(), rest -> new Body(new byte[0], rest))
         : BodySubscribers.mapping(BodySubscribers.ofByteArray(), bytes -> new Body(bytes, null));
+  }
+
+  static Thread daemon(Runnable task) {
+    var thread = new Thread(task, "gridfold-client");
+    thread.setDaemon(true);
+    return thread;
   }
 
   /** Leaves the token out. */

@@ -5,12 +5,23 @@ import java.util.List;
 /**
  * An acknowledged write.
  *
- * @param accepted the good rows, repeats included
+ * @param accepted the rows that are stored, repeats included
  * @param cut every answer at this cut or later holds them
  * @param rejected the bad rows that {@code on_error=skip} passed over
  * @param errors the first 100 of those
+ * @param expired the rows that are not stored because they are past the dataset's retention
+ * @param earliestCut this call put its rows in no answer below this cut. It is below {@code cut} if
+ *     the node sent them more than once, and 0 if another of the attempts may have stored them
+ * @param attempts how many requests the client sent, which is 1 if it neither retried nor hedged
  */
-public record WriteResult(long accepted, long cut, long rejected, List<BadRow> errors) {
+public record WriteResult(
+    long accepted,
+    long cut,
+    long rejected,
+    List<BadRow> errors,
+    long expired,
+    long earliestCut,
+    int attempts) {
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */
   public record BadRow(long line, String message) {}
 }

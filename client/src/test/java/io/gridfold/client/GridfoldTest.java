@@ -189,12 +189,88 @@ class GridfoldTest {
       assertEquals("odd", told.join());
     }
     assertEquals(List.of(READING), reported);
+  }
 
-    BatchWriter strict = client.writer("speed");
-    strict.add(READING);
-    assertEquals(400, assertThrows(GridfoldException.class, strict::flush).status());
-    assertThrows(GridfoldException.class, () -> strict.add(READING));
-    assertThrows(GridfoldException.class, strict::close);
+  @Test
+  void aResultShowsWhatExpiredAndHowEarlyTheRowsMayCount() throws IOException {
+    var calls = new AtomicInteger();
+    List<StubNode.Script> replies =
+        List.of(
+            ACCEPT,
+            reply(200, "{'accepted':1,'expired':2,'cut':9,'earliest_cut':8}"),
+            reply(429, "{}"),
+            ACCEPT,
+            BUSY,
+            ACCEPT);
+    Gridfold client =
+        cluster((exchange, seen) -> replies.get(calls.getAndIncrement()).answer(exchange, seen))
+            .build();
+    assertEquals(new WriteResult(1, 7, 0, List.of(), 0, 7, 1), client.write("s", List.of(READING)));
+    assertEquals(new WriteResult(1, 9, 0, List.of(), 2, 8, 1), client.write("s", List.of(READING)));
+    assertEquals(new WriteResult(1, 7, 0, List.of(), 0, 7, 2), client.write("s", List.of(READING)));
+    assertEquals(new WriteResult(1, 7, 0, List.of(), 0, 0, 2), client.write("s", List.of(READING)));
+  }
+
+  @Test
+  void theUrlsOfTwoClustersAreRefusedBeforeAnyCall() throws IOException {
+    Gridfold client = cluster(ACCEPT, ACCEPT).build();
+    nodes.get(1).cluster = "c2";
+    for (Runnable call :
+        List.<Runnable>of(
+            () -> client.write("s", List.of(READING)),
+            () -> client.aggregate(Query.of("s")),
+            () -> client.export(Query.of("s")),
+            () -> client.request("DELETE", "/v1/datasets/s", null))) {
+      var refusal = assertThrows(GridfoldException.class, call::run);
+      assertFalse(refusal.isTransient());
+      for (String named : List.of("c1", "c2", nodes.get(0).url(), nodes.get(1).url())) {
+        assertTrue(refusal.getMessage().contains(named), refusal.getMessage());
+      }
+    }
+    nodes.forEach(node -> assertEquals(List.of(), node.seen));
+  }
+
+  @Test
+  void anotherClustersAnswerIsNeverTaken() throws IOException {
+    Gridfold client = cluster(ANSWER).build();
+    assertEquals(9, client.aggregate(Query.of("s")).cut());
+    nodes.get(0).cluster = "c2";
+    assertThrows(GridfoldException.class, () -> client.aggregate(Query.of("s")));
+    assertEquals(
+        List.of("c1", "c1"), nodes.get(0).seen.stream().map(seen -> seen.cluster()).toList());
+  }
+
+  @Test
+  void aWriteWaitsUntilANodeIsInAClusterButAnAdminCallDoesNot() throws IOException {
+    ClientBuilder builder = cluster(ACCEPT);
+    StubNode joining = nodes.get(0);
+    joining.cluster = null;
+    joining.readiness = BUSY;
+    Gridfold client = builder.onRetry(failure -> joining.cluster = "late").build();
+    client.request("POST", "/v1/anything", null);
+    client.write("s", List.of(READING));
+    assertNull(joining.seen.get(0).cluster());
+    assertEquals("late", joining.seen.get(1).cluster());
+  }
+
+  @Test
+  void aPausedNodeDoesNotKeepTheIdFromBeingLearned() throws IOException {
+    Gridfold client = cluster(StubNode.PAUSED, ACCEPT).build();
+    nodes.get(0).readiness = StubNode.PAUSED;
+    assertEquals(1, client.write("s", List.of(READING)).attempts());
+    assertEquals("c1", nodes.get(1).seen.get(0).cluster());
+  }
+
+  @Test
+  void nodesThatNameNoClusterAreServedUntilTheyDo() throws IOException {
+    Gridfold client = cluster(ACCEPT).build();
+    nodes.get(0).cluster = null;
+    client.write("s", List.of(READING));
+    assertTrue(client.clusterId().isEmpty());
+    nodes.get(0).cluster = "upgraded";
+    client.write("s", List.of(READING));
+    client.write("s", List.of(READING));
+    assertEquals("upgraded", nodes.get(0).seen.get(2).cluster());
   }
 
   private ClientBuilder cluster(StubNode.Script... scripts) throws IOException {

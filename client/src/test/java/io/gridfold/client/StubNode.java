@@ -14,7 +14,7 @@ import java.util.concurrent.Executors;
 
 /** An HTTP server on loopback that answers as a test tells it to. */
 final class StubNode implements AutoCloseable {
-  record Seen(String target, String authorization, String body) {}
+  record Seen(String target, String authorization, String cluster, String body) {}
 
   interface Script {
     void answer(HttpExchange exchange, Seen request) throws IOException, InterruptedException;
@@ -23,6 +23,8 @@ final class StubNode implements AutoCloseable {
   static final Script PAUSED = (exchange, request) -> new CountDownLatch(1).await();
 
   final List<Seen> seen = new CopyOnWriteArrayList<>();
+  volatile String cluster = "c1";
+  volatile Script readiness = reply(200, "{}");
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final HttpServer server;
 
@@ -36,10 +38,18 @@ final class StubNode implements AutoCloseable {
               new Seen(
                   exchange.getRequestURI().toString(),
                   exchange.getRequestHeaders().getFirst("Authorization"),
+                  exchange.getRequestHeaders().getFirst("Gridfold-Cluster"),
                   new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
-          seen.add(request);
+          if (cluster != null) {
+            exchange.getResponseHeaders().add("Gridfold-Cluster", cluster);
+          }
           try {
-            script.answer(exchange, request);
+            if (request.target().equals("/readyz")) {
+              readiness.answer(exchange, request);
+            } else {
+              seen.add(request);
+              script.answer(exchange, request);
+            }
           } catch (InterruptedException e) {
             throw new IOException("this drops the connection", e);
           }

@@ -1,7 +1,6 @@
 package io.gridfold.cli.data;
 
 import io.gridfold.client.GridfoldException;
-import io.gridfold.client.Pipeline;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
@@ -82,10 +81,11 @@ public final class ImportCommand implements Callable<Integer> {
         String where = uploader.cut() == 0 ? "" : " into " + dataset + ", at cut " + uploader.cut();
         System.out.println("Imported " + sent + where + skippedNote());
         return 0;
-      } catch (GridfoldException e) {
+      } catch (GridfoldException | BadInputException e) {
+        boolean passing = !(e instanceof GridfoldException refusal) || refusal.isTransient();
         throw new IOException(
             e.getMessage()
-                + (uploader.hasSent() && (e.isTransient() || uploader.acknowledgedRows() > 0)
+                + (uploader.hasSent() && (passing || uploader.acknowledgedRows() > 0)
                     ? "\nEarlier rows may be stored. Running the import again is safe."
                     : ""),
             e);

@@ -2,7 +2,6 @@ package io.gridfold.cli.data;
 
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
-import io.gridfold.client.Pipeline;
 import io.gridfold.client.WriteResult;
 import io.gridfold.input.CsvExport;
 import io.gridfold.reading.Rows;

@@ -1,4 +1,4 @@
-package io.gridfold.client;
+package io.gridfold.cli.data;
 
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -10,23 +10,23 @@ import org.jspecify.annotations.Nullable;
  * Runs a bounded number of writes at once, on threads of its own, and makes callers wait for a free
  * place. Once a write has failed, every later call throws that failure. Thread-safe.
  */
-public final class Pipeline implements AutoCloseable {
+final class Pipeline implements AutoCloseable {
   private final int width;
   private final Semaphore places;
   private final ExecutorService threads;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-  public Pipeline(int width) {
+  Pipeline(int width) {
     if (width < 1) {
       throw new IllegalArgumentException("at least 1 write must be in flight, not " + width);
     }
     this.width = width;
     places = new Semaphore(width, true);
-    threads = Executors.newFixedThreadPool(width, Pipeline::daemon);
+    threads = Executors.newFixedThreadPool(width, Thread.ofPlatform().daemon().factory());
   }
 
   /** Starts a write, as soon as there is a place for it. */
-  public void submit(Runnable write) {
+  void submit(Runnable write) {
     acquire(1);
     threads.execute(() -> {
       try {
@@ -40,7 +40,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   /** Returns once every write submitted so far has succeeded. */
-  public void await() {
+  void await() {
     acquire(width);
     places.release(width);
   }
@@ -51,30 +51,17 @@ public final class Pipeline implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  void throwIfFailed() {
-    Throwable cause = failure.get();
-    if (cause != null) {
-      // A new exception each time, since try-with-resources cannot suppress one with itself.
-      int status = cause instanceof GridfoldException refusal ? refusal.status() : 0;
-      throw new GridfoldException(status, String.valueOf(cause.getMessage()), cause);
-    }
-  }
-
   private void acquire(int count) {
     try {
       places.acquire(count);
     } catch (InterruptedException e) {
-      throw GridfoldException.interrupted(e);
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted", e);
     }
-    if (failure.get() != null) {
+    Throwable cause = failure.get();
+    if (cause != null) {
       places.release(count);
-      throwIfFailed();
+      throw cause instanceof RuntimeException usual ? usual : new IllegalStateException(cause);
     }
-  }
-
-  static Thread daemon(Runnable task) {
-    var thread = new Thread(task, "gridfold-client");
-    thread.setDaemon(true);
-    return thread;
   }
 }

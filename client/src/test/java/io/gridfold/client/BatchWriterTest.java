@@ -1,0 +1,223 @@
+package io.gridfold.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.gridfold.client.BatchWriter.Settings;
+import io.gridfold.client.RejectedReadingsException.Rejection;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The node here refuses a latitude over 90, and expires times below 1,000 ms. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BatchWriterTest {
+  private static final Instant RECENT = Instant.ofEpochMilli(5000);
+
+  private final Set<String> stored = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch arrived = new CountDownLatch(1);
+  private volatile CountDownLatch gate = new CountDownLatch(0);
+  private StubNode node;
+  private Gridfold client;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = new StubNode(this::store);
+    client = Gridfold.at(List.of(node.url())).build();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void byDefaultTheFlushReportsABadReadingAndTheOthersAreStored() {
+    try (BatchWriter writer = client.writer("speed")) {
+      writer.add(bad(0));
+      IntStream.range(0, 30_000).forEach(n -> writer.add(good(n)));
+      var report = assertThrows(RejectedReadingsException.class, writer::flush);
+      assertEquals(List.of(new Rejection(bad(0), "off the map")), report.rejections());
+      assertEquals(400, report.status());
+      assertEquals(30_000, stored.size());
+      writer.add(good(30_000));
+    }
+    assertEquals(30_001, stored.size());
+  }
+
+  @Test
+  void exactlyTheBadAndTheExpiredReadingsAreReported() {
+    var expected = new ArrayList<Reading>();
+    BatchWriter writer = client.writer("speed", lingering(1000, 1));
+    for (int n = 0; n < 250; n++) {
+      var expired = new Reading("old-" + n, Instant.ofEpochMilli(999 - n), 1, 1, 1);
+      var older = new Reading("bad-" + n, Instant.EPOCH, 91, 1, 1);
+      expected.addAll(List.of(expired, older));
+      List.of(expired, good(n), older).forEach(writer::add);
+    }
+    var report = assertThrows(RejectedReadingsException.class, writer::close);
+    assertEquals(500, report.count());
+    assertEquals(
+        Set.copyOf(expected),
+        report.rejections().stream().map(Rejection::reading).collect(Collectors.toSet()));
+    assertEquals(250, stored.size());
+  }
+
+  @Test
+  void aListenerMayAddAMendedReadingButNotFlush() {
+    var writer = new AtomicReference<BatchWriter>();
+    writer.set(
+        client.writer(
+            "speed",
+            lingering(2, 1)
+                .withOnRejected((reading, why) -> {
+                  assertThrows(IllegalStateException.class, writer.get()::flush);
+                  writer.get().add(new Reading(reading.sensor(), RECENT, 1, 1, 1));
+                })));
+    IntStream.range(0, 9).forEach(n -> writer.get().add(bad(n)));
+    writer.get().close();
+    assertEquals(9, stored.size());
+  }
+
+  @Test
+  void anInterruptedCloseDropsNothing() {
+    gate = new CountDownLatch(1);
+    BatchWriter writer = client.writer("speed", lingering(1000, 8));
+    IntStream.range(0, 300).forEach(n -> writer.add(good(n)));
+    Thread.currentThread().interrupt();
+    assertThrows(GridfoldException.class, writer::close);
+    assertTrue(Thread.interrupted());
+    gate.countDown();
+    writer.close();
+    assertEquals(300, stored.size());
+  }
+
+  @Test
+  void aBlockedAddEndsOnAnInterrupt() throws InterruptedException {
+    gate = new CountDownLatch(1);
+    var settings = new Settings(50, Duration.ofMillis(1), 1, (reading, why) -> {});
+    BatchWriter writer = client.writer("speed", settings);
+    writer.add(good(0));
+    arrived.await();
+    var thrown = new CompletableFuture<GridfoldException>();
+    var feed =
+        new Thread(() ->
+            thrown.complete(
+                assertThrows(
+                    GridfoldException.class,
+                    () -> IntStream.range(1, 100).forEach(n -> writer.add(good(n))))));
+    feed.start();
+    while (feed.getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
+    }
+    feed.interrupt();
+    assertInstanceOf(InterruptedException.class, thrown.join().getCause());
+    gate.countDown();
+    writer.close();
+    assertEquals(51, stored.size());
+  }
+
+  @Test
+  void aNullIsRefusedAtOnceAndAlone() {
+    try (BatchWriter writer = client.writer("speed")) {
+      writer.add(good(0));
+      assertThrows(NullPointerException.class, () -> writer.add(null));
+      assertThrows(NullPointerException.class, () -> writer.add(new Reading("a", null, 1, 1, 1)));
+      assertThrows(
+          NullPointerException.class, () -> writer.add(new Reading(null, RECENT, 1, 1, 1)));
+    }
+    assertEquals(1, stored.size());
+  }
+
+  @Test
+  void afterABatchFailsForGoodEveryCallThrows() throws IOException {
+    try (var refusing = new StubNode(StubNode.reply(403, "{}"))) {
+      BatchWriter writer = Gridfold.at(List.of(refusing.url())).build().writer("speed");
+      writer.add(good(0));
+      for (Runnable call :
+          List.<Runnable>of(
+              writer::flush, () -> writer.add(good(1)), writer::close, writer::close)) {
+        assertEquals(403, assertThrows(GridfoldException.class, call::run).status());
+      }
+    }
+  }
+
+  @Test
+  void eachOfManyThreadsFindsItsReadingsStoredAfterItsFlush() {
+    try (BatchWriter writer = client.writer("speed", lingering(7, 3))) {
+      IntStream.range(0, 8)
+          .mapToObj(thread ->
+              CompletableFuture.runAsync(
+                  () -> {
+                    for (int n = thread * 100; n < thread * 100 + 100; n++) {
+                      writer.add(good(n));
+                      if (n % 33 == 0) {
+                        writer.flush();
+                        assertTrue(stored.contains(good(n).sensor()));
+                      }
+                    }
+                  },
+                  task -> new Thread(task).start()))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    assertEquals(800, stored.size());
+  }
+
+  private static Settings lingering(int batchRows, int maxInFlight) {
+    return new Settings(batchRows, Duration.ofDays(1), maxInFlight, Settings.DEFAULTS.onRejected());
+  }
+
+  private static Reading good(int n) {
+    return new Reading("good-" + n, RECENT, 1, 1, n);
+  }
+
+  private static Reading bad(int n) {
+    return new Reading("bad-" + n, RECENT, 91, 1, n);
+  }
+
+  private void store(HttpExchange exchange, StubNode.Seen request)
+      throws IOException, InterruptedException {
+    arrived.countDown();
+    gate.await();
+    var errors = new ArrayList<String>();
+    int line = 0;
+    int expired = 0;
+    for (JsonNode row : JsonMapper.shared().readTree(request.body())) {
+      line++;
+      if (row.get("lat").asDouble() > 90) {
+        errors.add("{'line':" + line + ",'message':'off the map'}");
+      } else if (row.get("time").asLong() < 1000) {
+        expired++;
+      } else {
+        stored.add(row.get("sensor").asString());
+      }
+    }
+    String reply =
+        "{'accepted':%d,'cut':1,'expired':%d,'rejected':%d,'errors':%s}"
+            .formatted(
+                line - expired - errors.size(),
+                expired,
+                errors.size(),
+                errors.subList(0, Math.min(100, errors.size())));
+    StubNode.reply(200, reply).answer(exchange, request);
+  }
+}
