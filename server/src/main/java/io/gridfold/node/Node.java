@@ -9,6 +9,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
+import io.gridfold.ledger.LedgerView;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.peer.PeerMessage;
 import io.gridfold.store.StoreSettings;
@@ -17,6 +18,7 @@ import io.gridfold.tile.Warmth;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +65,15 @@ public final class Node {
   }
 
   public void start() {
+    start(_ -> {});
+  }
+
+  /** The watcher is shown the ledger at each advance, on the main loop. */
+  public void start(Consumer<LedgerView> watcher) {
     env.loop()
         .execute(() -> {
           running = maker.get();
+          running.watchLedger(watcher);
           running.start();
           service.open(running);
         });

@@ -18,6 +18,7 @@ import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.Warmth;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,10 @@ final class RunningNode {
               registrar = new Registrar(context, config, identity);
               registrar.wake();
             });
+  }
+
+  void watchLedger(Consumer<LedgerView> watcher) {
+    context.view().onAdvance(() -> watcher.accept(context.view()));
   }
 
   boolean isReady() {

@@ -109,6 +109,7 @@ public final class Simulation {
     checkServes(workload);
     long writtenCut = rig.history().highestCut();
     rig.health().await(() -> isTrimmed(writtenCut), "the buffer is not trimmed");
+    rig.audit().checkHealed();
     if (world.chance(0.3)) {
       // With the buffer empty, only what the tiles made durable can answer now.
       cluster.members().forEach(member -> member.host().losePower());

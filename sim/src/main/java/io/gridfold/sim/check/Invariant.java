@@ -4,6 +4,16 @@ package io.gridfold.sim.check;
 public enum Invariant {
   /** A write is acknowledged only after two machines have synced it, or the only one. */
   P1_SYNCED_TWICE,
+  /** Each committed chunk is in synced files on two machines, until it is trimmed. */
+  P1_CHUNKS_KEPT_TWICE,
+  /** What the buffer no longer has of a serving tile is in synced files on two machines. */
+  P1_TILES_KEPT_TWICE,
+  /** A member's term, vote and entries are synced before it tells of them or commits on them. */
+  LEDGER_SYNCED_FIRST,
+  /** In a healed cluster every chunk and tile is in synced files on three machines. */
+  HEALED_MEANS_THREE_COPIES,
+  /** Replicas of a tile that have stored the same cuts hold the same readings. */
+  REPLICAS_AGREE,
   /** What an answer has once shown is in every later one, until deleted or expired. */
   P1_NOTHING_LOST,
   /** An acknowledged write is in every answer at its cut or later. */

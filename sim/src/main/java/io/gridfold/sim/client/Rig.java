@@ -3,6 +3,7 @@ package io.gridfold.sim.client;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.sim.audit.Audit;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.client.Client.Outcome;
@@ -15,15 +16,23 @@ import java.util.ArrayList;
 import java.util.function.Consumer;
 
 /** A cluster with its operator, its client and their record: what every kind of run starts from. */
-public record Rig(World world, Cluster cluster, Health health, History history, Client client) {
+public record Rig(
+    World world, Cluster cluster, Health health, History history, Client client, Audit audit) {
   private static final long INSIST_NANOS = 20 * SECONDS;
+
+  /** The audit reads files again and again, which takes too long at their production size. */
+  private static final long MOST_AUDITED_FILE_BYTES = 1 << 20;
 
   public static Rig start(World world, Settings settings, int nodes, int machines) {
     world.trace(() -> nodes + " nodes on " + machines + " machines, " + settings);
     var cluster = new Cluster(world, settings, nodes, machines);
     var history = new History();
     var health = new Health(cluster, nodes < 100 ? 200 * MILLIS : SECONDS);
-    return new Rig(world, cluster, health, history, new Client(cluster, history));
+    var audit = new Audit(cluster, health);
+    if (settings.tuning().logFileBytes() <= MOST_AUDITED_FILE_BYTES) {
+      audit.start();
+    }
+    return new Rig(world, cluster, health, history, new Client(cluster, history), audit);
   }
 
   public Member anyNode() {

@@ -27,6 +27,7 @@ public final class Cluster {
   private final List<Member> members = new ArrayList<>();
   private final Set<Member> heldDown = new HashSet<>();
   private final Copies copies = new Copies();
+  private Member.Watcher watcher = Member.Watcher.NONE;
 
   /** Starts the nodes within a moment of each other. The first three found the ledger. */
   public Cluster(World world, Settings settings, int nodes, int machines) {
@@ -68,9 +69,14 @@ public final class Cluster {
         world.random().nextLong(world.chance(0.5) ? 20 * MILLIS : 600 * MILLIS),
         () -> {
           if (!member.host().isUp() && !heldDown.contains(member) && members.contains(member)) {
-            member.start();
+            member.start(watcher);
           }
         });
+  }
+
+  /** Sets the watcher of every start from now on. */
+  public void watch(Member.Watcher newWatcher) {
+    watcher = newWatcher;
   }
 
   /** Keeps a node from starting until it is released. */

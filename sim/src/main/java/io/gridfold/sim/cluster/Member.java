@@ -1,6 +1,8 @@
 package io.gridfold.sim.cluster;
 
 import io.gridfold.api.Service;
+import io.gridfold.env.Env;
+import io.gridfold.ledger.LedgerView;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.world.Host;
@@ -10,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of the cluster, across its restarts. The world owns it. */
 public final class Member {
+  /** Looks into a node, and changes nothing. */
+  public interface Watcher {
+    Watcher NONE = new Watcher() {};
+
+    default void onStart(Member member, Env env) {}
+
+    default void onLedger(LedgerView view) {}
+  }
+
   private final World world;
   private final Host host;
   private final NodeConfig config;
@@ -56,12 +67,13 @@ public final class Member {
     return world.nowNanos() - warmingSinceNanos >= warmUpNanos;
   }
 
-  void start() {
+  void start(Watcher watcher) {
     service = null;
     warmingSinceNanos = Long.MAX_VALUE;
     host.start(env -> {
       var node = new Node(env, config, settings.tuning(), settings.store(), this::isWarm);
-      node.start();
+      watcher.onStart(this, env);
+      node.start(watcher::onLedger);
       service = node.service();
     });
   }

@@ -6,7 +6,9 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,10 @@ final class Names {
       }
     }
 
+    Stream<String> paths() {
+      return Stream.concat(Stream.ofNullable(removed), Stream.ofNullable(added));
+    }
+
     boolean isSyncedWith(String folder) {
       return isIn(folder, added == null ? removed : added)
           || isIn(folder, removedFolder)
@@ -48,6 +54,9 @@ final class Names {
   private final NavigableMap<String, SimFile> durable = new TreeMap<>();
   private final TreeSet<String> folders = new TreeSet<>();
   private final List<Change> unsynced = new ArrayList<>();
+
+  /** Is told of each name that may just have been taken from a file. */
+  Consumer<String> onRemoval = _ -> {};
 
   private static String parent(String path) {
     return path.substring(0, Math.max(0, path.lastIndexOf('/')));
@@ -75,6 +84,32 @@ final class Names {
   private void change(Change change) {
     change.applyTo(visible);
     unsynced.add(change);
+    change.paths().filter(durable::containsKey).forEach(onRemoval);
+  }
+
+  /**
+   * The file that a name has after any power loss, if it is sure to have one. While a whole file is
+   * taking another's place, that is the old one.
+   */
+  @Nullable SimFile surviving(String path) {
+    for (Change change : unsynced) {
+      boolean partial = change.file.syncedLength() < change.file.length();
+      if (path.equals(change.removed) || (path.equals(change.added) && partial)) {
+        return null;
+      }
+    }
+    return durable.get(path);
+  }
+
+  /** The names in a folder that lead to files that survive any power loss. */
+  List<String> listSurviving(String folder) {
+    String prefix = folder.isEmpty() ? "" : folder + "/";
+    return durable.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+        .filter(path -> surviving(path) != null)
+        .map(path -> path.substring(prefix.length()).split("/", 2)[0])
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   List<String> list(String folder) {
@@ -91,10 +126,12 @@ final class Names {
   }
 
   void sync(String folder) {
-    unsynced.stream()
-        .filter(change -> change.isSyncedWith(folder))
-        .forEach(change -> change.applyTo(durable));
+    List<Change> synced = unsynced.stream().filter(change -> change.isSyncedWith(folder)).toList();
+    List<String> replaced =
+        synced.stream().flatMap(Change::paths).filter(durable::containsKey).toList();
+    synced.forEach(change -> change.applyTo(durable));
     unsynced.removeIf(change -> change.isSyncedWith(folder));
+    replaced.forEach(onRemoval);
   }
 
   void losePower(RandomGenerator random) {

@@ -1,5 +1,6 @@
 package io.gridfold.sim.world;
 
+import io.gridfold.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class SimDisk {
   private long capacityBytes = ROOMY_BYTES;
   private boolean failsNextSync;
   private long failedSyncs;
+  private long harms;
   private @Nullable Consumer<byte[]> onSync;
 
   SimDisk(World world, String host) {
@@ -37,6 +39,21 @@ public final class SimDisk {
     onSync = listener;
   }
 
+  /** Is told of each durable name that is being deleted, renamed or given to another file. */
+  public void onRemoval(Consumer<String> listener) {
+    names.onRemoval = listener;
+  }
+
+  /** What is sure to survive a power loss, at the time of each call. It ignores every change. */
+  public Disk durable() {
+    return new DurableDisk(names);
+  }
+
+  /** How many times the disk has been emptied, rolled back or damaged. */
+  public long harms() {
+    return harms;
+  }
+
   public Image snapshot() {
     var image = new Image();
     names.visible.forEach((path, file) -> image.files.put(path, file.durableCopy()));
@@ -46,12 +63,14 @@ public final class SimDisk {
   /** Puts an old image back. Do it while no process runs. */
   public void rollBack(Image image) {
     world.trace(() -> "ROLL BACK " + host);
+    harms++;
     names.reset(image.files);
   }
 
   /** Empties the disk. Do it while no process runs. */
   public void wipe() {
     world.trace(() -> "WIPE " + host);
+    harms++;
     names.reset(new TreeMap<>());
   }
 
@@ -71,12 +90,14 @@ public final class SimDisk {
     SimFile file = names.visible.get(path);
     if (file != null && file.length() > 0) {
       world.trace(() -> "FLIP a bit of " + path + " on " + host);
+      harms++;
       file.flipBit(world.random());
     }
   }
 
   public void loseFile(String path) {
     world.trace(() -> "LOSE " + path + " on " + host);
+    harms++;
     names.lose(path);
   }
 

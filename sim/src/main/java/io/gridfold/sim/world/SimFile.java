@@ -18,6 +18,10 @@ final class SimFile {
     return length;
   }
 
+  int syncedLength() {
+    return syncedLength;
+  }
+
   void append(ByteBuffer source, int count) {
     if (length + count > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(length + count, 2 * length));

@@ -30,6 +30,11 @@ public final class SimNetwork {
     boolean passes(Host from, Host to, Message message);
   }
 
+  /** Sees each message between two hosts as it is sent, even if it is then lost. */
+  public interface Spy {
+    void sees(Host from, Host to, Message message);
+  }
+
   /** Holds chosen messages up, on top of the weather. */
   public interface Delay {
     long nanos(Host from, Host to, Message message);
@@ -39,6 +44,7 @@ public final class SimNetwork {
   private final Map<String, Host> byName = new HashMap<>();
   private final Map<String, Host> byAddress = new HashMap<>();
   private final List<BitSet> blocked = new ArrayList<>();
+  private Spy spy = (_, _, _) -> {};
   private Weather weather = Weather.CALM;
   private Filter filter = (_, _, _) -> true;
   private Delay delay = (_, _, _) -> 0;
@@ -68,6 +74,10 @@ public final class SimNetwork {
 
   public void setFilter(Filter newFilter) {
     filter = newFilter;
+  }
+
+  public void setSpy(Spy newSpy) {
+    spy = newSpy;
   }
 
   public void setDelay(Delay newDelay) {
@@ -121,6 +131,7 @@ public final class SimNetwork {
   private void carry(SimProcess sender, Host to, Message message) {
     Host from = sender.host;
     from.traffic().countSent(to);
+    spy.sees(from, to, message);
     if (!filter.passes(from, to, message)
         || blocked.get(from.index).get(to.index)
         || world.chance(weather.loss)) {

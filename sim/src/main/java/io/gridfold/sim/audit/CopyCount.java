@@ -1,0 +1,86 @@
+package io.gridfold.sim.audit;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.CutLog;
+import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.StreamInfo;
+import io.gridfold.ledger.Tile;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Counts the durable copies of the chunks and tiles that one state of the ledger counts on. A
+ * harmed disk counts as a copy, since the promises allow for its loss. The world owns it.
+ *
+ * @param holders the disks that have borne a node's name
+ * @param faultDomain what fails together with a disk
+ */
+record CopyCount(
+    LedgerView ledger,
+    Function<NodeId, List<Holder>> holders,
+    Function<Holder, String> faultDomain) {
+  /** The cut that a replica's files must have reached, or 0 if the tile needs no files. */
+  long neededCut(Tile tile) {
+    long trimmed = ledger.cuts().trimmedTouch(tile.id());
+    return switch (tile.stage()) {
+      case PLANNED -> 0;
+      case FIRST -> trimmed;
+      case SUCCESSOR -> Math.max(trimmed, tile.bornAt());
+    };
+  }
+
+  /** What is wrong if the tile has too few copies. */
+  Optional<String> shortage(Tile tile, int copies) {
+    long cut = neededCut(tile);
+    return cut == 0
+        ? Optional.empty()
+        : shortage(tile.replicas(), holder -> holder.hasTile(tile.id(), cut), copies)
+            .map(where -> "cut " + cut + " of " + tile + where);
+  }
+
+  /** What is wrong if the chunk is in the buffer, and has too few copies. */
+  Optional<String> shortage(ChunkKey key, int copies) {
+    CutLog.Progress progress = ledger.cuts().progress(key.stream());
+    StreamInfo stream = ledger.map().stream(key.stream());
+    return stream == null || key.index() < progress.trimmed() || key.index() >= progress.length()
+        ? Optional.empty()
+        : shortage(stream.replicas(), holder -> holder.hasChunk(key), copies)
+            .map(where -> key + " of " + stream + where);
+  }
+
+  /** What is wrong with the first tile or chunk that has too few copies. */
+  Optional<String> firstShortage(int copies) {
+    return Stream.concat(
+            ledger.map().tiles().stream().map(tile -> shortage(tile, copies)),
+            chunksAfter(0).stream().map(key -> shortage(key, copies)))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  List<ChunkKey> chunksAfter(long cut) {
+    return ledger.cuts().after(cut).stream()
+        .flatMap(each -> each.chunks().stream())
+        .map(ChunkRef::key)
+        .toList();
+  }
+
+  private Optional<String> shortage(List<NodeId> nodes, Predicate<Holder> has, int copies) {
+    var found = new TreeSet<String>();
+    for (NodeId node : nodes) {
+      for (Holder holder : holders.apply(node)) {
+        if (found.size() < copies && (holder.isHarmed() || has.test(holder))) {
+          found.add(faultDomain.apply(holder));
+        }
+      }
+    }
+    return found.size() == copies
+        ? Optional.empty()
+        : Optional.of(" is synced only on " + found + ", at cut " + ledger.cut());
+  }
+}

@@ -1,0 +1,161 @@
+package io.gridfold.sim.audit;
+
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Env;
+import io.gridfold.intake.LogFile;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.sim.cluster.Health;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.SimMeters;
+import io.gridfold.store.StoreSettings;
+import io.gridfold.store.Stores;
+import io.gridfold.store.TileStore;
+import io.gridfold.tile.TileFolders;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node would find on its disk after a power loss. It remembers what it has found until a
+ * file goes. The world owns it.
+ */
+final class Holder {
+  private record Found(String folder, long cut) {}
+
+  final Member member;
+  final Disk disk;
+  private final Stores stores;
+  private final Map<Integer, Found> tiles = new HashMap<>();
+  private final Map<ChunkKey, String> chunks = new HashMap<>();
+  private final Map<String, Long> scannedBytes = new HashMap<>();
+  private long mendedHarms;
+  private long harmsAtStart;
+  private long startedAtNanos;
+
+  Holder(Member member, Env env, StoreSettings settings) {
+    this.member = member;
+    disk = member.host().disk().durable();
+    Executor never = _ -> {};
+    stores =
+        Stores.of(
+            new Env(
+                env.loop(),
+                env.loop(),
+                never,
+                never,
+                never,
+                never,
+                env.network(),
+                disk,
+                env.random(),
+                env.wallClock(),
+                new SimMeters()),
+            settings);
+  }
+
+  void onStart(long nowNanos) {
+    startedAtNanos = nowNanos;
+    harmsAtStart = member.host().disk().harms();
+  }
+
+  /** Whether the disk was harmed, and the cluster has not yet claimed to have mended that. */
+  boolean isHarmed() {
+    return member.host().disk().harms() > mendedHarms;
+  }
+
+  /** Ends the harm if the node has restarted since and the status is clean, and says if it did. */
+  boolean mend(Health health) {
+    boolean mended =
+        isHarmed()
+            && harmsAtStart == member.host().disk().harms()
+            && health.problem(startedAtNanos + SECONDS).isEmpty();
+    if (mended) {
+      mendedHarms = harmsAtStart;
+      forget();
+    }
+    return mended;
+  }
+
+  void forget() {
+    tiles.clear();
+    chunks.clear();
+    scannedBytes.clear();
+  }
+
+  /** Forgets the tiles that were found in this file's folder, and returns them. */
+  List<Integer> forgetTiles(String path) {
+    var gone =
+        tiles.entrySet().stream()
+            .filter(tile -> path.startsWith(tile.getValue().folder + "/"))
+            .map(Map.Entry::getKey)
+            .toList();
+    gone.forEach(tiles::remove);
+    return gone;
+  }
+
+  /** Forgets the chunks that were found in this file, and returns them. */
+  List<ChunkKey> forgetChunks(String path) {
+    if (!scannedBytes.containsKey(path)) {
+      return List.of();
+    }
+    // An earlier file may hold the same chunks.
+    scannedBytes.replaceAll((_, _) -> -1L);
+    scannedBytes.remove(path);
+    var gone =
+        chunks.entrySet().stream()
+            .filter(chunk -> chunk.getValue().equals(path))
+            .map(Map.Entry::getKey)
+            .toList();
+    gone.forEach(chunks::remove);
+    return gone;
+  }
+
+  /** Whether it has a whole checkpoint of the tile, at this cut or a later one. */
+  boolean hasTile(int tile, long cut) {
+    if (!(tiles.get(tile) instanceof Found found && found.cut >= cut)) {
+      open(tile);
+    }
+    return tiles.get(tile) instanceof Found found && found.cut >= cut;
+  }
+
+  /** The tile's newest whole checkpoint, if there is one. */
+  @Nullable TileStore open(int tile) {
+    tiles.remove(tile);
+    for (TileFolders.Found found : TileFolders.list(disk)) {
+      if (found.tile() == tile && open(found.folder()) instanceof TileStore store) {
+        tiles.put(tile, new Found(found.folder(), Objects.requireNonNull(store.durable()).cut()));
+        return store;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable TileStore open(String folder) {
+    try {
+      return stores.open(folder, _ -> {});
+    } catch (DamagedFileException _) {
+      return null;
+    }
+  }
+
+  boolean hasChunk(ChunkKey key) {
+    for (String path : chunks.containsKey(key) ? List.<String>of() : LogFile.list(disk)) {
+      long bytes = disk.size(path);
+      if (!Objects.equals(scannedBytes.put(path, bytes), bytes)) {
+        LogFile.scan(disk, path).forEach(place -> chunks.put(place.key(), path));
+      }
+    }
+    return chunks.containsKey(key);
+  }
+
+  @Override
+  public String toString() {
+    return member.name();
+  }
+}
