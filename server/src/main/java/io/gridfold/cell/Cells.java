@@ -40,6 +40,11 @@ final class Cells {
     return this;
   }
 
+  /** See {@link Image#mend}. */
+  static boolean mend(Image image, int offset, int cells) {
+    return image.mend(offset, cells * WORDS);
+  }
+
   /** Becomes the children of a cell. */
   Cells readChildren(Image image, Cells parents, int parent) {
     return read(image, parents.offset(parent), parents.children(parent));

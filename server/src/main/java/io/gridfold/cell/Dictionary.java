@@ -5,8 +5,9 @@ import java.lang.foreign.MemorySegment;
 
 /**
  * A run's sensors by their codes. A page is a block with the lengths of 32 sensors, then their
- * text. The directory has a word for each page, with its offset and size, which the page's own
- * check covers. Any thread may read.
+ * text. The directory has a word for each page, with its offset and size. It has no check word. But
+ * pages lie end to end, so an entry counts only if it names a sound block that ends where the next
+ * page begins, and no other block does. Any thread may read.
  */
 record Dictionary(Image image, int size, int directoryOffset) {
   private static final int PAGE_SENSORS = 32;
@@ -24,6 +25,32 @@ record Dictionary(Image image, int size, int directoryOffset) {
   long pageBytes() {
     int first = Math.clamp(Pairs.high(image.unchecked(directoryOffset)), 0, directoryOffset);
     return (long) Long.BYTES * (directoryOffset - first);
+  }
+
+  private int pages() {
+    return Math.ceilDiv(size, PAGE_SENSORS);
+  }
+
+  private long entry(int page) {
+    return image.unchecked(directoryOffset + page);
+  }
+
+  /** The directory itself follows the last page. */
+  private int start(int page) {
+    return page == pages() ? directoryOffset : Pairs.high(entry(page));
+  }
+
+  /** Works out the directory of a writable image again from the pages, the last first. */
+  void mendDirectory() {
+    for (int page = pages() - 1; page >= 0; page--) {
+      int end = start(page + 1) - 1;
+      for (int words = 1; words <= MAX_PAGE_WORDS; words++) {
+        if (image.isSound(end - words, words)) {
+          image.set(directoryOffset + page, Pairs.of(end - words, words));
+          break;
+        }
+      }
+    }
   }
 
   /** Writes the pages, then the directory, whose offset it returns. */
@@ -71,10 +98,11 @@ record Dictionary(Image image, int size, int directoryOffset) {
 
     void seek(Dictionary dictionary, int code) {
       Image image = dictionary.image();
-      long entry = image.unchecked(dictionary.directoryOffset() + code / PAGE_SENSORS);
+      int number = code / PAGE_SENSORS;
+      long entry = dictionary.entry(number);
       int words = Pairs.low(entry);
-      if (words > MAX_PAGE_WORDS) {
-        throw image.damaged("a page of sensors claims " + words + " words");
+      if (words > MAX_PAGE_WORDS || Pairs.high(entry) + words + 1 != dictionary.start(number + 1)) {
+        throw image.damaged("the directory is wrong about page " + number + " of its sensors");
       }
       image.read(Pairs.high(entry), words, block);
       MemorySegment.copy(block, 0, MemorySegment.ofArray(page), Image.WORD, 0, words);

@@ -37,14 +37,48 @@ record Image(String name, MemorySegment bytes, int words, long address) {
 
   /** Copies a block of this many words, not counting its check, into a {@link #buffer}. */
   void read(int offset, int words, long[] block) {
-    if (offset < 0 || words < 0 || words >= words() - offset) {
+    if (!holds(offset, words)) {
       throw damaged("the block at word " + offset + " lies outside it");
     }
-    MemorySegment.copy(bytes, WORD, (long) offset * Long.BYTES, block, 0, words + 1);
-    long expected = block[words];
-    if (check(offset, words, block) != expected) {
+    if (!copyAndCheck(offset, words, block)) {
       throw damaged("the block at word " + offset + " fails its checksum");
     }
+  }
+
+  boolean isSound(int offset, int words) {
+    return holds(offset, words) && copyAndCheck(offset, words, buffer(words));
+  }
+
+  /**
+   * Undoes one flipped bit in a block of a writable image, by trying each. Says whether the block
+   * now passes its check.
+   */
+  boolean mend(int offset, int words) {
+    boolean sound = isSound(offset, words);
+    for (int bit = 0; !sound && holds(offset, words) && bit < Long.SIZE * (words + 1); bit++) {
+      int at = offset + bit / Long.SIZE;
+      long word = unchecked(at);
+      set(at, word ^ (1L << (bit % Long.SIZE)));
+      sound = isSound(offset, words);
+      if (!sound) {
+        set(at, word);
+      }
+    }
+    return sound;
+  }
+
+  void set(int offset, long word) {
+    bytes.set(WORD, (long) offset * Long.BYTES, word);
+  }
+
+  private boolean holds(int offset, int words) {
+    return offset >= 0 && words >= 0 && words < words() - offset;
+  }
+
+  private boolean copyAndCheck(int offset, int words, long[] block) {
+    MemorySegment.copy(bytes, WORD, (long) offset * Long.BYTES, block, 0, words + 1);
+    long expected = block[words];
+    return check(offset, words, block) == expected;
   }
 
   /** One word, which the caller must not trust. */

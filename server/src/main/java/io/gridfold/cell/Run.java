@@ -37,7 +37,7 @@ public final class Run implements Part {
   /** Set once, before the run is shared. With none, 0, the run's totals are not remembered. */
   private long firstSlabNumber;
 
-  /** Written by the tile's writer only. */
+  /** An estimate: a change of the filter may cross the count of the tile's writer. */
   private volatile int unfilteredProbes;
 
   private Run(Image image) {
@@ -61,6 +61,16 @@ public final class Run implements Part {
   /** Reads what {@link #bytes} gave. The name is for errors. */
   public static Run open(String name, MemorySegment bytes) {
     return new Run(new Image(name, bytes));
+  }
+
+  /** Opens a writable image, after undoing a flipped bit in its trailer or its slabs' cells. */
+  static Run openMending(Image image) {
+    int trailer = image.words() - TRAILER_WORDS - 1;
+    if (image.mend(trailer, TRAILER_WORDS)) {
+      long slabs = image.unchecked(trailer + 1);
+      Cells.mend(image, Pairs.high(slabs), Pairs.low(slabs));
+    }
+    return new Run(image);
   }
 
   /** Ends an image whose trees have been written. */
@@ -119,6 +129,8 @@ public final class Run implements Part {
   /** Gives or takes the filter, which only saves time. */
   public void setFilter(@Nullable Filter newFilter) {
     filter = newFilter;
+    // Otherwise a filter that is dropped for room would be wanted again at once, for ever.
+    unfilteredProbes = 0;
   }
 
   /** Whether searching for repeats without a filter has cost about as much as building one. */
@@ -133,8 +145,8 @@ public final class Run implements Part {
     if (known != null) {
       count = known.keepLikely(arrivals.hashes(), arrivals.chosen(), count);
     }
-    if (known == null || unfilteredProbes != 0) {
-      unfilteredProbes = known == null ? Math.min(rows, unfilteredProbes + count) : 0;
+    if (known == null) {
+      unfilteredProbes = Math.min(rows, unfilteredProbes + count);
     }
     if (count > 0) {
       new Probe(this, arrivals).mark(count);

@@ -1,6 +1,5 @@
 package io.gridfold.runtime;
 
-import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,17 +15,10 @@ public final class Fatal {
   /** Logs the failure and ends the process at once. */
   public static void halt(Throwable failure) {
     try {
-      String advice =
-          switch (failure) {
-            case UncheckedIOException io
-                when String.valueOf(io.getCause()).endsWith("Map failed") ->
-                "It has more files than the system lets it map. Raise vm.max_map_count, then start it again";
-            case UncheckedIOException _ ->
-                "Check or replace its disk, then start it again; it refills from its peers";
-            case OutOfMemoryError _ -> "Start it again with more --memory";
-            default -> "This is a bug. Start it again, and report this trace";
-          };
-      LOG.error("This node stops: {}. {}.", failure.toString(), advice, failure);
+      StopReason reason = StopReason.of(failure);
+      LOG.atError()
+          .setCause(reason.needsTrace() ? failure : null)
+          .log("This node stops: {}. {}.", reason.cause(), reason.advice());
     } finally {
       Runtime.getRuntime().halt(STATUS);
     }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -145,9 +146,17 @@ public final class FileDisk implements Disk {
     }
   }
 
+  /** A subfolder may be a link to another disk, or have one mounted on it. The fullest counts. */
   @Override
   public long freeBytes() {
-    return root.toFile().getUsableSpace();
+    long least = root.toFile().getUsableSpace();
+    for (String name : list("")) {
+      File folder = root.resolve(name).toFile();
+      long free = folder.getUsableSpace();
+      // Asked second, because a folder that has gone since the listing shows no room.
+      least = folder.isDirectory() ? Math.min(least, free) : least;
+    }
+    return least;
   }
 
   private interface Call<T> {
@@ -186,7 +195,7 @@ public final class FileDisk implements Disk {
   }
 
   private UncheckedIOException failed(String path, IOException cause) {
-    return new UncheckedIOException("the disk failed at " + root.resolve(path), cause);
+    return new UncheckedIOException("cannot use " + root.resolve(path), cause);
   }
 
   private final class FileOutput implements Output {

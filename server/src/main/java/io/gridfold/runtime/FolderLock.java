@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.gridfold.env.Checksums;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
  * lock}, also says whose folder this is, on one line: a format version, a checksum and the owner.
  */
 public final class FolderLock implements Closeable {
+  private static final String NAME = "lock";
   private static final int FORMAT_VERSION = 1;
 
   private final Path folder;
@@ -26,12 +28,31 @@ public final class FolderLock implements Closeable {
 
   /** Creates the folder if needed. The lock lasts only while this object is reachable. */
   public FolderLock(Path folder) throws IOException {
+    this(folder, openToWrite(folder), false);
+  }
+
+  private FolderLock(Path folder, FileChannel file, boolean shared) throws IOException {
     this.folder = folder;
-    Files.createDirectories(folder);
-    file = FileChannel.open(folder.resolve("lock"), CREATE, READ, WRITE);
-    if (file.tryLock() == null) {
+    this.file = file;
+    if (file.tryLock(0, Long.MAX_VALUE, shared) == null) {
       file.close();
       throw new IOException(folder + " is in use by another Gridfold process");
+    }
+  }
+
+  /** Keeps nodes out of a folder without writing to it. One with no lock file has no node. */
+  public static Closeable toRead(Path folder) throws IOException {
+    Path lock = folder.resolve(NAME);
+    return Files.exists(lock) ? new FolderLock(folder, FileChannel.open(lock), true) : () -> {};
+  }
+
+  private static FileChannel openToWrite(Path folder) throws IOException {
+    try {
+      Files.createDirectories(folder);
+      return FileChannel.open(folder.resolve(NAME), CREATE, READ, WRITE);
+    } catch (IOException e) {
+      StopReason reason = StopReason.of(new UncheckedIOException("cannot use " + folder, e));
+      throw new IOException(reason.cause() + ". " + reason.advice(), e);
     }
   }
 

@@ -1,7 +1,11 @@
 package io.gridfold.store;
 
+import io.gridfold.env.Disk;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * A tile's durable state: exactly its readings at one cut. The contents stay readable while this is
@@ -11,5 +15,21 @@ import java.util.List;
  */
 public record Checkpoint(long cut, byte[] manifest, List<File> files) {
   /** An immutable file, named within the tile's folder. */
-  public record File(String name, MemorySegment contents) {}
+  public record File(String name, MemorySegment contents) {
+    /** Writes and syncs it, and returns its CRC32C. Blocks on the disk. */
+    public int writeTo(Disk disk, String folder) {
+      var crc = new CRC32C();
+      byte[] chunk = new byte[(int) Math.min(Disk.HUGE_PAGE_BYTES, contents.byteSize())];
+      try (Disk.Output out = disk.create(folder + "/" + name)) {
+        for (long at = 0; at < contents.byteSize(); at += chunk.length) {
+          int length = (int) Math.min(chunk.length, contents.byteSize() - at);
+          MemorySegment.copy(contents, ValueLayout.JAVA_BYTE, at, chunk, 0, length);
+          crc.update(chunk, 0, length);
+          out.append(ByteBuffer.wrap(chunk, 0, length));
+        }
+        out.sync();
+      }
+      return (int) crc.getValue();
+    }
+  }
 }

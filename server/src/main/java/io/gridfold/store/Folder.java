@@ -1,17 +1,15 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Run;
+import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
+import io.gridfold.env.FileCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +17,8 @@ import org.jspecify.annotations.Nullable;
  * it at a time: the one that opens the store, then the store's disk job.
  */
 final class Folder {
-  static final int CHUNK_BYTES = 256 << 10;
 
   private static final String MANIFEST = "manifest";
-  private static final String NEXT_MANIFEST = "manifest.next";
 
   private final Disk disk;
   private final String path;
@@ -65,14 +61,49 @@ final class Folder {
   }
 
   FileCheck check(Manifest.Entry file) {
-    return new FileCheck(disk, pathOf(file.name()), file);
+    return new FileCheck(disk, pathOf(file.name()), file.bytes(), file.crc32c());
   }
 
-  /** Checks and maps a manifest's segments. */
+  void checkSize(Manifest.Entry file) {
+    FileCheck.requireSize(disk, pathOf(file.name()), file.bytes());
+  }
+
+  /** The numbers of the segments that are there, whether or not a manifest names them. */
+  List<Long> segmentNumbers() {
+    return disk.list(path).stream()
+        .filter(name -> name.matches("\\d{1,18}\\.segment"))
+        .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+        .toList();
+  }
+
+  /**
+   * Moves a checked copy's segments in beside this folder's own, under numbers that those do not
+   * have. Returns the manifest whose commit makes them take over.
+   */
+  Manifest adopt(Folder copy, Manifest manifest) {
+    long number = segmentNumbers().stream().max(Long::compare).orElse(0L);
+    var files = new ArrayList<Manifest.Entry>();
+    for (Manifest.Entry file : manifest.segments()) {
+      var moved = new Manifest.Entry(++number, file.bytes(), file.crc32c());
+      uncommitted.add(moved.name());
+      disk.rename(copy.pathOf(file.name()), pathOf(moved.name()));
+      files.add(moved);
+    }
+    return new Manifest(manifest.cut(), List.copyOf(files));
+  }
+
+  /** Compares a manifest's segments with it, whole. */
+  void verify(Manifest manifest) {
+    for (Manifest.Entry file : manifest.segments()) {
+      checkSize(file);
+      check(file).advance(Long.MAX_VALUE);
+    }
+  }
+
+  /** Maps a manifest's segments. */
   List<Segment> load(Manifest manifest) {
     var segments = new ArrayList<Segment>();
     for (Manifest.Entry file : manifest.segments()) {
-      check(file).advance(Long.MAX_VALUE);
       segments.add(map(file));
       nextNumber = Math.max(nextNumber, file.number() + 1);
     }
@@ -82,46 +113,38 @@ final class Folder {
   /** Writes a run to a new file, which counts only once a manifest names it. */
   Segment write(Run run) {
     long number = nextNumber++;
-    int crc = write(Manifest.Entry.name(number), run.bytes());
+    String name = Manifest.Entry.name(number);
+    uncommitted.add(name);
+    int crc = new Checkpoint.File(name, run.bytes()).writeTo(disk, path);
     Segment segment = map(new Manifest.Entry(number, run.bytes().byteSize(), crc));
     segment.run().setFilter(run.filter());
     return segment;
   }
 
-  private int write(String name, MemorySegment bytes) {
-    uncommitted.add(name);
-    var crc = new CRC32C();
-    byte[] chunk = new byte[(int) Math.min(Disk.HUGE_PAGE_BYTES, bytes.byteSize())];
-    try (Disk.Output out = disk.create(pathOf(name))) {
-      for (long at = 0; at < bytes.byteSize(); at += chunk.length) {
-        int length = (int) Math.min(chunk.length, bytes.byteSize() - at);
-        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, at, chunk, 0, length);
-        crc.update(chunk, 0, length);
-        out.append(ByteBuffer.wrap(chunk, 0, length));
-      }
-      out.sync();
-    }
-    return (int) crc.getValue();
-  }
-
   private Segment map(Manifest.Entry file) {
     String name = pathOf(file.name());
-    return new Segment(file, Run.open(name, disk.map(name)));
+    return new Segment(
+        file, DamagedFileException.whileMapped(() -> Run.open(name, disk.map(name))));
   }
 
-  /** Makes a manifest the folder's own. After a {@link DiskFullException} either may count. */
+  /** Makes a manifest the folder's own. After a {@link DiskFullException} the old one stands. */
   void commit(Manifest manifest) {
-    write(NEXT_MANIFEST, MemorySegment.ofArray(manifest.encode()));
+    // The buffer is trimmed on a manifest's word, so it must not vouch for a file that is gone.
+    manifest.segments().forEach(this::checkSize);
     // The segments' names must be durable before a manifest that needs them can be.
     disk.syncFolder(path);
-    disk.rename(pathOf(NEXT_MANIFEST), pathOf(MANIFEST));
+    AtomicFile.write(disk, pathOf(MANIFEST), manifest.encode());
     uncommitted.clear();
-    sweep(manifest);
+    deleteUnnamed(manifest);
   }
 
   /** Makes the manifest's name durable, then deletes the files that it does not name. */
   void sweep(Manifest manifest) {
     disk.syncFolder(path);
+    deleteUnnamed(manifest);
+  }
+
+  private void deleteUnnamed(Manifest manifest) {
     var named = new HashSet<>(List.of(MANIFEST));
     manifest.segments().forEach(file -> named.add(file.name()));
     for (String name : disk.list(path)) {
@@ -137,7 +160,11 @@ final class Folder {
     uncommitted.clear();
   }
 
-  private String pathOf(String name) {
+  String pathOf(String name) {
     return path + "/" + name;
+  }
+
+  String manifestPath() {
+    return pathOf(MANIFEST);
   }
 }

@@ -8,6 +8,7 @@ import io.gridfold.cell.Shape;
 import io.gridfold.cell.Workspace;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Meters;
 import io.gridfold.reading.Box;
 import java.util.LinkedHashSet;
@@ -78,21 +79,30 @@ final class NodeStores implements Stores {
     var folder = new Folder(disk, path);
     Manifest manifest = folder.readManifest();
     if (manifest == null) {
-      folder.clear();
       return null;
     }
+    folder.verify(manifest);
     List<Segment> segments = folder.load(manifest);
     folder.sweep(manifest);
     return new Store(this, folder, manifest, segments, onDamage);
   }
 
   @Override
-  public TileStore install(String path, byte[] bytes, Consumer<DamagedFileException> onDamage) {
+  public TileStore install(
+      String copyPath, String path, byte[] bytes, Consumer<DamagedFileException> onDamage) {
+    var copy = new Folder(disk, copyPath);
+    Manifest copied = copy.decode(bytes);
+    copy.verify(copied);
     var folder = new Folder(disk, path);
-    Manifest manifest = folder.decode(bytes);
-    List<Segment> segments = folder.load(manifest);
-    folder.commit(manifest);
-    return new Store(this, folder, manifest, segments, onDamage);
+    try {
+      Manifest manifest = folder.adopt(copy, copied);
+      List<Segment> segments = folder.load(manifest);
+      folder.commit(manifest);
+      return new Store(this, folder, manifest, segments, onDamage);
+    } catch (DiskFullException | DamagedFileException e) {
+      folder.abandon();
+      throw e;
+    }
   }
 
   /** Builds a run in memory of the parts' rows in a box; null if there are none. */

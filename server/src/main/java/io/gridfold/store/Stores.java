@@ -30,17 +30,18 @@ public interface Stores {
 
   /**
    * The store at the folder's last checkpoint, or null if there is none. Throws {@link
-   * DamagedFileException} if a file is missing or damaged. Files that the manifest does not name
-   * are deleted.
+   * DamagedFileException} if a file is missing or damaged. Only once all are found whole are the
+   * files that the manifest does not name deleted.
    */
   @Nullable TileStore open(String folder, Consumer<DamagedFileException> onDamage);
 
   /**
-   * Verifies a peer's checkpoint, whose files have been copied into an otherwise empty folder and
-   * synced, makes it this folder's own, and opens it. Throws {@link DamagedFileException} if not
-   * whole.
+   * Verifies a checkpoint whose files have been copied into {@code copy} and synced. Only then does
+   * it replace what the folder held, atomically, and open. Throws {@link DamagedFileException} if
+   * not whole.
    */
-  TileStore install(String folder, byte[] manifest, Consumer<DamagedFileException> onDamage);
+  TileStore install(
+      String copy, String folder, byte[] manifest, Consumer<DamagedFileException> onDamage);
 
   /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
   boolean isBuildingMuch();

@@ -6,6 +6,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
+import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import java.util.Comparator;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets replicas their first rows, a few at a time, live tiles first. A replica tries its own files.
  * Failing that it starts empty if the buffer still has its whole history, takes rows over from the
- * tiles that it is planned to replace, or copies a peer's files. Owned by the main loop.
+ * tiles that it is planned to replace, or copies a peer's files; see {@link OnlyCopy} for one that
+ * has no peer. Owned by the main loop.
  */
 final class Acquirer {
   private static final Logger LOG = LoggerFactory.getLogger(Acquirer.class);
@@ -105,8 +107,10 @@ final class Acquirer {
       Tile tile = replica.tile;
       if (!replica.triedOwnFiles) {
         replica.triedOwnFiles = true;
+        boolean hadCheckpoint =
+            tile.replicas().contains(context.self()) && context.cuts().trimmedTouch(tile.id()) > 0;
         onDisk(
-            () -> stores.open(replica.folder(), this::reportDamage),
+            () -> openOwnFiles(hadCheckpoint),
             opened -> {
               if (opened == null) {
                 end();
@@ -125,8 +129,27 @@ final class Acquirer {
         create(empty -> succeed(empty, tile.bornAt()));
       } else if (tile.isPlanned()) {
         new HandOver(context, this).start(rowSource);
+      } else if (replica.hasNoPeer()) {
+        new OnlyCopy(context, this).start();
       } else {
         new TileCopy(context, this, pace).start();
+      }
+    }
+
+    /** Null if there are none, or they are damaged. Blocks on the disk. */
+    private @Nullable TileStore openOwnFiles(boolean hadCheckpoint) {
+      String folder = replica.folder();
+      try {
+        TileStore opened = stores.open(folder, this::reportDamage);
+        if (opened == null
+            && hadCheckpoint
+            && new StoredTile(context.env().disk(), folder).hasSegments()) {
+          throw new DamagedFileException(folder, "its manifest is missing");
+        }
+        return opened;
+      } catch (DamagedFileException damage) {
+        context.loop().execute(() -> tiles.report(replica, damage));
+        return null;
       }
     }
 
@@ -141,7 +164,12 @@ final class Acquirer {
 
     void install(byte[] manifest, long cut) {
       onDisk(
-          () -> stores.install(replica.folder(), manifest, this::reportDamage),
+          () ->
+              stores.install(
+                  TileFolders.incoming(replica.tile.shape()),
+                  replica.folder(),
+                  manifest,
+                  this::reportDamage),
           installed -> {
             copiesCounter.accept(1);
             succeed(installed, cut);
@@ -158,9 +186,16 @@ final class Acquirer {
               T result = work.get();
               context.loop().execute(() -> then.accept(result));
             } catch (DiskFullException | DamagedFileException e) {
-              context.loop().execute(() -> fail(String.valueOf(e.getMessage())));
+              context.loop().execute(() -> failOnDisk(e));
             }
           });
+    }
+
+    private void failOnDisk(RuntimeException failure) {
+      if (failure instanceof DamagedFileException) {
+        replica.mapped = null;
+      }
+      fail(String.valueOf(failure.getMessage()));
     }
 
     void succeed(TileStore filled, long cut) {
@@ -170,6 +205,7 @@ final class Acquirer {
         return;
       }
       end();
+      replica.mapped = null;
       tiles.follow(replica, filled, cut, this::onDamage);
     }
 

@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.env.DataLossException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -156,9 +157,16 @@ final class Puller {
             .toList();
     var shapes =
         shapesByIndex.values().stream().limit(MAX_CHUNKS).flatMap(List::stream).distinct().toList();
+    ChunkKey first = chunks.getFirst();
+    if (stream.replicas().equals(List.of(context.self()))
+        && !worker.holds(first)
+        && first.index() >= context.cuts().progress(stream.id()).trimmed()) {
+      throw new DataLossException(
+          "acknowledged readings are damaged or missing in intake/, and no other node has them");
+    }
     Source source = source(lane.stream);
     int own = stream.replicas().indexOf(context.self());
-    int failed = worker.holds(chunks.getFirst()) ? 0 : source.failures;
+    int failed = worker.holds(first) ? 0 : source.failures;
     NodeId replica =
         context
             .bestFirst(

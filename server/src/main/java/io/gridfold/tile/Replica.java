@@ -1,8 +1,10 @@
 package io.gridfold.tile;
 
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
+import io.gridfold.store.Checkpoint;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,12 @@ final class Replica {
   /** Whether the folder's own files have been tried, or are known to be no good. */
   boolean triedOwnFiles;
 
+  /** What was last found wrong with its files. */
+  @Nullable DamagedFileException damage;
+
+  /** The damaged store's checkpoint, if no peer has the tile. Mappings outlive deleted files. */
+  @Nullable Checkpoint mapped;
+
   int attempts;
   long retryAtNanos;
 
@@ -44,6 +52,10 @@ final class Replica {
     var stray = new Replica(new Tile(shape, Tile.Stage.PLANNED, 0, 0, List.of(), List.of()), 0);
     stray.retired = true;
     return stray;
+  }
+
+  boolean hasNoPeer() {
+    return tile.holders().size() == 1;
   }
 
   int id() {

@@ -15,9 +15,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once a peer
- * has offered something whole, and the copy counts only once it is verified. Owned by the main
- * loop.
+ * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
+ * beside it is verified. Owned by the main loop.
  */
 final class TileCopy {
   private static final int TRIES = 4;
@@ -46,17 +45,13 @@ final class TileCopy {
     this.attempt = attempt;
     this.pace = pace;
     disk = context.env().disk();
-    folder = attempt.replica.folder();
+    folder = TileFolders.incoming(attempt.replica.tile.shape());
     stepBytes = 2 * context.tuning().pageBytes();
   }
 
   void start() {
     Tile tile = attempt.replica.tile;
     var others = tile.holders().stream().filter(node -> !node.equals(context.self())).toList();
-    if (others.isEmpty()) {
-      attempt.fail("it has no other replica");
-      return;
-    }
     // Newcomers start at different replicas, which come first among the holders.
     int first = Math.floorMod(tile.id() + context.self().hashCode(), tile.replicas().size());
     NodeId node = context.bestFirst(others, first + attempt.replica.attempts).getFirst();
@@ -107,7 +102,7 @@ final class TileCopy {
                           || reply.bytes().length != length
                           || attempt.replica.retired) {
                         attempt.onDisk(
-                            this::closeFile,
+                            this::discard,
                             _ -> attempt.fail("the copy from " + source.node + " broke off"));
                       } else {
                         boolean last = offset + length == size;
@@ -134,11 +129,16 @@ final class TileCopy {
         file.sync();
       }
     } catch (DiskFullException full) {
-      closeFile();
-      disk.delete(folder);
+      discard();
       throw full;
     }
     return last && closeFile();
+  }
+
+  private boolean discard() {
+    closeFile();
+    disk.delete(folder);
+    return true;
   }
 
   private boolean closeFile() {

@@ -17,6 +17,11 @@ public final class TileFolders {
     return ROOT + "/" + shape.dataset() + "-" + shape.tile();
   }
 
+  /** Where a copy is gathered until it is verified. It is on the tile's own disk. */
+  static String incoming(Shape shape) {
+    return of(shape) + "/incoming";
+  }
+
   /** Blocks on the disk. */
   public static List<Found> list(Disk disk) {
     return disk.list(ROOT).stream()

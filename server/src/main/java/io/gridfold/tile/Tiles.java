@@ -175,9 +175,21 @@ public final class Tiles {
   }
 
   void onDamage(Replica replica, DamagedFileException damage) {
-    LOG.warn("{}; tile {} will be copied from another replica", damage.getMessage(), replica.id());
-    damageCounter.accept(1);
+    report(replica, damage);
+    if (replica.hasNoPeer() && replica.follower instanceof Follower follower) {
+      replica.mapped = follower.store.durable();
+    }
     drop(replica);
+  }
+
+  void report(Replica replica, DamagedFileException damage) {
+    LOG.warn(
+        "{}; tile {} {}",
+        damage.getMessage(),
+        replica.id(),
+        replica.hasNoPeer() ? "has no other replica" : "will be copied from another replica");
+    damageCounter.accept(1);
+    replica.damage = damage;
   }
 
   /**

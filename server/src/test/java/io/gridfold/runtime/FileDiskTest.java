@@ -4,10 +4,13 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -74,5 +77,15 @@ class FileDiskTest {
     disk.syncFolder("tile");
     assertEquals(List.of(), disk.list("tile"));
     assertEquals(List.of(), disk.list(""));
+  }
+
+  /** Nothing can be written in /proc, so it stands for a full disk. */
+  @Test
+  void theFullestDiskCounts(@TempDir Path folder) throws IOException {
+    var linked = new FileDisk(folder);
+    assertTrue(linked.freeBytes() > 0);
+    Files.createSymbolicLink(folder.resolve("tiles"), Path.of("/proc"));
+    assertEquals(0, linked.freeBytes());
+    Files.delete(folder.resolve("tiles"));
   }
 }

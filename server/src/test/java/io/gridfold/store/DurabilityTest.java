@@ -84,13 +84,13 @@ class DurabilityTest {
     for (Checkpoint.File file : checkpoint.files()) {
       assertThrows(
           DamagedFileException.class,
-          () -> rig.stores.install("copy", checkpoint.manifest(), rig.damage::add));
-      try (Disk.Output out = rig.disk.create("copy/" + file.name())) {
+          () -> rig.stores.install("copy/in", "copy", checkpoint.manifest(), rig.damage::add));
+      try (Disk.Output out = rig.disk.create("copy/in/" + file.name())) {
         out.append(ByteBuffer.wrap(file.contents().toArray(ValueLayout.JAVA_BYTE)));
         out.sync();
       }
     }
-    TileStore copy = rig.stores.install("copy", checkpoint.manifest(), rig.damage::add);
+    TileStore copy = rig.stores.install("copy/in", "copy", checkpoint.manifest(), rig.damage::add);
     BruteForce.verify(copy.current(), heldThen, Box.ALL, rig.random);
     rig.disk.powerUp(rig.random);
     assertEquals(heldThen.size(), rig.stores.open("copy", rig.damage::add).size().rows());

@@ -1,6 +1,7 @@
 package io.gridfold.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
@@ -26,8 +27,9 @@ class HaltIT {
             "--peer-port=" + (port + 1),
             "--founders=a=127.0.0.1:" + (port + 1));
     assertEquals(Fatal.STATUS, node.status(), node.err());
-    assertTrue(node.err().contains("the disk failed at " + dir.resolve("ledger")), node.err());
-    assertTrue(node.err().contains("Check or replace its disk"), node.err());
+    assertTrue(node.err().contains("cannot use " + dir.resolve("ledger")), node.err());
+    assertTrue(node.err().contains("something else is in the place of a file"), node.err());
+    assertFalse(node.err().contains("replace its disk"), node.err());
   }
 
   /** A query meets the short file through its mapping, or the scrubber finds it first. */
