@@ -36,8 +36,18 @@ public interface Service {
   /** The datasets at one cut. */
   record Catalog(long cut, List<DatasetInfo> datasets) {}
 
-  /** Stores one or more rows atomically, creating the dataset if needed, and gives their cut. */
-  CompletableFuture<Long> write(String dataset, Rows rows);
+  /**
+   * What became of a write.
+   *
+   * @param cut the rows are in every answer from this cut on
+   * @param earliestCut they are in no answer below this one, which is {@code cut} unless the node
+   *     sent them more than once
+   * @param expired how many were before the dataset's horizon at {@code cut}, and were not stored
+   */
+  record Written(long cut, long earliestCut, int expired) {}
+
+  /** Stores one or more rows atomically, creating the dataset if needed. */
+  CompletableFuture<Written> write(String dataset, Rows rows);
 
   /** Whether a write would now be refused as overload, so that its body is not worth keeping. */
   boolean isFullOfWrites();

@@ -100,9 +100,9 @@ record WriteEndpoint(
 
   private void store(Exchange exchange, String dataset, Parsed parsed, boolean skipping) {
     Rows rows = parsed.rows();
-    CompletableFuture<Long> stored =
+    CompletableFuture<Service.Written> stored =
         rows.size() == 0
-            ? service.datasets().thenApply(Service.Catalog::cut)
+            ? service.datasets().thenApply(all -> new Service.Written(all.cut(), all.cut(), 0))
             : service.write(dataset, rows);
     exchange.onEnd(() -> {
       if (!stored.isDone()) {
@@ -111,12 +111,18 @@ record WriteEndpoint(
     });
     exchange.await(
         stored,
-        cut -> {
-          meters.acceptedRows.accept(rows.size());
+        written -> {
+          int accepted = rows.size() - written.expired();
+          meters.acceptedRows.accept(accepted);
           meters.skippedRows.accept(parsed.rejected());
           exchange.replyJson(
               Json.object(out -> {
-                out.writeNumberProperty("accepted", rows.size()).writeNumberProperty("cut", cut);
+                out.writeNumberProperty("accepted", accepted);
+                out.writeNumberProperty("expired", written.expired());
+                out.writeNumberProperty("cut", written.cut());
+                if (written.earliestCut() < written.cut()) {
+                  out.writeNumberProperty("earliest_cut", written.earliestCut());
+                }
                 if (skipping) {
                   out.writeNumberProperty("rejected", parsed.rejected());
                   out.writePOJOProperty("errors", parsed.errors());

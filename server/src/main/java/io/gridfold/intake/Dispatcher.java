@@ -9,9 +9,12 @@ import io.gridfold.intake.IntakeMessage.AskRoom;
 import io.gridfold.intake.IntakeMessage.Room;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +35,18 @@ final class Dispatcher {
 
   private static final long WARY_NANOS = 5 * Tuning.SECONDS;
 
+  /** Hears of each batch that is stored, once the view has its cut. */
+  interface Listener {
+    /** Another copy of the batch may count from {@code earliestCut}, if that is below the cut. */
+    void onCommitted(Batch batch, long cut, long earliestCut);
+  }
+
   private static final class Flight {
-    final long id;
     final Batch batch;
+    final Deliveries deliveries = new Deliveries();
+
+    /** One for each prefix that it was given. The last is the present one. */
+    final List<Long> ids = new ArrayList<>();
 
     /** Null while it is with no writer. */
     @Nullable StreamInfo stream;
@@ -46,15 +58,15 @@ final class Dispatcher {
     long restNanos;
     boolean awaitsRoom;
 
-    Flight(long id, Batch batch) {
-      this.id = id;
+    Flight(Batch batch) {
       this.batch = batch;
     }
   }
 
   private final Context context;
-  private final BiConsumer<Batch, Long> onCommitted;
-  private final Map<Long, Flight> flights = new LinkedHashMap<>();
+  private final Listener listener;
+  private final Set<Flight> flights = new LinkedHashSet<>();
+  private final Map<Long, Flight> byId = new HashMap<>();
   private final PrefixChooser prefixes;
   private final Pacer sweeper;
   private long dispatchedAtNanos;
@@ -65,10 +77,9 @@ final class Dispatcher {
   /** Until then even new batches ask for room, because one was late or turned away. */
   private long waryUntilNanos;
 
-  /** {@code onCommitted} gets each batch and its cut, once the view has that cut. */
-  Dispatcher(Context context, BiConsumer<Batch, Long> onCommitted) {
+  Dispatcher(Context context, Listener listener) {
     this.context = context;
-    this.onCommitted = onCommitted;
+    this.listener = listener;
     prefixes = new PrefixChooser(context);
     committedAtNanos = context.nowNanos();
     waryUntilNanos = context.nowNanos();
@@ -80,8 +91,8 @@ final class Dispatcher {
   }
 
   void dispatch(Batch batch) {
-    var flight = new Flight(context.peers().newId(), batch);
-    flights.put(flight.id, flight);
+    var flight = new Flight(batch);
+    flights.add(flight);
     dispatchedAtNanos = context.nowNanos();
     StreamInfo stream = assign(flight);
     if (stream != null && context.nowNanos() - waryUntilNanos < 0) {
@@ -93,28 +104,29 @@ final class Dispatcher {
   }
 
   void onRoom(Room room) {
-    if (flights.get(room.batch()) instanceof Flight flight
+    if (byId.get(room.batch()) instanceof Flight flight
         && flight.awaitsRoom
-        && flight.stream instanceof StreamInfo stream
-        && stream.id() == room.stream()) {
+        && flight.ids.getLast() == room.batch()
+        && flight.stream instanceof StreamInfo stream) {
       sendRows(flight, stream);
     }
   }
 
   void onAppended(NodeId writer, Appended appended) {
-    Flight flight = flights.get(appended.batch());
+    Flight flight = byId.get(appended.batch());
     if (flight == null) {
       return;
     }
-    if (appended.cut() > 0) {
-      flights.remove(flight.id);
+    long cut = appended.cut();
+    flight.deliveries.onRefused(appended, context.nowNanos());
+    if (cut > 0 && flight.deliveries.isFinal(cut)) {
+      forget(flight);
       if (context.nowNanos() - flight.sentAtNanos < PATIENCE_NANOS / 2) {
         committedAtNanos = context.nowNanos();
       }
-      context
-          .feed()
-          .await(appended.cut(), writer, () -> onCommitted.accept(flight.batch, appended.cut()));
-    } else if (flight.stream != null && flight.stream.id() == appended.stream()) {
+      long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
+      context.feed().await(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
+    } else if (flight.stream != null && flight.ids.getLast() == appended.batch()) {
       flight.stream = null;
       if (context.map().isOpen(appended.stream())) {
         // Its writer is full, and the others may be too.
@@ -131,6 +143,8 @@ final class Dispatcher {
     flight.sentAtNanos = context.nowNanos();
     flight.probedAtNanos = flight.sentAtNanos;
     if (stream != null) {
+      flight.ids.add(context.peers().newId());
+      byId.put(flight.ids.getLast(), flight);
       flight.lengthAtSend = context.cuts().progress(stream.id()).length();
     }
     return stream;
@@ -147,17 +161,28 @@ final class Dispatcher {
     boolean late = flight.restNanos > 2 * LULL_NANOS;
     context.send(
         stream.writer(),
-        new AskRoom(flight.id, stream.id(), flight.batch.requests().bytes(), late));
+        new AskRoom(flight.ids.getLast(), stream.id(), flight.batch.requests().bytes(), late));
   }
 
   private void sendRows(Flight flight, StreamInfo stream) {
     flight.awaitsRoom = false;
-    context.send(stream.writer(), flight.batch.append(flight.id, stream.id()));
+    long id = flight.ids.getLast();
+    flight.deliveries.onSent(
+        id, context.view().cut(), context.map().header().catalogCut(), context.nowNanos());
+    context.send(stream.writer(), flight.batch.append(id, stream.id()));
+  }
+
+  private void forget(Flight flight) {
+    flights.remove(flight);
+    flight.ids.forEach(byId::remove);
   }
 
   private void sweep() {
-    flights.values().removeIf(flight -> flight.batch.all().allMatch(one -> one.done().isDone()));
-    for (Flight flight : flights.values()) {
+    flights.stream()
+        .filter(flight -> flight.batch.all().allMatch(one -> one.done().isDone()))
+        .toList()
+        .forEach(this::forget);
+    for (Flight flight : flights) {
       long waitedNanos = context.nowNanos() - flight.sentAtNanos;
       if (flight.stream == null) {
         if (waitedNanos >= flight.restNanos) {

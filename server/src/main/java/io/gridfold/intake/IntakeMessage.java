@@ -35,8 +35,13 @@ public sealed interface IntakeMessage extends Message {
   /** The writer keeps room for the batch, for a short while. */
   record Room(long batch, int stream) implements IntakeMessage {}
 
-  /** The cut that added a batch, or 0 if the writer has given it up. */
-  record Appended(long batch, int stream, long cut) implements IntakeMessage {}
+  /**
+   * The cut that added a batch, or 0 if the writer has given it up.
+   *
+   * @param refusedBy the writer's incarnation, if it has not stored the batch and never will; else
+   *     0
+   */
+  record Appended(long batch, int stream, long cut, long refusedBy) implements IntakeMessage {}
 
   /** A chunk for a replica to keep. */
   record StoreChunk(ChunkKey key, Chunk chunk) implements IntakeMessage {

@@ -4,10 +4,10 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Append;
-import io.gridfold.intake.IntakeMessage.Appended;
 import io.gridfold.intake.IntakeMessage.AskRoom;
 import io.gridfold.intake.IntakeMessage.Room;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.intake.WriterReplies.Sender;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -33,8 +33,6 @@ import java.util.function.Predicate;
 final class StreamWriter {
   private static final long REPEAT_NANOS = 100 * Tuning.MILLIS;
 
-  private record Sender(NodeId gateway, long batch) {}
-
   /** When the last chunk that a replica synced had been sent, and when it said so. */
   private record Progress(long sentAtNanos, long heardAtNanos) {}
 
@@ -56,6 +54,7 @@ final class StreamWriter {
 
   private final Context context;
   private final StreamInfo stream;
+  private final WriterReplies replies;
   private final Map<Sender, Append> queued = new LinkedHashMap<>();
   private final TreeMap<Long, Unconfirmed> uncommitted = new TreeMap<>();
   private final WriterRoom<Sender> room;
@@ -66,7 +65,8 @@ final class StreamWriter {
   private long nextIndex;
   private long heldBytes;
 
-  StreamWriter(Context context, StreamInfo stream) {
+  StreamWriter(Context context, StreamInfo stream, WriterReplies replies) {
+    this.replies = replies;
     this.context = context;
     this.stream = stream;
     Tuning tuning = context.tuning();
@@ -75,15 +75,14 @@ final class StreamWriter {
     repeater = new Pacer(context.loop(), () -> REPEAT_NANOS / 2, this::repeat);
   }
 
-  void append(NodeId gateway, Append append) {
-    var sender = new Sender(gateway, append.batch());
+  void append(Sender sender, Append append) {
     room.release(sender);
     if (holds(sender)) {
       return;
     }
     // The gateways' windows and the promises keep this queue short. The bound is for the heap.
     if (heldBytes > context.tuning().memoryBytes() / 32) {
-      answer(sender, 0);
+      replies.refuse(sender);
     } else {
       queued.put(sender, append);
       heldBytes += append.bulkBytes();
@@ -91,15 +90,14 @@ final class StreamWriter {
     }
   }
 
-  void onAskRoom(NodeId gateway, AskRoom ask) {
-    var sender = new Sender(gateway, ask.batch());
+  void onAskRoom(Sender sender, AskRoom ask) {
     if (holds(sender)) {
       return;
     }
     if (room.promise(sender, ask.bytes(), ask.late(), heldBytes, context.nowNanos())) {
-      context.send(gateway, new Room(ask.batch(), stream.id()));
+      context.send(sender.gateway(), new Room(ask.batch(), stream.id()));
     } else {
-      answer(sender, 0);
+      replies.noRoom(sender);
     }
   }
 
@@ -125,19 +123,16 @@ final class StreamWriter {
       Unconfirmed chunk = uncommitted.pollFirstEntry().getValue();
       heldBytes -= chunk.ref.bytes();
       room.onCommitted(chunk.ref.bytes(), context.nowNanos());
-      chunk.senders.forEach(sender -> answer(sender, cut));
+      chunk.senders.forEach(sender -> replies.added(sender, cut));
     }
   }
 
   /** Gives up everything that the stream did not commit. */
   void close() {
-    settleBelow(nextIndex, 0);
-    queued.keySet().forEach(sender -> answer(sender, 0));
+    uncommitted.values().forEach(chunk -> chunk.senders.forEach(replies::refuse));
+    uncommitted.clear();
+    queued.keySet().forEach(replies::refuse);
     queued.clear();
-  }
-
-  private void answer(Sender sender, long cut) {
-    context.send(sender.gateway, new Appended(sender.batch, stream.id(), cut));
   }
 
   private void makeChunk() {

@@ -2,9 +2,9 @@ package io.gridfold.intake;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.IntakeMessage.Append;
-import io.gridfold.intake.IntakeMessage.Appended;
 import io.gridfold.intake.IntakeMessage.AskRoom;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
+import io.gridfold.intake.WriterReplies.Sender;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
@@ -22,32 +22,40 @@ import org.jspecify.annotations.Nullable;
 public final class StreamWriters {
   private final Context context;
   private final Map<Integer, StreamWriter> writers = new TreeMap<>();
+  private final WriterReplies replies;
   private long seenCut;
   private @Nullable NodeId seenLeader;
 
   public StreamWriters(Context context) {
     this.context = context;
+    replies = new WriterReplies(context);
     context.view().onAdvance(this::advance);
   }
 
   public void onAppend(NodeId gateway, Append append) {
-    withWriter(gateway, append.batch(), append.stream(), writer -> writer.append(gateway, append));
+    var sender = new Sender(gateway, append.batch(), append.stream());
+    withWriter(sender, writer -> writer.append(sender, append), replies::refuse);
   }
 
   public void onAskRoom(NodeId gateway, AskRoom ask) {
-    withWriter(gateway, ask.batch(), ask.stream(), writer -> writer.onAskRoom(gateway, ask));
+    var sender = new Sender(gateway, ask.batch(), ask.stream());
+    withWriter(sender, writer -> writer.onAskRoom(sender, ask), replies::noRoom);
   }
 
   /** Turns the batch away unless this node writes that stream. */
-  private void withWriter(NodeId gateway, long batch, int streamId, Consumer<StreamWriter> then) {
-    StreamInfo stream = context.map().stream(streamId);
+  private void withWriter(Sender sender, Consumer<StreamWriter> then, Consumer<Sender> turnAway) {
+    if (replies.repeat(sender)) {
+      return;
+    }
+    StreamInfo stream = context.map().stream(sender.stream());
     if (stream != null
         && stream.open()
         && stream.writer().equals(context.self())
         && context.view().isRegistered()) {
-      then.accept(writers.computeIfAbsent(streamId, _ -> new StreamWriter(context, stream)));
+      then.accept(
+          writers.computeIfAbsent(stream.id(), _ -> new StreamWriter(context, stream, replies)));
     } else {
-      context.send(gateway, new Appended(batch, streamId, 0));
+      turnAway.accept(sender);
     }
   }
 
@@ -85,6 +93,10 @@ public final class StreamWriters {
         .removeIf(entry -> {
           boolean open = context.map().isOpen(entry.getKey());
           if (!open) {
+            if (seenCut < context.view().trim()) {
+              // A snapshot skipped cuts, and the map forgets a closed stream once they are trimmed.
+              entry.getValue().settleBelow(Long.MAX_VALUE, 0);
+            }
             entry.getValue().close();
           }
           return !open;

@@ -38,7 +38,10 @@ public final class WriteGateway {
 
   private final Pacer batcher;
   private final Pacer sweeper;
+  private final RecentHorizons horizons;
   private final LongConsumer rowsCounter;
+  private final LongConsumer expiredCounter;
+  private final LongConsumer resentCounter;
   private volatile boolean full;
 
   public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler, BackfillPace pace) {
@@ -52,15 +55,24 @@ public final class WriteGateway {
     dispatcher =
         new Dispatcher(
             context,
-            (batch, cut) -> context.freshness().confirm(cut, () -> acknowledge(batch, cut)));
+            (batch, cut, earliestCut) ->
+                context.freshness().confirm(cut, () -> acknowledge(batch, cut, earliestCut)));
     batcher = new Pacer(context.loop(), () -> context.view().cutGapNanos() / 3, this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
     rowsCounter =
         context.counter(
             "gridfold_rows_acknowledged_total", "Rows that this node has acknowledged.");
+    expiredCounter =
+        context.counter(
+            "gridfold_rows_expired_total",
+            "Rows that came past their retention, and were not stored.");
+    resentCounter =
+        context.counter(
+            "gridfold_writes_resent_total", "Writes that were acknowledged with an earliest cut.");
+    horizons = new RecentHorizons(context);
   }
 
-  public void write(String dataset, Rows rows, CompletableFuture<Long> done) {
+  public void write(String dataset, Rows rows, CompletableFuture<Service.Written> done) {
     var write = new Write(dataset, rows, context.nowNanos() + Tuning.REQUEST_NANOS, done);
     OptionalLong turnNanos = pace.turnNanos(rows);
     if (turnNanos.isEmpty()) {
@@ -146,22 +158,35 @@ public final class WriteGateway {
     }
   }
 
-  private void acknowledge(Batch batch, long cut) {
+  private void acknowledge(Batch batch, long cut, long earliestCut) {
     batch
         .writes()
-        .forEach((dataset, writes) -> {
-          for (Write write : writes) {
-            if (context.map().dataset(dataset) != null) {
-              rowsCounter.accept(write.rows().size());
-              write.done().complete(cut);
-            } else if (!write.done().isDone()) {
-              // The dataset was deleted meanwhile, so the write comes after that and creates it
-              // anew.
-              enqueue(write);
-            }
-          }
-        });
+        .forEach((dataset, writes) ->
+            writes.forEach(write -> acknowledge(write, dataset, cut, earliestCut)));
     updateWindow();
+  }
+
+  private void acknowledge(Write write, int dataset, long cut, long earliestCut) {
+    if (write.done().isDone()) {
+      return;
+    }
+    if (!horizons.knows(cut)) {
+      // Nobody here can say what had expired, so the write needs a newer cut.
+      enqueue(write.maybeAddedAt(earliestCut));
+      return;
+    }
+    OptionalLong horizon = horizons.at(cut, dataset);
+    if (horizon.isEmpty()) {
+      // The dataset was deleted first, so the write comes after that and creates it anew.
+      enqueue(earliestCut < cut ? write.maybeAddedAt(earliestCut) : write);
+      return;
+    }
+    int expired = write.rowsBefore(horizon.getAsLong());
+    long earliest = Math.min(earliestCut, write.earliestCut());
+    rowsCounter.accept(write.rows().size() - expired);
+    expiredCounter.accept(expired);
+    resentCounter.accept(earliest < cut ? 1 : 0);
+    write.done().complete(new Service.Written(cut, earliest, expired));
   }
 
   private void updateWindow() {

@@ -44,7 +44,7 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> write(String dataset, Rows rows) {
+  public CompletableFuture<Written> write(String dataset, Rows rows) {
     return onLoop((node, done) -> node.roles.writes.write(dataset, rows, done));
   }
 

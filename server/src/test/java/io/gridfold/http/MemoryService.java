@@ -26,6 +26,9 @@ import java.util.function.Supplier;
 
 /** A brute-force service in memory, whose answers a test can hold back or turn into refusals. */
 final class MemoryService implements Service {
+  volatile int earlyCuts;
+  volatile int expiredRows;
+
   record Reading(String sensor, long time, int lat, int lon, long value) {}
 
   private static final int PAGE_ROWS = 1000;
@@ -68,7 +71,7 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> write(String dataset, Rows rows) {
+  public CompletableFuture<Written> write(String dataset, Rows rows) {
     return answer(() -> {
       Set<Reading> set = readings.computeIfAbsent(dataset, _ -> new LinkedHashSet<>());
       for (int i = 0; i < rows.size(); i++) {
@@ -80,7 +83,8 @@ final class MemoryService implements Service {
                 rows.lonE7()[i],
                 rows.valueE6()[i]));
       }
-      return ++cut;
+      cut++;
+      return new Written(cut, cut - earlyCuts, expiredRows);
     });
   }
 

@@ -33,7 +33,7 @@ class WriteTest {
 
   @Test
   void takesEveryFormat() throws IOException {
-    assertEquals("{\"accepted\":2,\"cut\":2}\n", node.write(ROW + ROW).text());
+    assertEquals("{\"accepted\":2,\"expired\":0,\"cut\":2}\n", node.write(ROW + ROW).text());
     node.send("POST", READINGS, OBJECT, "Content-Type", "application/x-ndjson").ok();
     node.send(
             "POST", READINGS, "[" + OBJECT + "]", "Content-Type", "Application/JSON; charset=utf-8")
@@ -44,8 +44,17 @@ class WriteTest {
   }
 
   @Test
+  void theReplySetsExpiredRowsApartAndSaysHowEarlyTheRestMayCount() {
+    node.service.expiredRows = 2;
+    node.service.earlyCuts = 1;
+    assertEquals(
+        "{\"accepted\":1,\"expired\":2,\"cut\":2,\"earliest_cut\":1}\n",
+        node.write(ROW.repeat(3)).text());
+  }
+
+  @Test
   void aBodyWithNoRowsChangesNothing() {
-    assertEquals("{\"accepted\":0,\"cut\":1}\n", node.write("").text());
+    assertEquals("{\"accepted\":0,\"expired\":0,\"cut\":1}\n", node.write("").text());
     node.send("POST", READINGS, "", "Content-Type", "text/csv").ok();
     assertEquals(Map.of(), node.service.readings);
   }

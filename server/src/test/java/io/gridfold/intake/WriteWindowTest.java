@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Service;
 import io.gridfold.env.Tuning;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -37,7 +38,7 @@ class WriteWindowTest {
       taken.add(write);
     }
     nanos += millis * Tuning.MILLIS;
-    taken.forEach(write -> write.done().complete(1L));
+    taken.forEach(write -> write.done().complete(new Service.Written(1, 1, 0)));
     window.update(nanos);
     return taken.size();
   }

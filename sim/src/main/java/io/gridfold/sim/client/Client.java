@@ -2,6 +2,7 @@ package io.gridfold.sim.client;
 
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Answer;
+import io.gridfold.api.Service.Written;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -61,9 +62,9 @@ public final class Client {
     request("write", batch.name(), node, outcome)
         .send(
             service -> service.write(batch.dataset().name(), batch.rows()),
-            cut -> cut,
-            cut -> {
-              attempt.acknowledge(cut);
+            Written::cut,
+            written -> {
+              attempt.acknowledge(written.cut());
               cluster.copies().check(batch, cluster.replicas() / 2 + 1);
               outcome.ended(true);
             },
