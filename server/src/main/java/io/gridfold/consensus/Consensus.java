@@ -87,7 +87,11 @@ public interface Consensus {
   /**
    * On the leader, moves the group toward these 1 to 3 voters, one safe step at a time, each
    * newcomer as a learner first. Repeat it until {@link Machine#onGroup} shows them. A leader that
-   * is not among them hands over first.
+   * is not among them hands over first. Three voters that answer are never made fewer, unless fewer
+   * are wanted.
+   *
+   * @param maySwap every node understands a {@link Group.Swap}. Until then, one of three voters is
+   *     replaced only if it is lost
    */
-  void seat(List<NodeId> voters);
+  void seat(List<NodeId> voters, boolean maySwap);
 }

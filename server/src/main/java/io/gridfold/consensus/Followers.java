@@ -25,8 +25,11 @@ final class Followers {
   /** A snapshot is sent again only after this long, and as long again for each 4 MiB. */
   private static final long RESEND_SNAPSHOT_MILLIS = 2 * RaftLoop.TIMEOUT_MILLIS;
 
+  private static final long LOST_MILLIS = 3 * RaftLoop.TIMEOUT_MILLIS;
+
   private static final class Peer {
     long boot;
+    long bootMillis;
     long session;
     long heardMillis;
     long countedMillis;
@@ -37,6 +40,8 @@ final class Followers {
   private final RaftState state;
   private final RaftLoop loop;
   private final Map<NodeId, Peer> peers = new HashMap<>();
+  private int ledTerm;
+  private long leadingSinceMillis;
 
   Followers(RaftNodeImpl raft, RaftLoop loop) {
     this.raft = raft;
@@ -56,6 +61,7 @@ final class Followers {
     }
     var fresh = new Peer();
     fresh.boot = boot;
+    fresh.bootMillis = loop.millis();
     fresh.session = old.session + 1;
     peers.put(node, fresh);
     FollowerState follower = follower(node);
@@ -147,16 +153,26 @@ final class Followers {
     return recent(peer(node).countedMillis);
   }
 
-  /** Whether a majority of the voters answer. MicroRaft's own check counts learners too. */
-  boolean quorate(Group group) {
-    int answering = 0;
-    for (NodeId voter : group.voters()) {
-      FollowerState follower = follower(voter);
-      long silentMillis =
-          follower == null ? 0 : loop.patientMillis() - follower.responseTimestamp();
-      answering += silentMillis < RaftLoop.TIMEOUT_MILLIS ? 1 : 0;
+  /** Whether the follower has not counted for longer than a pause or a quick restart explains. */
+  boolean isLost(NodeId node) {
+    Peer peer = peer(node);
+    long sinceMillis = Math.max(leadingSinceMillis, Math.max(peer.bootMillis, peer.countedMillis));
+    return loop.millis() - sinceMillis > LOST_MILLIS;
+  }
+
+  /** Call it as long as this member leads. */
+  void onLeading() {
+    if (ledTerm != state.term()) {
+      ledTerm = state.term();
+      leadingSinceMillis = loop.millis();
     }
-    return answering >= group.majority();
+  }
+
+  /** Whether a quorum of the voters answer. MicroRaft's own check counts learners too. */
+  boolean quorate(Group group) {
+    return group.isQuorum(voter ->
+        !(follower(voter) instanceof FollowerState follower)
+            || loop.patientMillis() - follower.responseTimestamp() < RaftLoop.TIMEOUT_MILLIS);
   }
 
   private boolean recent(long millis) {

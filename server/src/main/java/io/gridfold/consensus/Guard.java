@@ -167,7 +167,7 @@ final class Guard {
     boolean history =
         last.index() > 0 || answers.values().stream().anyMatch(a -> a.last().index() > 0);
     List<NodeId> lost = known.voters().stream().filter(this::isBlank).toList();
-    return history && blank && lost.size() >= known.majority() ? lost : List.of();
+    return history && blank && known.isAnyMajority(lost::contains) ? lost : List.of();
   }
 
   /**

@@ -39,13 +39,14 @@ final class LogStore implements RaftStore {
     Group first = Group.founding(standing.founders());
     SnapshotEntry restored = null;
     if (snapshot != null) {
-      first = new Group(0, snapshot.group().voters(), snapshot.group().learners());
+      Group group = snapshot.group();
+      first = new Group(0, group.voters(), group.learners(), group.swap());
       restored =
           make.createSnapshotEntryBuilder()
               .setTerm(snapshot.at().term())
               .setIndex(snapshot.at().index())
               .setSnapshotChunks(List.of(RaftModels.chunk(snapshot)))
-              .setGroupMembersView(RaftModels.view(snapshot.group()))
+              .setGroupMembersView(RaftModels.view(group))
               .build();
     }
     NodeId votedFor = standing.votedFor();

@@ -68,6 +68,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final Guard guard;
   private final RollCall rollCall;
   private final Followers followers;
+  private final FifthVoter fifthVoter;
   private final Seating seating;
   private final Queue<CompletableFuture<Boolean>> proposals = new ArrayDeque<>();
   private long calledMillis;
@@ -102,6 +103,7 @@ final class Member implements RaftLoop.Listener, Transport {
     guard = new Guard(options, random.nextLong(), log.standing().known(), log.standing().blank());
     rollCall = new RollCall(self, guard, log, raft, this::send);
     followers = new Followers(raft, loop);
+    fifthVoter = new FifthVoter(self, raft, loop);
     seating = new Seating(self, raft, followers);
     calledMillis = loop.millis();
   }
@@ -157,8 +159,8 @@ final class Member implements RaftLoop.Listener, Transport {
     }
   }
 
-  void seat(List<NodeId> voters) {
-    loop.execute(() -> seating.want(voters));
+  void seat(List<NodeId> voters, boolean maySwap) {
+    loop.execute(() -> seating.want(voters, maySwap));
   }
 
   void remember(Group committed) {
@@ -183,7 +185,7 @@ final class Member implements RaftLoop.Listener, Transport {
       case RaftVoteAsk ask -> call(from, ask, guard.mayVote(ask.term(), ask.last()));
       case RaftHandOver _ -> call(from, message, mayStand());
       case RaftPreVote vote -> onPreVote(from, vote);
-      case RaftVote _ -> raft.handle(RaftMessages.incoming(from, message));
+      case RaftVote _ -> count(from, message);
     }
   }
 
@@ -228,8 +230,13 @@ final class Member implements RaftLoop.Listener, Transport {
 
   private void onPreVote(NodeId from, RaftPreVote vote) {
     if (mayStand()) {
-      raft.handle(RaftMessages.incoming(from, vote));
+      count(from, vote);
     }
+  }
+
+  private void count(NodeId from, ConsensusMessage vote) {
+    raft.handle(RaftMessages.incoming(from, vote));
+    fifthVoter.onVote(from, vote);
   }
 
   private boolean mayStand() {
@@ -242,7 +249,7 @@ final class Member implements RaftLoop.Listener, Transport {
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
     loop.callBack(() -> {
-      if (worthSending(message)) {
+      if (RaftModels.isNode(target) && worthSending(message)) {
         NodeId to = RaftModels.node(target);
         long lastIndex = state.log().lastLogOrSnapshotIndex();
         send(to, RaftMessages.outgoing(message, followers.session(to), lastIndex, guard));
@@ -301,6 +308,7 @@ final class Member implements RaftLoop.Listener, Transport {
     if (raft.getStatus() == RaftNodeStatus.TERMINATED) {
       throw new IllegalStateException("MicroRaft has stopped; its log line above says why");
     }
+    fifthVoter.catchUp();
     rollCall.review();
     owner.onStored(log.standing());
     NodeId leader = leader();
@@ -310,7 +318,8 @@ final class Member implements RaftLoop.Listener, Transport {
     }
     loop.callBack(() -> applier.show(leader, guard.known().voters()));
     if (self.equals(leader)) {
-      seating.step();
+      followers.onLeading();
+      seating.step(guard.known());
     }
   }
 

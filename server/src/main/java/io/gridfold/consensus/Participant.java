@@ -135,13 +135,13 @@ final class Participant implements Consensus {
   }
 
   @Override
-  public void seat(List<NodeId> voters) {
+  public void seat(List<NodeId> voters, boolean maySwap) {
     Group.checkVoters(voters);
     List<NodeId> wanted = List.copyOf(voters);
     env.consensusLoop()
         .execute(() -> {
           if (member != null) {
-            member.seat(wanted);
+            member.seat(wanted, maySwap);
           }
         });
   }

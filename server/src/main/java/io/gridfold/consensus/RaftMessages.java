@@ -95,7 +95,10 @@ final class RaftMessages {
 
   /** Converts a message for this member's MicroRaft to handle. */
   static RaftMessage incoming(NodeId from, ConsensusMessage message) {
-    RaftEndpoint sender = RaftModels.endpoint(from);
+    return incoming(RaftModels.endpoint(from), message);
+  }
+
+  static RaftMessage incoming(RaftEndpoint sender, ConsensusMessage message) {
     var make = RaftModels.FACTORY;
     return switch (message) {
       case RaftAppend m ->

@@ -13,6 +13,8 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.report.RaftGroupMembers;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts members, entries and snapshots to MicroRaft's objects and back. */
 final class RaftModels {
@@ -35,6 +37,11 @@ final class RaftModels {
     return new Endpoint(node);
   }
 
+  /** False for the {@link FifthVoter}. */
+  static boolean isNode(RaftEndpoint endpoint) {
+    return endpoint instanceof Endpoint;
+  }
+
   static NodeId node(RaftEndpoint endpoint) {
     return (NodeId) endpoint.getId();
   }
@@ -55,16 +62,21 @@ final class RaftModels {
       long index, Collection<RaftEndpoint> members, Collection<RaftEndpoint> voters) {
     return new Group(
         index,
-        voters.stream().map(RaftModels::node).sorted().toList(),
-        members.stream().filter(m -> !voters.contains(m)).map(RaftModels::node).sorted().toList());
+        nodes(voters.stream()),
+        nodes(members.stream().filter(member -> !voters.contains(member))),
+        FifthVoter.among(members) instanceof FifthVoter.Endpoint fifth ? fifth.swap() : null);
+  }
+
+  private static List<NodeId> nodes(Stream<RaftEndpoint> endpoints) {
+    return endpoints.filter(RaftModels::isNode).map(RaftModels::node).sorted().toList();
   }
 
   static RaftGroupMembersView view(Group group) {
     return FACTORY
         .createRaftGroupMembersViewBuilder()
         .setLogIndex(group.index())
-        .setMembers(endpoints(group.members()))
-        .setVotingMembers(endpoints(group.voters()))
+        .setMembers(members(group))
+        .setVotingMembers(voters(group))
         .build();
   }
 
@@ -75,8 +87,8 @@ final class RaftModels {
   static UpdateRaftGroupMembersOp change(Group group) {
     return FACTORY
         .createUpdateRaftGroupMembersOpBuilder()
-        .setMembers(endpoints(group.members()))
-        .setVotingMembers(endpoints(group.voters()))
+        .setMembers(members(group))
+        .setVotingMembers(voters(group))
         .setEndpoint(endpoint(group.voters().getFirst()))
         .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
         .build();
@@ -126,7 +138,18 @@ final class RaftModels {
         position(chunk), group(chunk.getGroupMembersView()), (byte[]) chunk.getOperation());
   }
 
-  private static List<RaftEndpoint> endpoints(List<NodeId> nodes) {
-    return nodes.stream().map(RaftModels::endpoint).toList();
+  private static List<RaftEndpoint> members(Group group) {
+    return endpoints(group.members(), group.swap());
+  }
+
+  private static List<RaftEndpoint> voters(Group group) {
+    return endpoints(group.voters(), group.isJoint() ? group.swap() : null);
+  }
+
+  private static List<RaftEndpoint> endpoints(List<NodeId> nodes, Group.@Nullable Swap swap) {
+    return Stream.<RaftEndpoint>concat(
+            nodes.stream().map(RaftModels::endpoint),
+            Stream.ofNullable(swap).map(FifthVoter.Endpoint::new))
+        .toList();
   }
 }

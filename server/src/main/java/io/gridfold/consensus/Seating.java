@@ -1,10 +1,10 @@
 package io.gridfold.consensus;
 
+import io.gridfold.consensus.Group.Swap;
 import io.gridfold.env.NodeId;
 import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a leader's group toward the wanted voters, one entry at a time. A newcomer joins as a
- * learner and catches up; then a voter leaves, if the group is full, and the learner is promoted.
- * Owned by the consensus loop.
+ * learner and catches up. It is then promoted, or if the group is full, swapped for a voter through
+ * a joint {@link Group}. Owned by the consensus loop.
  */
 final class Seating {
   private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
@@ -27,6 +27,7 @@ final class Seating {
   private final Followers followers;
   private List<NodeId> wanted = List.of();
   private int wantedInTerm;
+  private boolean maySwap;
 
   Seating(NodeId self, RaftNodeImpl raft, Followers followers) {
     this.self = self;
@@ -35,35 +36,51 @@ final class Seating {
   }
 
   /** Sets the goal for the rest of this term. */
-  void want(List<NodeId> voters) {
+  void want(List<NodeId> voters, boolean swapsAllowed) {
     wanted = voters;
     wantedInTerm = raft.state().term();
+    maySwap = swapsAllowed;
   }
 
-  /** Takes the next step, if one is due. Only for a leader that has committed in its term. */
-  void step() {
+  /**
+   * Takes the next step from the committed group, if one is due. Only for a leader that has
+   * committed in its term.
+   */
+  void step(Group group) {
     RaftState state = raft.state();
-    if (wanted.isEmpty()
-        || wantedInTerm != state.term()
-        || raft.getStatus() != RaftNodeStatus.ACTIVE
-        || state.leadershipTransferState() != null) {
+    if (raft.getStatus() != RaftNodeStatus.ACTIVE || state.leadershipTransferState() != null) {
       return;
     }
-    Group group = RaftModels.group(state.committedGroupMembers());
+    if (group.swap() instanceof Swap swap) {
+      change(group, carryOn(group, swap));
+    } else if (!wanted.isEmpty() && wantedInTerm == state.term()) {
+      pursue(group);
+    }
+  }
+
+  /** Any leader finishes a swap or undoes it, whoever began it. No leader removes itself. */
+  private Group carryOn(Group group, Swap swap) {
+    NodeId newcomer = swap.newcomer();
+    if (self.equals(swap.leaver())) {
+      return group.removing(newcomer);
+    }
+    if (ready(newcomer, group)) {
+      return group.isJoint() ? group.removing(swap.leaver()) : group.promoting(newcomer);
+    }
+    return followers.isLost(newcomer) ? group.removing(newcomer) : group;
+  }
+
+  private void pursue(Group group) {
     List<NodeId> heirs = only(group.voters(), v -> wanted.contains(v) && ready(v, group));
     if (!wanted.contains(self) && !heirs.isEmpty()) {
       LOG.info("handing the ledger's lead to {}", heirs.getFirst());
       wanted = List.of();
       var _ = raft.transferLeadership(RaftModels.endpoint(heirs.getFirst()));
-      return;
-    }
-    Group next = next(group);
-    if (!next.equals(group)) {
-      LOG.info("changing the ledger to voters {}, learners {}", next.voters(), next.learners());
-      var _ = raft.replicate(RaftModels.change(next));
     } else if (group.learners().isEmpty()
         && Set.copyOf(wanted).equals(Set.copyOf(group.voters()))) {
       wanted = List.of();
+    } else {
+      change(group, next(group));
     }
   }
 
@@ -76,27 +93,41 @@ final class Seating {
       return new Group(group.index(), voters, newcomers);
     }
     List<NodeId> ready = only(newcomers, node -> ready(node, group));
-    if (!ready.isEmpty() && voters.size() < Group.MAX_VOTERS) {
-      var grown = new ArrayList<>(voters);
-      grown.add(ready.getFirst());
-      return new Group(group.index(), grown, only(newcomers, node -> !grown.contains(node)));
+    boolean full = voters.size() == Group.MAX_VOTERS;
+    if (!ready.isEmpty() && !full) {
+      return group.promoting(ready.getFirst());
     }
-    boolean replaceable =
-        voters.size() == Group.MAX_VOTERS && newcomers.stream().anyMatch(n -> caughtUp(n, group));
     for (NodeId leaver : only(voters, v -> !wanted.contains(v) && !v.equals(self))) {
-      List<NodeId> rest = only(voters, voter -> !voter.equals(leaver));
-      // A learner cannot settle while a voter is dead, so a dead one leaves without waiting for it.
-      boolean due =
-          newcomers.isEmpty() || (replaceable && (!ready.isEmpty() || !followers.counts(leaver)));
-      if (due && rest.stream().allMatch(voter -> voter.equals(self) || ready(voter, group))) {
-        return new Group(group.index(), rest, newcomers);
+      if (!voters.stream().allMatch(voter -> voter.equals(leaver) || ready(voter, group))) {
+        continue;
+      }
+      if (!ready.isEmpty() && maySwap) {
+        return group.announcing(new Swap(leaver, ready.getFirst()));
+      }
+      // A learner cannot settle while a voter is lost, and two voters are no worse off without it.
+      boolean replaceable = full && newcomers.stream().anyMatch(node -> caughtUp(node, group));
+      if (newcomers.isEmpty() || (replaceable && followers.isLost(leaver))) {
+        return group.removing(leaver);
       }
     }
     return group;
   }
 
+  private void change(Group group, Group next) {
+    if (!next.equals(group)) {
+      LOG.info(
+          "changing the ledger to voters {}, learners {}{}",
+          next.voters(),
+          next.learners(),
+          next.swap() instanceof Swap swap
+              ? ", to replace " + swap.leaver() + " by " + swap.newcomer()
+              : "");
+      var _ = raft.replicate(RaftModels.change(next));
+    }
+  }
+
   private boolean ready(NodeId node, Group group) {
-    return caughtUp(node, group) && followers.counts(node);
+    return node.equals(self) || (caughtUp(node, group) && followers.counts(node));
   }
 
   private boolean caughtUp(NodeId node, Group group) {

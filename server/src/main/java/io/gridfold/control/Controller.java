@@ -48,7 +48,7 @@ final class Controller {
     slow =
         List.of(
             prefixes,
-            new Seating(context, heartbeats, consensus, voters),
+            new Seating(context, heartbeats, consensus),
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats),
             new Trimmer(context, heartbeats),

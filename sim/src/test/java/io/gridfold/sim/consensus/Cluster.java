@@ -126,7 +126,7 @@ final class Cluster {
     List<NodeId> wanted = ids(voters);
     BooleanSupplier seated = () -> voters.stream().allMatch(v -> tape(v).voters.equals(wanted));
     for (int tries = 0; tries < 150; tries++) {
-      leaders().forEach(leader -> tape(leader).consensus.seat(wanted));
+      leaders().forEach(leader -> tape(leader).consensus.seat(wanted, true));
       if (world.runUntil(seated, 200 * MILLIS)) {
         return;
       }

@@ -53,7 +53,7 @@ final class SeatingTest {
     Host kept = cluster.others(leader).getFirst();
     for (Host dead : spares.subList(0, 2)) {
       dead.crash();
-      cluster.tape(leader).consensus.seat(Cluster.ids(List.of(leader, kept, dead)));
+      cluster.tape(leader).consensus.seat(Cluster.ids(List.of(leader, kept, dead)), true);
       world.runFor(2 * SECONDS);
       assertEquals(cluster.founders, cluster.tape(leader).voters);
     }
@@ -113,7 +113,7 @@ final class SeatingTest {
                 && message instanceof RaftAppend append
                 && append.entries().stream()
                     .anyMatch(e -> e.group() != null && e.group().voters().size() == 3));
-    cluster.tape(leader).consensus.seat(Cluster.ids(List.of(leader, laggard, newcomer)));
+    cluster.tape(leader).consensus.seat(Cluster.ids(List.of(leader, laggard, newcomer)), true);
     cluster.await("the promotion", () -> cluster.tape(leader).voters.size() == 3);
     cluster.commit(3);
     newcomer.pause();

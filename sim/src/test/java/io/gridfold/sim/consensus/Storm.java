@@ -4,6 +4,8 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.consensus.Entry;
 import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
 import io.gridfold.sim.world.Host;
@@ -13,6 +15,7 @@ import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -50,6 +53,38 @@ final class Storm {
     world.network().setEncoding(seed % 7 == 0);
   }
 
+  /** Also keeps the voters changing, and strikes within milliseconds of the steps of a swap. */
+  Storm aimedAtSwaps() {
+    var seen = new HashSet<Group>();
+    cluster.filter =
+        (_, _, message) -> {
+          if (message instanceof RaftAppend append) {
+            for (Entry entry : append.entries()) {
+              if (entry.group() != null
+                  && entry.group().swap() != null
+                  && seen.add(entry.group())) {
+                strikeSoon();
+              }
+            }
+          }
+          return true;
+        };
+    repeat(500, this::reseat);
+    return this;
+  }
+
+  private void strikeSoon() {
+    while (world.chance(0.6)) {
+      world.after(
+          upTo(world.chance(0.7) ? 4 : 500),
+          () -> {
+            if (raging) {
+              strike();
+            }
+          });
+    }
+  }
+
   void run() {
     for (Host host : cluster.hosts) {
       images.put(host, new ArrayList<>(List.of(host.disk().snapshot())));
@@ -72,7 +107,7 @@ final class Storm {
   private void chores() {
     Host host = world.pick(cluster.hosts);
     images.get(host).add(host.disk().snapshot());
-    cluster.leaders().forEach(l -> cluster.tape(l).consensus.seat(Cluster.ids(wanted)));
+    cluster.leaders().forEach(l -> cluster.tape(l).consensus.seat(Cluster.ids(wanted), true));
     checkVictim();
   }
 

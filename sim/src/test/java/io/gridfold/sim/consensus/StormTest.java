@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,10 +19,23 @@ final class StormTest {
 
   @Test
   void noFaultLosesACommitOrStopsTheGroupForGood() {
+    runAll(Storm::new);
+  }
+
+  @Test
+  void norDoesAnyInTheMiddleOfASwap() {
+    // These seeds have three founders, and one to three spare hosts.
+    runAll(n -> new Storm(40 * n + 10 * (1 + n % 3) + 2 + n % 8).aimedAtSwaps());
+  }
+
+  private static void runAll(LongFunction<Storm> storms) {
     long first = Long.getLong("consensus.first", 0);
     long count = Long.getLong("consensus.seeds", 300);
     List<Outcome> outcomes =
-        LongStream.range(first, first + count).parallel().mapToObj(StormTest::run).toList();
+        LongStream.range(first, first + count)
+            .parallel()
+            .mapToObj(seed -> run(seed, storms.apply(seed)))
+            .toList();
     System.out.printf(
         "%d seeds: %d commits, %d terms, %d damaged disks%n",
         count,
@@ -48,8 +62,7 @@ final class StormTest {
     assertEquals(first.cluster.world.fingerprint(), second.cluster.world.fingerprint());
   }
 
-  private static Outcome run(long seed) {
-    var storm = new Storm(seed);
+  private static Outcome run(long seed, Storm storm) {
     if (Boolean.getBoolean("consensus.trace")) {
       storm.cluster.world.traceTo(System.out::println);
     }

@@ -1,0 +1,92 @@
+package io.gridfold.control;
+
+import io.gridfold.consensus.Group;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the one node to add to the ledger's voters, or to swap for one of them. With one change
+ * at a time, the voters span three machines before and after each. It lives for one plan.
+ */
+final class VoterChoice {
+  /**
+   * Voters that are not given up come first, then those that are not draining, then machines, then
+   * zones. So a draining node takes or keeps a seat that nobody else can fill.
+   */
+  private static final Comparator<List<NodeInfo>> BY_WORTH =
+      Comparator.<List<NodeInfo>>comparingLong(set -> living(set).count())
+          .thenComparingLong(set -> living(set).filter(node -> !node.draining()).count())
+          .thenComparingLong(set -> span(set, NodeInfo::machine))
+          .thenComparingLong(set -> span(set, NodeInfo::zone));
+
+  private final Context context;
+  private final LastHeartbeats heartbeats;
+  private final Group group;
+  private final Placement placement;
+
+  VoterChoice(Context context, LastHeartbeats heartbeats, Group group) {
+    this.context = context;
+    this.heartbeats = heartbeats;
+    this.group = group;
+    placement = new Placement(context, heartbeats);
+  }
+
+  /** The best voters within one change, which are the present ones unless a change gains. */
+  List<NodeId> next() {
+    List<NodeInfo> voters = group.voters().stream().map(placement::info).toList();
+    List<NodeInfo> candidates = candidates();
+    List<NodeInfo> best = voters;
+    for (List<NodeInfo> stayers : waysToMakeRoom(voters)) {
+      for (NodeInfo candidate : candidates) {
+        var set = new ArrayList<>(stayers);
+        set.add(candidate);
+        if (mayJoin(candidate, stayers) && BY_WORTH.compare(set, best) > 0) {
+          best = set;
+        }
+      }
+    }
+    return best.stream().map(NodeInfo::id).toList();
+  }
+
+  /** A learner comes first, so that it is not dropped for an equal, and then the least busy. */
+  private List<NodeInfo> candidates() {
+    return context.map().nodes().stream()
+        .filter(node -> node.isUp() && !heartbeats.isFull(node.id()))
+        .filter(node -> !group.voters().contains(node.id()))
+        .sorted(
+            Comparator.comparing((NodeInfo node) -> !group.has(node.id()))
+                .thenComparingDouble(node -> placement.load(node.id(), Placement.Measure.STREAMS)))
+        .toList();
+  }
+
+  /** The voters that would stay, who must all be up. Where it is all the same, the leader does. */
+  private List<List<NodeInfo>> waysToMakeRoom(List<NodeInfo> voters) {
+    Stream<List<NodeInfo>> ways =
+        voters.size() < Placement.COPIES
+            ? Stream.of(voters)
+            : voters.stream()
+                .sorted(Comparator.comparing(leaver -> leaver.id().equals(context.self())))
+                .map(leaver -> voters.stream().filter(voter -> !voter.equals(leaver)).toList());
+    return ways.filter(stayers -> stayers.stream().allMatch(NodeInfo::isUp)).toList();
+  }
+
+  /** Two seats on one machine are a majority, so a vacant seat is safer than a doubled one. */
+  private boolean mayJoin(NodeInfo candidate, List<NodeInfo> stayers) {
+    return !context.map().isOnThreeMachines()
+        || stayers.stream().noneMatch(stayer -> stayer.machine().equals(candidate.machine()));
+  }
+
+  private static Stream<NodeInfo> living(List<NodeInfo> set) {
+    return set.stream().filter(node -> node.health() != NodeInfo.Health.GIVEN_UP);
+  }
+
+  private static long span(List<NodeInfo> set, Function<NodeInfo, String> place) {
+    return living(set).map(place).distinct().count();
+  }
+}
