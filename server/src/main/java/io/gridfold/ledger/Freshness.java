@@ -38,6 +38,7 @@ public final class Freshness {
   private final LedgerView view;
   private final EntryFeed feed;
   private final Relays relays;
+  private final Probation probation;
   private final Pacer starter;
   private final Pacer widener;
   private final LongConsumer roundTimer;
@@ -54,12 +55,15 @@ public final class Freshness {
   private long confirmedCut;
   private long confirmedAtNanos;
 
-  public Freshness(Env env, Peers peers, LedgerView view, EntryFeed feed, Relays relays) {
+  /** The absent are seats that an operator has declared lost. */
+  public Freshness(
+      Env env, Peers peers, LedgerView view, EntryFeed feed, Relays relays, List<NodeId> absent) {
     this.loop = env.loop();
     this.peers = peers;
     this.view = view;
     this.feed = feed;
     this.relays = relays;
+    probation = new Probation(loop, peers, view, absent, this::check);
     starter = new Pacer(loop, this::gapNanos, this::begin);
     widener = new Pacer(loop, this::lookGapNanos, this::widen);
     roundTimer =
@@ -71,6 +75,7 @@ public final class Freshness {
   }
 
   public void start() {
+    view.onAdvance(probation::onAdvance);
     view.onAdvance(this::check);
     loop.every(
         IN_TOUCH_NANOS / 5,
@@ -110,6 +115,11 @@ public final class Freshness {
     return confirmedCut > 0 && loop.nanoTime() - confirmedAtNanos < IN_TOUCH_NANOS;
   }
 
+  /** Whether this node, if it is a seat, counts in rounds. */
+  public boolean counts() {
+    return probation.isOver();
+  }
+
   /** Only for a registered node: one that is not may know less than it once said. */
   public void onAsk(NodeId from, AskCut ask) {
     feed.await(
@@ -118,16 +128,17 @@ public final class Freshness {
         () -> {
           if (ask.relay()) {
             relayedCounter.accept(1);
-            enqueue(true, cut -> peers.send(from, new TellCut(ask.round(), cut, true)));
+            enqueue(true, cut -> peers.send(from, new TellCut(ask.round(), cut, true, false)));
           } else {
-            peers.send(from, new TellCut(ask.round(), view.cut(), false));
+            peers.send(from, new TellCut(ask.round(), view.cut(), false, !counts()));
           }
         });
   }
 
   public void onTell(NodeId from, TellCut tell) {
+    probation.onTell(from, tell);
     Round current = round;
-    if (current == null || current.id != tell.round()) {
+    if (current == null || current.id != tell.round() || tell.early()) {
       return;
     }
     if (tell.relay()) {
@@ -218,7 +229,10 @@ public final class Freshness {
       return;
     }
     Seats seats = view.map().header().seats();
-    current.onReply(peers.self(), view.cut());
+    if (counts()) {
+      current.onReply(peers.self(), view.cut());
+    }
+    seats.groups().forEach(group -> forgetFormerProcesses(current, group));
     long target = current.target(seats);
     if (target <= view.cut() && current.isKnown(seats, target)) {
       end(current, target);
@@ -226,6 +240,15 @@ public final class Freshness {
     }
     for (List<NodeId> group : seats.groups()) {
       askSeats(current, group, Math.min(target, view.cut()));
+    }
+  }
+
+  private void forgetFormerProcesses(Round current, List<NodeId> group) {
+    for (NodeId seat : group) {
+      if (view.map().node(seat) instanceof NodeInfo node
+          && current.forgetBefore(seat, node.incarnation())) {
+        askedFor.remove(seat);
+      }
     }
   }
 

@@ -30,6 +30,10 @@ public sealed interface LedgerMessage extends Message {
    */
   record AskCut(long round, long atLeast, boolean relay) implements LedgerMessage {}
 
-  /** Answers {@link AskCut}. */
-  record TellCut(long round, long cut, boolean relay) implements LedgerMessage {}
+  /**
+   * Answers {@link AskCut}.
+   *
+   * @param early the sender is on {@link Probation}, so this counts in no round
+   */
+  record TellCut(long round, long cut, boolean relay, boolean early) implements LedgerMessage {}
 }

@@ -30,6 +30,19 @@ final class Round {
     latestReplies.merge(seat, cut, Math::max);
   }
 
+  /**
+   * Forgets a seat's replies if they are from before its registration, and so of an earlier
+   * process. Says whether it did.
+   */
+  boolean forgetBefore(NodeId seat, long incarnation) {
+    if (firstReplies.getOrDefault(seat, incarnation) >= incarnation) {
+      return false;
+    }
+    firstReplies.remove(seat);
+    latestReplies.remove(seat);
+    return true;
+  }
+
   /** The cut that this round will give, as far as the replies so far tell. */
   long target(Seats seats) {
     // Cuts from before these seats took over were confirmed by other nodes.

@@ -62,7 +62,13 @@ final class RunningNode {
             Stream.concat(config.founders().stream(), config.seeds().stream()).toList());
     var feed = new EntryFeed(env, peers, view, relays);
     context =
-        new Context(env, tuning, peers, view, feed, new Freshness(env, peers, view, feed, relays));
+        new Context(
+            env,
+            tuning,
+            peers,
+            view,
+            feed,
+            new Freshness(env, peers, view, feed, relays, config.absent()));
     view.onAdvance(this::advance);
     var machine = new LedgerMachine(env, view, this::onGroup);
     consensus =

@@ -38,7 +38,7 @@ final class Witness {
 
   /**
    * Whether a registered node's disk holds all that it could have lost of the ledger: who the
-   * members are, and if it is one, their log.
+   * members are, and if it is one, their log. A seat must also count in rounds.
    */
   boolean hasCaughtUp() {
     Seats seats = context.map().header().seats();
@@ -46,6 +46,7 @@ final class Witness {
         seats.contains(context.self())
             || (seats.raft() != null && seats.raft().has(context.self()));
     return unstored() == null
+        && context.freshness().counts()
         && (!member
             || (consensus.hasLog() && machine.appliedCut() >= context.view().incarnation()));
   }

@@ -36,6 +36,19 @@ class RoundTest {
   }
 
   @Test
+  void aReplyFromBeforeASeatsRegistrationCountsForNothing() {
+    round.onReply(C, 4);
+    round.onReply(A, 6);
+    round.onReply(B, 9);
+    assertFalse(round.forgetBefore(A, 6));
+    assertTrue(round.forgetBefore(C, 6));
+    assertEquals(9, round.target(SEATS), "the new C may have confirmed that with B");
+    assertFalse(round.isKnown(SEATS, 9));
+    round.onReply(C, 9);
+    assertTrue(round.isKnown(SEATS, round.target(SEATS)));
+  }
+
+  @Test
   void aThirdReplyLetsTheRoundLeaveOutASeatThatIsAhead() {
     round.onReply(A, 5);
     round.onReply(B, 9);

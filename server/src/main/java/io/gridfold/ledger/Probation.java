@@ -1,0 +1,87 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.Loop;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.LedgerMessage.AskCut;
+import io.gridfold.ledger.LedgerMessage.TellCut;
+import io.gridfold.peer.Peers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps a seat that has just registered from counting in rounds. An earlier process of its name may
+ * still be running, and answering. So this one counts only once every majority that has the name
+ * also has a seat that knows of the registration. Owned by the main loop.
+ */
+final class Probation {
+  private final Peers peers;
+  private final LedgerView view;
+  private final Runnable onNews;
+  private final Pacer asker;
+  private final List<NodeId> absent;
+  private final Set<NodeId> knowing = new HashSet<>();
+  private final List<List<NodeId>> groups = new ArrayList<>();
+  private long incarnation;
+  private long round;
+
+  /** It does not wait for the absent, whom an operator has declared lost. */
+  Probation(Loop loop, Peers peers, LedgerView view, List<NodeId> absent, Runnable onNews) {
+    this.peers = peers;
+    this.view = view;
+    this.absent = absent;
+    this.onNews = onNews;
+    asker = new Pacer(loop, () -> Tuning.HEDGE_NANOS, this::ask);
+  }
+
+  boolean isOver() {
+    return incarnation != 0 && groups.isEmpty();
+  }
+
+  void onAdvance() {
+    if (incarnation != view.incarnation()) {
+      incarnation = view.incarnation();
+      round = peers.newId();
+      knowing.clear();
+      knowing.addAll(absent);
+      groups.clear();
+      // Any later seats take over at a cut that the earlier process cannot know and live.
+      view.map().header().seats().groups().stream()
+          .filter(group -> group.contains(peers.self()))
+          .forEach(groups::add);
+      asker.soon();
+    }
+    review();
+  }
+
+  void onTell(NodeId from, TellCut tell) {
+    if (!groups.isEmpty() && tell.round() == round && tell.cut() >= incarnation) {
+      knowing.add(from);
+      review();
+      onNews.run();
+    }
+  }
+
+  private void review() {
+    groups.removeIf(group ->
+        !view.map().header().seats().groups().contains(group)
+            || unaware(group).size() + 1 < Seats.majority(group.size())
+            || unaware(group).isEmpty());
+  }
+
+  private List<NodeId> unaware(List<NodeId> group) {
+    return group.stream()
+        .filter(seat -> !seat.equals(peers.self()) && !knowing.contains(seat))
+        .toList();
+  }
+
+  private void ask() {
+    for (List<NodeId> group : groups) {
+      unaware(group).forEach(seat -> peers.send(seat, new AskCut(round, incarnation, false)));
+      asker.later();
+    }
+  }
+}
