@@ -30,7 +30,7 @@ final class Draft {
   long clusterId;
   Seats seats;
   long trim;
-  long wishCut;
+  long commandCut;
   String pressure;
   int featureLevel;
 
@@ -46,7 +46,7 @@ final class Draft {
     clusterId = header.clusterId();
     seats = header.seats();
     trim = header.trim();
-    wishCut = header.wishCut();
+    commandCut = header.commandCut();
     pressure = header.pressure();
     featureLevel = header.featureLevel();
     nextTile = header.nextIds().tile();
@@ -119,7 +119,7 @@ final class Draft {
             new Change.NextIds(nextTile, nextStream, nextDataset),
             trim,
             catalog ? cut : map.header().catalogCut(),
-            wishCut,
+            commandCut,
             pressure,
             featureLevel);
     if (header.equals(map.header())

@@ -1,59 +1,64 @@
 package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.LeaderMessage.Wish;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
-import io.gridfold.ledger.Wishes;
 import io.gridfold.reading.Box;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Grants clients' wishes: creating, retaining and deleting datasets, and draining nodes. */
+/**
+ * Runs admin commands on the leader: creating, retaining and deleting datasets, and draining nodes.
+ */
 final class WishGranter implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
-  private final Map<String, Wish> wishes = new LinkedHashMap<>();
+  private final Map<String, Wish> commands = new LinkedHashMap<>();
 
   WishGranter(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
   }
 
-  void onWish(Wish wish) {
-    if (wish.seenCut() >= context.map().header().wishCut()) {
-      wishes.put(wish.name(), wish);
+  void onWish(Wish command) {
+    if (command.seenCut() >= context.map().header().commandCut()) {
+      commands.put(command.name(), command);
     }
   }
 
   @Override
   public void plan(Draft draft) {
-    wishes
+    commands
         .values()
-        .removeIf(
-            wish -> wish.seenCut() < draft.wishCut || Wishes.obstacle(wish, draft.map) != null);
-    if (wishes.isEmpty()) {
+        .removeIf(command ->
+            command.seenCut() < draft.commandCut
+                || AdminCommands.obstacle(command, draft.map) != null);
+    if (commands.isEmpty()) {
       return;
     }
     var placement = Placement.withTiles(context, heartbeats);
-    for (Wish wish : wishes.values()) {
-      Dataset dataset = draft.map.dataset(wish.name());
-      switch (wish.kind()) {
+    for (Wish command : commands.values()) {
+      Dataset dataset = draft.map.dataset(command.name());
+      switch (command.kind()) {
         case CREATE -> {
-          if (dataset == null
-              && draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
-            create(draft, wish.name(), placement);
+          if (dataset != null) {
+            // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
+            draft.datasets.add(dataset);
+          } else if (draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
+            create(draft, command.name(), placement);
           }
         }
         case RETAIN ->
             Retention.set(
                 draft,
                 Objects.requireNonNull(dataset),
-                wish.retentionMillis(),
+                command.retentionMillis(),
                 Retention.nowMillis(context, heartbeats));
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
@@ -62,15 +67,15 @@ final class WishGranter implements Policy {
         }
         case DRAIN -> {
           // One at a time, since each was checked against the nodes that were staying before it.
-          NodeInfo node = placement.info(new NodeId(wish.name()));
+          NodeInfo node = placement.info(new NodeId(command.name()));
           if (draft.nodes.isEmpty()) {
             draft.nodes.add(node.with(node.incarnation(), node.health(), true));
           }
         }
       }
     }
-    draft.wishCut = draft.cut;
-    wishes.clear();
+    draft.commandCut = draft.cut;
+    commands.clear();
   }
 
   private static void create(Draft draft, String name, Placement placement) {

@@ -3,8 +3,7 @@ package io.gridfold.intake;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.env.Loop;
-import io.gridfold.ledger.LeaderMessage.Wish;
-import io.gridfold.ledger.Wishes;
+import io.gridfold.ledger.AdminCommands;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,13 +16,13 @@ import java.util.function.Consumer;
  */
 final class DatasetCreator {
   private final Loop loop;
-  private final Wishes wishes;
+  private final AdminCommands commands;
   private final Consumer<Write> tryAgain;
   private final Map<String, List<Write>> awaitingDataset = new HashMap<>();
 
-  DatasetCreator(Loop loop, Wishes wishes, Consumer<Write> tryAgain) {
+  DatasetCreator(Loop loop, AdminCommands commands, Consumer<Write> tryAgain) {
     this.loop = loop;
-    this.wishes = wishes;
+    this.commands = commands;
     this.tryAgain = tryAgain;
   }
 
@@ -47,7 +46,7 @@ final class DatasetCreator {
             }
             retry.run();
           });
-      wishes.wish(Wish.Kind.CREATE, name, 0, created);
+      commands.createIfMissing(name, created);
     }
   }
 }

@@ -6,11 +6,11 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Appended;
+import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.Tiling;
-import io.gridfold.ledger.Wishes;
 import io.gridfold.reading.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,14 +44,15 @@ public final class WriteGateway {
   private final LongConsumer resentCounter;
   private volatile boolean full;
 
-  public WriteGateway(Context context, Wishes wishes, TrafficSampler sampler, BackfillPace pace) {
+  public WriteGateway(
+      Context context, AdminCommands commands, TrafficSampler sampler, BackfillPace pace) {
     this.context = context;
     this.sampler = sampler;
     this.pace = pace;
     window =
         new WriteWindow(
             this::leastWindowBytes, context.tuning().memoryBytes() / 32, context.nowNanos());
-    creator = new DatasetCreator(context.loop(), wishes, this::enqueue);
+    creator = new DatasetCreator(context.loop(), commands, this::enqueue);
     dispatcher =
         new Dispatcher(
             context,

@@ -24,7 +24,7 @@ public record Change(
    *
    * @param trim the chunks of this cut and earlier ones have left the buffer
    * @param catalogCut the last cut that changed a dataset
-   * @param wishCut the last cut that granted a client's wish
+   * @param commandCut the last cut that ran an admin command
    * @param pressure why writes are refused; empty if they are not
    * @param featureLevel what every node understands; see {@link Feature}
    */
@@ -34,7 +34,7 @@ public record Change(
       @JsonProperty("nextIds") NextIds nextIds,
       @JsonProperty("trim") long trim,
       @JsonProperty("catalogCut") long catalogCut,
-      @JsonProperty("wishCut") long wishCut,
+      @JsonProperty("wishCut") long commandCut,
       @JsonProperty("pressure") String pressure,
       @JsonProperty("featureLevel") int featureLevel) {
     static final Header NONE = new Header(0, Seats.NONE, new NextIds(1, 1, 1), 0, 0, 0, "", 0);

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.gridfold.env.Message;
 import java.util.List;
 
@@ -15,11 +16,12 @@ public sealed interface LeaderMessage extends Message {
   record Join(NodeInfo node, long seenCut) implements LeaderMessage {}
 
   /**
-   * A change that a client wants. It is void once any wish has been granted after {@code seenCut},
-   * so a delayed copy cannot undo a later one.
+   * A change that a client wants. It is void once any command has run after {@code seenCut}, so a
+   * delayed copy cannot undo a later one.
    *
    * @param name of the dataset or the node
    */
+  @JsonTypeName("Wish")
   record Wish(Kind kind, String name, long retentionMillis, long seenCut) implements LeaderMessage {
     /** What is wanted. */
     public enum Kind {
@@ -27,6 +29,10 @@ public sealed interface LeaderMessage extends Message {
       RETAIN,
       DELETE,
       DRAIN
+    }
+
+    Wish after(long cut) {
+      return new Wish(kind, name, retentionMillis, cut);
     }
   }
 }

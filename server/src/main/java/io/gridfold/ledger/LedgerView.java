@@ -19,6 +19,7 @@ public final class LedgerView {
   private final List<Runnable> listeners = new ArrayList<>();
   private final ArrayDeque<byte[]> recent = new ArrayDeque<>();
   private long recentBytes;
+  private @Nullable Change change;
   private LedgerState state = new LedgerState();
 
   public LedgerView(NodeId self, long bootNonce, Tuning tuning) {
@@ -33,6 +34,11 @@ public final class LedgerView {
 
   public ClusterMap map() {
     return state.map;
+  }
+
+  /** The change that the newest cut made. Null if it made none, or came in a snapshot. */
+  @Nullable Change change() {
+    return change;
   }
 
   public CutLog cuts() {
@@ -80,7 +86,9 @@ public final class LedgerView {
     if (cut != state.cut + 1) {
       return;
     }
-    state.apply(Stored.decode(entry, Entry.class));
+    Entry decoded = Stored.decode(entry, Entry.class);
+    state.apply(decoded);
+    change = state.map.changedAt() == cut ? decoded.change() : null;
     recent.add(entry);
     recentBytes += entry.length;
     while (recentBytes > recentBytesLimit && recent.size() > 1) {
@@ -93,6 +101,7 @@ public final class LedgerView {
   void learn(LedgerState snapshot) {
     if (snapshot.cut > state.cut) {
       state = snapshot;
+      change = null;
       recent.clear();
       recentBytes = 0;
       listeners.forEach(Runnable::run);

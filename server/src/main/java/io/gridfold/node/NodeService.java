@@ -80,22 +80,22 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<Long> create(String dataset) {
-    return wish(Wish.Kind.CREATE, dataset, 0);
+    return command(Wish.Kind.CREATE, dataset, 0);
   }
 
   @Override
   public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
-    return wish(Wish.Kind.RETAIN, dataset, retentionMillis);
+    return command(Wish.Kind.RETAIN, dataset, retentionMillis);
   }
 
   @Override
   public CompletableFuture<Long> delete(String dataset) {
-    return wish(Wish.Kind.DELETE, dataset, 0);
+    return command(Wish.Kind.DELETE, dataset, 0);
   }
 
   @Override
   public CompletableFuture<Long> drain(String node) {
-    return wish(Wish.Kind.DRAIN, node, 0);
+    return command(Wish.Kind.DRAIN, node, 0);
   }
 
   @Override
@@ -124,8 +124,8 @@ final class NodeService implements Service {
         });
   }
 
-  private CompletableFuture<Long> wish(Wish.Kind kind, String name, long retentionMillis) {
-    return onLoop((node, done) -> node.roles.wishes.wish(kind, name, retentionMillis, done));
+  private CompletableFuture<Long> command(Wish.Kind kind, String name, long retentionMillis) {
+    return onLoop((node, done) -> node.roles.commands.run(kind, name, retentionMillis, done));
   }
 
   private <T> CompletableFuture<T> onLoop(BiConsumer<RunningNode, CompletableFuture<T>> call) {

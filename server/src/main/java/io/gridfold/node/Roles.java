@@ -8,9 +8,9 @@ import io.gridfold.intake.IntakeReplica;
 import io.gridfold.intake.StreamWriters;
 import io.gridfold.intake.TrafficSampler;
 import io.gridfold.intake.WriteGateway;
+import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Relays;
-import io.gridfold.ledger.Wishes;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.SliceServer;
 import io.gridfold.query.QueryGateway;
@@ -31,7 +31,7 @@ final class Roles {
   final IntakeLog log;
   final Tiles tiles;
   final MergeWorker worker;
-  final Wishes wishes;
+  final AdminCommands commands;
   final WriteGateway writes;
   final QueryGateway queries;
   final Heart heart;
@@ -57,14 +57,14 @@ final class Roles {
     intake = new IntakeReplica(context, log, worker::onChunk);
     writers = new StreamWriters(context);
     slices = new SliceServer(context, log);
-    wishes = new Wishes(context);
+    commands = new AdminCommands(context);
 
     tiles = new Tiles(context, Stores.of(context.env(), settings), worker, this::export, warmth);
     reads = new ReadServer(context, tiles);
     writes =
         new WriteGateway(
             context,
-            wishes,
+            commands,
             sampler,
             new BackfillPace(context::nowNanos, context.env().wallClock(), reads::queries));
     copies = new CopyServer(context, tiles);

@@ -1,0 +1,207 @@
+package io.gridfold.ledger;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Refusal.Reason;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.LeaderMessage.Wish;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends clients' admin commands to the leader until an entry runs them. Even a command that changes
+ * nothing gets an entry, since that is what voids the earlier ones that are still on their way.
+ * Owned by the main loop.
+ */
+public final class AdminCommands {
+  private static final long REPEAT_NANOS = 100 * Tuning.MILLIS;
+
+  private static final class Pending {
+    /** Its cut is the one up to which no entry has run a command on the same dataset or node. */
+    Wish command;
+
+    /** The dataset that had the name when the command began, or 0. */
+    final int datasetId;
+
+    final CompletableFuture<Long> done;
+
+    Pending(Wish command, int datasetId, CompletableFuture<Long> done) {
+      this.command = command;
+      this.datasetId = datasetId;
+      this.done = done;
+    }
+  }
+
+  private final Context context;
+  private final List<Pending> pending = new ArrayList<>();
+  private final Pacer sender;
+
+  public AdminCommands(Context context) {
+    this.context = context;
+    sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
+    context.view().onAdvance(this::onAdvance);
+  }
+
+  /** Why a command cannot run on this map, or null if it can. */
+  public static @Nullable Refusal obstacle(Wish command, ClusterMap map) {
+    return switch (command.kind()) {
+      case CREATE ->
+          map.dataset(command.name()) == null && map.datasets().size() >= Dataset.MAX_COUNT
+              ? new Refusal(
+                  Reason.INVALID,
+                  "the cluster already holds "
+                      + Dataset.MAX_COUNT
+                      + " datasets, which is its limit")
+              : null;
+      case RETAIN, DELETE ->
+          map.dataset(command.name()) == null ? Refusals.noDataset(command.name()) : null;
+      case DRAIN -> drainObstacle(new NodeId(command.name()), map);
+    };
+  }
+
+  private static @Nullable Refusal drainObstacle(NodeId id, ClusterMap map) {
+    if (map.node(id) == null) {
+      return new Refusal(Reason.NOT_FOUND, "there is no node named " + id);
+    }
+    long staying =
+        map.nodes().stream().filter(node -> !node.isLeaving() && !node.id().equals(id)).count();
+    return staying >= 3
+        ? null
+        : new Refusal(
+            Reason.INVALID,
+            "draining "
+                + id
+                + " would leave "
+                + staying
+                + " nodes, and three copies need 3; add a node first");
+  }
+
+  /** Ends the future with the confirmed cut that ran the command. */
+  public void run(Wish.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
+    whenFresh(done, () -> start(kind, name, retentionMillis, done));
+  }
+
+  /** Ends the future with a confirmed cut at which the dataset exists, as a write needs. */
+  public void createIfMissing(String name, CompletableFuture<Long> done) {
+    whenFresh(
+        done,
+        () -> {
+          if (context.map().dataset(name) == null) {
+            start(Wish.Kind.CREATE, name, 0, done);
+          } else {
+            succeed(done);
+          }
+        });
+  }
+
+  private void whenFresh(CompletableFuture<Long> done, Runnable then) {
+    context
+        .loop()
+        .schedule(Tuning.REQUEST_NANOS, () -> done.completeExceptionally(Refusals.noMajority()));
+    context.freshness().fresh(_ -> then.run());
+  }
+
+  private void start(
+      Wish.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
+    Dataset dataset = context.map().dataset(name);
+    var command = new Wish(kind, name, retentionMillis, context.view().cut());
+    var started = new Pending(command, dataset == null ? 0 : dataset.id(), done);
+    if (!refuseIfBlocked(started)) {
+      pending.add(started);
+      send(started);
+      sender.later();
+    }
+  }
+
+  private void onAdvance() {
+    pending.removeIf(one -> one.done.isDone() || settleIfRun(one) || refuseIfBlocked(one));
+  }
+
+  /** Looks at a new entry that ran commands, and says whether that ends this one. */
+  private boolean settleIfRun(Pending one) {
+    if (context.map().header().commandCut() <= one.command.seenCut()) {
+      return false;
+    }
+    Change change = context.view().change();
+    boolean creates = one.command.kind() == Wish.Kind.CREATE;
+    if (creates ? !isShown(one) : change != null && !concerns(change, one)) {
+      one.command = one.command.after(context.view().cut());
+      send(one);
+      return false;
+    }
+    if (creates || (change != null && isShown(one))) {
+      succeed(one.done);
+    } else if (!refuseIfBlocked(one)) {
+      // Sent again, it could undo a command that came after its client gave up.
+      one.done.completeExceptionally(
+          new Refusal(
+              Reason.UNAVAILABLE,
+              "another command may have changed "
+                  + one.command.name()
+                  + " meanwhile; check it, and send this one again"));
+    }
+    return true;
+  }
+
+  private static boolean concerns(Change change, Pending one) {
+    String name = one.command.name();
+    return switch (one.command.kind()) {
+      case CREATE, RETAIN, DELETE ->
+          change.removedDatasets().contains(one.datasetId)
+              || change.datasets().stream().anyMatch(dataset -> dataset.name().equals(name));
+      case DRAIN -> change.nodes().stream().anyMatch(node -> node.id().name().equals(name));
+    };
+  }
+
+  private boolean isShown(Pending one) {
+    ClusterMap map = context.map();
+    Dataset dataset = map.dataset(one.command.name());
+    return switch (one.command.kind()) {
+      case CREATE -> dataset != null;
+      case RETAIN -> dataset != null && dataset.retentionMillis() == one.command.retentionMillis();
+      case DELETE -> dataset == null;
+      case DRAIN ->
+          map.node(new NodeId(one.command.name())) instanceof NodeInfo node && node.draining();
+    };
+  }
+
+  private void succeed(CompletableFuture<Long> done) {
+    long cut = context.view().cut();
+    context.freshness().confirm(cut, () -> done.complete(cut));
+  }
+
+  private boolean refuseIfBlocked(Pending one) {
+    Refusal refusal = obstacle(one.command, context.map());
+    if (refusal != null) {
+      context
+          .freshness()
+          .confirm(context.view().cut(), () -> one.done.completeExceptionally(refusal));
+    }
+    return refusal != null;
+  }
+
+  private void repeat() {
+    pending.removeIf(one -> one.done.isDone());
+    for (Pending one : pending) {
+      send(one);
+      sender.later();
+    }
+  }
+
+  /** Its cut is confirmed first, so that the entry of any later command comes after that cut. */
+  private void send(Pending one) {
+    Wish command = one.command;
+    context
+        .freshness()
+        .confirm(
+            command.seenCut(),
+            () -> {
+              if (!one.done.isDone() && context.view().leader() instanceof NodeId leader) {
+                context.send(leader, command);
+              }
+            });
+  }
+}
