@@ -95,6 +95,26 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <execution>
+            <!-- Netty would unpack these into the temp folder, which may be read-only or noexec. -->
+            <id>native</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>io.netty</includeGroupIds>
+              <includeClassifiers>linux-x86_64,linux-aarch_64</includeClassifiers>
+              <includes>**/*.so</includes>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper" />
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <markersDirectory>${project.build.directory}/native-markers</markersDirectory>
+              <overWriteReleases>true</overWriteReleases>
+              <silent>true</silent>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -8,6 +8,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start or replace it before a second node fails."
+      - alert: GridfoldNodeRestarts
+        expr: changes(process_start_time_seconds{job="gridfold"}[15m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps stopping. Its log says why."
       - alert: GridfoldNodeNotReady
         expr: gridfold_ready == 0
         for: 5m
@@ -15,7 +20,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is catching up, or is cut off from the ledger. See its log."
       - alert: GridfoldClusterUnavailable
-        expr: max by (job) (gridfold_ready) == 0
+        expr: absent(gridfold_ready{job="gridfold"} == 1)
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -59,7 +64,9 @@ groups:
         annotations:
           summary: "A sync on {{ $labels.instance }} takes over 100 ms at p99."
       - alert: GridfoldFilesDamaged
-        expr: increase(gridfold_damaged_tiles_total[1h]) > 0
+        expr: >-
+          increase(gridfold_damaged_tiles_total[1h]) > 0
+          or (gridfold_damaged_tiles_total > 0 and time() - process_start_time_seconds < 3600)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged files, and copies them from its peers. Check its disk."
@@ -70,7 +77,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} spends a fifth of its time collecting garbage. Raise --memory."
       - alert: GridfoldCertificateEnding
-        expr: gridfold_certificate_expiry_seconds - time() < 30 * 86400
+        expr: last_over_time(gridfold_certificate_expiry_seconds[1d]) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days. Renew it with 'gridfold init'."
+      - alert: GridfoldSecretsRefused
+        expr: gridfold_secrets_refused == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new tokens or certificate, so the old ones still count. Run 'gridfold status'."

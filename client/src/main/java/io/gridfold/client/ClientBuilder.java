@@ -83,6 +83,15 @@ public final class ClientBuilder {
       throw new IllegalArgumentException(
           "a node's URL looks like http://HOST:PORT or https://HOST:PORT, with no user name");
     }
-    return URI.create(url.strip().replaceFirst("/+$", ""));
+    URI parsed = URI.create(url.strip().replaceFirst("/+$", ""));
+    if (parsed.getHost() == null) {
+      throw new IllegalArgumentException(
+          parsed.getAuthority().contains("_")
+              ? "Java allows no underscore in a host's name, as in "
+                  + parsed
+                  + ". Give the host's address, or another name for it"
+              : parsed + " has no valid host and port; an IPv6 address goes in brackets");
+    }
+    return parsed;
   }
 }

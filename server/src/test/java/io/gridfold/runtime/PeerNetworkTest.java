@@ -301,6 +301,19 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aPeerThatTakesNoRowsIsHungUpOn() throws Exception {
+    Peer a = new Peer("test", "a", freeAddress(), Map.of(new NodeId("b"), freeAddress()));
+    Peer b = new Peer("b");
+    b.network.learn(a.id, a.address);
+    b.reach(a);
+    while (b.metric("gridfold_peer_connections") > 0) {
+      a.network.send(b.id, new Load(new byte[1]));
+      Thread.sleep(10);
+    }
+    assertTrue(b.arrivals.isEmpty());
+  }
+
+  @Test
   void aPortInUseIsNamed() throws Exception {
     Peer a = new Peer("a");
     var failure = assertThrows(IOException.class, () -> new Peer("test", "b", a.address, Map.of()));

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.client.Gridfold;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import java.io.IOException;
@@ -51,6 +52,20 @@ class NodeOptionsTest {
       })
   void aWrongOrUnsafeLineIsRefused(String line, String reason) {
     assertRefused(reason, () -> options(line).check());
+  }
+
+  @Test
+  void anIpv6AddressMayHaveItsBrackets() throws IOException {
+    var options = options("--name a --dir d --seed h:1 --bind [::1]");
+    options.check();
+    assertEquals("http://[::1]:8400", options.toNodeConfig(4).url());
+    assertEquals("[::1]:7400", options.toNodeConfig(4).address());
+  }
+
+  @Test
+  void anUnderscoreInAUrlIsNamed() {
+    assertRefused("underscore", () -> Gridfold.at(List.of("http://depot_db_1:8400")));
+    assertRefused("brackets", () -> Gridfold.at(List.of("http://::1:8400")));
   }
 
   @Test

@@ -92,6 +92,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     check(hello);
     peer = hello.from();
     decoder.trust();
+    lane.network().strangers().remove(channel);
     lane.network().addresses().told(hello.from(), hello.address());
     links.add(lane.link(hello.from()));
     if (dialler != null && AddressBook.isSeed(dialler.peer())) {

@@ -11,7 +11,6 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,7 +33,6 @@ final class Lane {
   private final PeerNetwork network;
   private final boolean bulk;
   private final PeerThreads.SocketLoop thread;
-  private final Executor resolver;
   private final Map<NodeId, Link> links = new ConcurrentHashMap<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
@@ -45,7 +43,6 @@ final class Lane {
     this.network = network;
     this.bulk = bulk;
     this.thread = bulk ? threads.bulk() : threads.main();
-    this.resolver = threads.resolver();
   }
 
   static void configure(Channel socket) {
@@ -89,7 +86,9 @@ final class Lane {
   /** Ends, on this lane's loop, in the link's {@code dialSucceeded} or {@code dialFailed}. */
   void dial(String address, Link link) {
     var _ =
-        CompletableFuture.supplyAsync(() -> HostPort.parse(address).resolve(), resolver)
+        network
+            .hostNames()
+            .resolve(address)
             .thenAcceptAsync(resolved -> connect(resolved, link), thread)
             .exceptionallyAsync(
                 failure -> {

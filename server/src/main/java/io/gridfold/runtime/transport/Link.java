@@ -4,6 +4,7 @@ import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +20,9 @@ final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
   private static final long FIRST_RETRY_MILLIS = 20;
   private static final long LAST_RETRY_MILLIS = 400;
+
+  /** About two seconds of them. */
+  private static final int BULK_FAILURES = 8;
 
   private final Lane lane;
   private final NodeId peer;
@@ -118,6 +122,12 @@ final class Link {
         loggedProblem = problem;
         LOG.warn("Cannot reach {} at {}: {}. This node keeps trying.", peer, address, problem);
       }
+      if (lane.isBulk() && failures % BULK_FAILURES == BULK_FAILURES - 1) {
+        lane.network()
+            .lane(false)
+            .link(peer)
+            .hangUp("no second one, for rows, can be opened: " + problem);
+      }
     }
     long restMillis = Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(failures++, 8));
     Runnable retry =
@@ -128,12 +138,23 @@ final class Link {
     var _ = lane.loop().schedule(retry, restMillis, TimeUnit.MILLISECONDS);
   }
 
+  /** A peer that takes no rows must not seem to be in touch. Any thread may call. */
+  private void hangUp(String problem) {
+    lane.tasks()
+        .execute(() -> {
+          if (channel != null) {
+            channel.pipeline().fireExceptionCaught(new IOException(problem));
+          }
+        });
+  }
+
   /**
    * Offers a connection. One that the peer dialled is always taken, since the peer has given up the
    * one before. When both dial at once, both end on the one from the lower name.
    */
   void connected(Channel fresh, boolean dialled) {
     failures = 0;
+    lane.network().addresses().candidates(peer).forEach(lane.network().hostNames()::prepare);
     if (!loggedProblem.isEmpty()) {
       loggedProblem = "";
       LOG.info("Reached {}.", peer);

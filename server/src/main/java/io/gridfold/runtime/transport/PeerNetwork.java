@@ -30,6 +30,8 @@ public final class PeerNetwork implements Network {
   private final PeerThreads.SocketLoop main;
   private final Map<String, Class<? extends Message>> types;
   private final AddressBook addresses;
+  private final HostNames hostNames;
+  private final Strangers strangers = new Strangers();
   private final Traffic traffic;
   private final Lane small;
   private final Lane bulk;
@@ -47,6 +49,7 @@ public final class PeerNetwork implements Network {
     main = threads.main();
     types = settings.messageTypes().stream().collect(toUnmodifiableMap(Frame::tagOf, type -> type));
     addresses = new AddressBook(settings);
+    hostNames = new HostNames(address -> HostPort.parse(address).resolve(), threads.resolver());
     traffic = new Traffic(meters);
     small = new Lane(this, false, threads);
     bulk = new Lane(this, true, threads);
@@ -64,6 +67,7 @@ public final class PeerNetwork implements Network {
                   @Override
                   protected void initChannel(Channel socket) {
                     Lane.configure(socket);
+                    strangers.add(socket);
                     socket.pipeline().addLast(new Preamble(PeerNetwork.this));
                   }
                 })
@@ -149,6 +153,14 @@ public final class PeerNetwork implements Network {
 
   AddressBook addresses() {
     return addresses;
+  }
+
+  HostNames hostNames() {
+    return hostNames;
+  }
+
+  Strangers strangers() {
+    return strangers;
   }
 
   Traffic traffic() {
