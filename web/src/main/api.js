@@ -95,6 +95,7 @@ export async function* watch(dataset, query, stepSeconds, signal) {
       const events = (text + part.value).split("\n\n");
       text = events.pop() ?? "";
       for (const event of events) {
+        if (event.startsWith(":")) continue;
         const data = JSON.parse(event.slice(event.indexOf("data: ") + "data: ".length));
         if (data.error) throw new Error(data.error.message);
         yield data;

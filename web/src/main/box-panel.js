@@ -110,7 +110,12 @@ async function showFixed(fresh, signal) {
     const step = Math.max(1000, Math.ceil((to - from) / CHART_WINDOWS));
     const { windows } = await aggregate(
       state.dataset,
-      { bbox, from, to, step: `${step}ms` },
+      {
+        bbox,
+        from: new Date(from).toISOString(),
+        to: new Date(to).toISOString(),
+        step: `${step}ms`,
+      },
       signal,
     );
     const filled = windows.filter((window) => window.count > 0);

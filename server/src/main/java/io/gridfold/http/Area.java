@@ -22,6 +22,7 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
   static final long HALF_TURN_E7 = 1_800_000_000L;
   static final long TURN_E7 = 2 * HALF_TURN_E7;
   private static final int POLE_E7 = 900_000_000;
+  private static final long SWAPPED_BELOW_E7 = 300_000_000;
   private static final String ORDER = "west,south,east,north";
 
   static final Area EVERYWHERE = new Area(-HALF_TURN_E7, -POLE_E7, HALF_TURN_E7, POLE_E7, false);
@@ -41,6 +42,12 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
     int north = latitude(edges[3]);
     if (south > north) {
       throw HttpError.badRequest("bbox has its south above its north; the order is " + ORDER);
+    }
+    if (west > east && west - east < SWAPPED_BELOW_E7) {
+      throw HttpError.badRequest(
+          "bbox has its west just east of its east; swap them, or add 360 to east if the rest of"
+              + " the world is meant. The order is "
+              + ORDER);
     }
     long start = wrap(west);
     if (east - west >= TURN_E7) {

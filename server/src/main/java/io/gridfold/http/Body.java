@@ -4,12 +4,13 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * Collects a request's body on the event loop. Memory is leased as the bytes arrive, so a client
  * gains nothing by declaring a length and sending little.
  */
-final class Body {
+final class Body implements Consumer<HttpContent> {
   /** What is done with the whole body, which is the array's first {@code length} bytes. */
   interface Receiver {
     void accept(byte[] bytes, int length);
@@ -31,6 +32,10 @@ final class Body {
     this.limitBytes = limitBytes;
     this.receiver = receiver;
     declaredBytes = HttpUtil.getContentLength(exchange.request, -1L);
+    if (declaredBytes < 0 && !HttpUtil.isTransferEncodingChunked(exchange.request)) {
+      // HTTP takes this for an empty body, and whatever the client sent would be lost.
+      throw HttpError.badRequest("the body needs Content-Length or Transfer-Encoding: chunked");
+    }
     if (declaredBytes > limitBytes) {
       throw tooLarge(limitBytes);
     }
@@ -43,7 +48,8 @@ final class Body {
         "the body is larger than the limit of " + limitBytes + " bytes; send it in parts");
   }
 
-  void add(HttpContent content) {
+  @Override
+  public void accept(HttpContent content) {
     int more = content.content().readableBytes();
     if (more > limitBytes - length) {
       throw tooLarge(limitBytes);

@@ -3,6 +3,7 @@ package io.gridfold.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -24,11 +25,13 @@ final class ClientPipeline {
   private final Channel channel;
   private final @Nullable Tls tls;
   private final Decoder decoder;
+  private boolean resets;
 
   /** Adds the handlers. {@code onInput} runs before each piece of plain text is decoded. */
   ClientPipeline(Channel channel, @Nullable SslContext security, Runnable onInput) {
     this.channel = channel;
     channel.config().setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     tls = security == null ? null : new Tls(security.newEngine(channel.alloc()));
     decoder = new Decoder(onInput);
     if (tls != null) {
@@ -51,6 +54,21 @@ final class ClientPipeline {
     return unsentBytes + decoder.heldBytes() + (tls == null ? 0 : tls.heldBytes());
   }
 
+  /**
+   * While this is on, any close is a reset, also the one that the kernel makes for a killed
+   * process. That is the only failure which a reader of HTTP/1.0 can tell from a reply's end.
+   */
+  void setResetOnClose(boolean on) {
+    if (on != resets && channel.isOpen()) {
+      resets = on;
+      channel.config().setOption(ChannelOption.SO_LINGER, on ? 0 : -1);
+    }
+  }
+
+  boolean resetsOnClose() {
+    return resets;
+  }
+
   /** Closes at once, from any thread. TLS would first wait to send what is left. */
   static void drop(Channel channel) {
     ChannelHandlerContext nearest = channel.pipeline().firstContext();
@@ -59,9 +77,19 @@ final class ClientPipeline {
     }
   }
 
-  private static final class Tls extends SslHandler {
+  private final class Tls extends SslHandler {
     Tls(SSLEngine engine) {
       super(engine);
+    }
+
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
+      if (resets) {
+        // TLS would announce an orderly end first.
+        var _ = context.close(promise);
+      } else {
+        super.close(context, promise);
+      }
     }
 
     int heldBytes() {

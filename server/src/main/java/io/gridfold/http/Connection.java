@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
@@ -42,6 +43,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long NEVER = Long.MAX_VALUE;
   private static final int PARKED_HEAD_BYTES = 1024;
 
+  /**
+   * A client that shuts its sending side right after its request may still wait for the reply. One
+   * that does so later than this has given up.
+   */
+  static final Duration HALF_CLOSE = Duration.ofMillis(200);
+
   private final Channel channel;
   private final Shared shared;
   private final Router router;
@@ -55,6 +62,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean resuming;
   private boolean closing;
   private boolean holding;
+  private boolean inputEnded;
+  private long lastInputNanos;
   private long deadlineNanos;
 
   Connection(Channel channel, @Nullable SslContext tls, Shared shared, Router router) {
@@ -79,6 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void onInput() {
+    lastInputNanos = System.nanoTime();
     if (betweenRequests) {
       betweenRequests = false;
       allow(shared.limits.patience());
@@ -162,7 +172,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The current request has been read and answered. */
   void finished(boolean keepAlive) {
     current = null;
-    if (!keepAlive) {
+    pipeline.setResetOnClose(false);
+    if (!keepAlive || (inputEnded && parked.isEmpty())) {
       linger();
       return;
     }
@@ -182,6 +193,46 @@ final class Connection extends ChannelInboundHandlerAdapter {
     resuming = false;
     if (parked.isEmpty()) {
       channel.config().setAutoRead(true);
+      refuseIfCutShort();
+    }
+  }
+
+  private void endOfInput() {
+    inputEnded = true;
+    if (current == null) {
+      channel.close();
+    } else if (!current.isRead()) {
+      refuseIfCutShort();
+    } else if (current.endless || System.nanoTime() - lastInputNanos > HALF_CLOSE.toNanos()) {
+      current.hangUp();
+    }
+  }
+
+  private void refuseIfCutShort() {
+    if (inputEnded && current != null && !current.isRead()) {
+      current.abandon(HttpError.badRequest("the request ended before its body did"));
+    }
+  }
+
+  /** Until the current reply is whole. */
+  void resetOnClose() {
+    pipeline.setResetOnClose(true);
+  }
+
+  /** Sends some last bytes of the current reply, and closes without ending it. */
+  void breakOff(byte[] last) {
+    if (closing) {
+      return;
+    }
+    closing = true;
+    allow(shared.limits.patience().dividedBy(5));
+    if (last.length == 0) {
+      channel.close();
+    } else if (pipeline.resetsOnClose()) {
+      // A reset discards what is still on its way, so it waits for the deadline.
+      channel.writeAndFlush(Unpooled.wrappedBuffer(last));
+    } else {
+      channel.writeAndFlush(Unpooled.wrappedBuffer(last)).addListener(_ -> channel.close());
     }
   }
 
@@ -189,6 +240,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void linger() {
     closing = true;
     betweenRequests = false;
+    if (inputEnded) {
+      channel.close();
+      return;
+    }
     allow(shared.limits.patience().dividedBy(5));
     channel.config().setAutoRead(true);
     var tls = channel.pipeline().get(SslHandler.class);
@@ -256,11 +311,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == Event.SHUTDOWN) {
-      if (current == null || current.isStreaming()) {
+      if (current == null) {
         channel.close();
+      } else if (current.isStreaming()) {
+        current.breakOff();
       } else {
         current.closeAfterReply();
       }
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      endOfInput();
     } else if (event == Event.TOKENS_CHANGED && current != null) {
       endUnlessAllowed(current);
     }
@@ -271,7 +330,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       router.checkRight(exchange);
     } catch (HttpError refusal) {
       if (exchange.hasReplied()) {
-        ClientPipeline.drop(channel);
+        exchange.breakOff();
       } else {
         exchange.abandon(refusal);
       }

@@ -52,13 +52,17 @@ final class Exchange {
   /** What the request needs. Null if it is open to all, or has no route. */
   @Nullable Right right;
 
+  /** Whether only the client can end the reply, which it does by closing. */
+  boolean endless;
+
   private final Connection connection;
   private final Shared shared;
   private final long startNanos = System.nanoTime();
-  private @Nullable Body body;
+  private @Nullable Consumer<HttpContent> body;
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Runnable cleanUp;
   private @Nullable LongConsumer timer;
+  private byte[] brokenEnd = new byte[0];
   private long bodyBytes;
   private boolean keepAlive;
   private boolean read;
@@ -81,8 +85,8 @@ final class Exchange {
     shared.cluster.check(request.headers());
   }
 
-  /** Collects the body and passes it on. Without this call, a body is discarded. */
-  void readBody(Body collector) {
+  /** Collects the body and passes it on. */
+  void readBody(Consumer<HttpContent> collector) {
     body = collector;
     if (HttpUtil.is100ContinueExpected(request)) {
       request.headers().remove(HttpHeaderNames.EXPECT);
@@ -126,7 +130,7 @@ final class Exchange {
     }
   }
 
-  /** Runs an action when the exchange ends, however it does. */
+  /** Runs an action when the exchange ends, however it does, or its client hangs up. */
   void onEnd(Runnable action) {
     cleanUp = action;
   }
@@ -162,13 +166,23 @@ final class Exchange {
             HttpVersion.HTTP_1_1, status, bytes, replyHeaders, EmptyHttpHeaders.INSTANCE));
   }
 
-  /** Starts a chunked reply. A failure after this breaks the connection. */
+  /** Starts a reply of unknown length. A failure after this breaks the connection. */
   void startStream(CharSequence type) {
     streaming = true;
+    if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      keepAlive = false;
+      connection.resetOnClose();
+    } else {
+      replyHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    }
     describe(HttpResponseStatus.OK, type);
-    replyHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
     channel.writeAndFlush(
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, replyHeaders));
+  }
+
+  /** Sets the last bytes of a stream that fails, for those who see only its content. */
+  void markFailureWith(byte[] end) {
+    brokenEnd = end;
   }
 
   /** Sends part of a stream, and goes on when the socket has taken it. */
@@ -235,13 +249,28 @@ final class Exchange {
   private void fail(Throwable failure) {
     HttpError error = HttpError.of(failure);
     if (replied) {
-      channel.close();
+      breakOff();
       return;
     }
     if (error.code == HttpError.Code.OVERLOADED || error.code == HttpError.Code.UNAVAILABLE) {
       replyHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
     reply(HttpResponseStatus.valueOf(error.code.status), Json.TYPE, error.toJson());
+  }
+
+  /** Ends a reply that has begun, so that it cannot be taken for whole. */
+  void breakOff() {
+    end();
+    connection.breakOff(brokenEnd);
+  }
+
+  /** The client has probably gone. A change goes on, and is answered in case it has not. */
+  void hangUp() {
+    if (request.method().equals(HttpMethod.GET)) {
+      channel.close();
+    } else {
+      runCleanUp();
+    }
   }
 
   /** Refuses a request whose end cannot be found, and closes the connection. */
@@ -278,9 +307,9 @@ final class Exchange {
     } else {
       connection.clearDeadline();
     }
-    Body collector = body;
+    Consumer<HttpContent> collector = body;
     if (collector != null) {
-      attempt(() -> collector.add(content));
+      attempt(() -> collector.accept(content));
     } else if (!read && bodyBytes > 4L * HttpLimits.BODY_BYTES) {
       abandon(Body.tooLarge(HttpLimits.BODY_BYTES));
     }
@@ -306,8 +335,14 @@ final class Exchange {
     } else if (request.method().equals(HttpMethod.GET)) {
       awaited.cancel(false);
     }
-    if (cleanUp != null) {
-      cleanUp.run();
+    runCleanUp();
+  }
+
+  private void runCleanUp() {
+    Runnable action = cleanUp;
+    cleanUp = null;
+    if (action != null) {
+      action.run();
     }
   }
 

@@ -5,8 +5,8 @@ import io.gridfold.api.Service;
 import io.gridfold.input.Backup;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.input.CsvExport;
+import io.gridfold.input.CsvStream;
 import io.gridfold.reading.Box;
-import io.netty.handler.codec.http.HttpVersion;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -25,19 +25,25 @@ record ExportEndpoints(Service service, InstantSource clock) {
   private static final int STREAM_BYTES = 4 << 20;
 
   private record Form(
-      String type, byte[] start, Function<Export.Page, byte[]> page, Supplier<byte[]> end) {}
+      String type,
+      byte[] start,
+      Function<Export.Page, byte[]> page,
+      Supplier<byte[]> end,
+      byte[] brokenEnd) {}
 
   void readings(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     List<Box> boxes =
         Area.parse(parameters.get("bbox")).boxes(TimeRange.parse(parameters, clock.millis()));
-    var csv =
+    var csv = new CsvStream();
+    var form =
         new Form(
             "text/csv; charset=utf-8",
-            CsvExport.header(),
-            page -> CsvExport.page(page.rows()),
-            () -> new byte[0]);
-    open(exchange, () -> service.export(dataset, boxes), _ -> csv);
+            new byte[0],
+            page -> csv.page(page.rows()),
+            csv::end,
+            CsvExport.brokenEnd());
+    open(exchange, () -> service.export(dataset, boxes), _ -> form);
   }
 
   void backup(Exchange exchange) {
@@ -57,7 +63,8 @@ record ExportEndpoints(Service service, InstantSource clock) {
               "application/octet-stream",
               writer.start(),
               page -> writer.page(page.dataset(), page.rows()),
-              writer::end);
+              writer::end,
+              new byte[0]);
         });
   }
 
@@ -65,9 +72,6 @@ record ExportEndpoints(Service service, InstantSource clock) {
       Exchange exchange,
       Supplier<CompletableFuture<Export>> opener,
       Function<Service.Catalog, Form> forms) {
-    if (exchange.request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-      throw HttpError.badRequest("an export needs HTTP/1.1, in which a part cannot look whole");
-    }
     exchange.lease.resize(STREAM_BYTES);
     CompletableFuture<Export> opened = opener.get();
     exchange.onEnd(() -> {
@@ -82,6 +86,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
                 first -> {
                   Form form = forms.apply(export.catalog());
                   exchange.replyHeaders.set("Gridfold-Cut", export.catalog().cut());
+                  exchange.markFailureWith(form.brokenEnd());
                   exchange.startStream(form.type());
                   exchange.stream(form.start(), () -> send(exchange, export, form, first));
                 }));

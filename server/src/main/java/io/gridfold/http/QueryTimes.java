@@ -41,17 +41,30 @@ final class QueryTimes {
       millis = absolute(name, time);
     }
     if (millis < FIRST_MILLIS || millis > LAST_MILLIS) {
-      throw HttpError.badRequest(
-          name
-              + " must lie in the years 0 to 9999 (a number is in milliseconds), but got "
-              + quote(text));
+      throw HttpError.badRequest(name + " must lie in the years 0 to 9999, but got " + quote(text));
     }
     return unit == null ? millis : millis - Math.floorMod(millis, unit);
   }
 
+  static boolean isRelative(String text) {
+    return text.startsWith("now");
+  }
+
   private static long absolute(String name, String text) {
     if (EPOCH_MILLIS.matcher(text).matches()) {
-      return new BigDecimal(text).setScale(0, RoundingMode.FLOOR).longValueExact();
+      var number = new BigDecimal(text);
+      long millis = number.setScale(0, RoundingMode.FLOOR).longValueExact();
+      if (number.signum() != 0
+          && (millis < Times.AMBIGUOUS_BELOW_MILLIS
+              || millis >= 10 * Times.AMBIGUOUS_BELOW_MILLIS)) {
+        throw HttpError.badRequest(
+            name
+                + " "
+                + quote(text)
+                + " is ambiguous: a number must be 0, or epoch milliseconds from 1e12 to below 1e13."
+                + " Multiply seconds by 1000, or use RFC 3339, as in 2027-01-05T08:00:00Z");
+      }
+      return millis;
     }
     try {
       // In a URL, an offset's plus that nobody escaped arrives as a space.

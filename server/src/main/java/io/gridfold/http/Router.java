@@ -51,7 +51,12 @@ final class Router {
     Route route = choose(routes, exchange);
     exchange.right = route.right();
     checkRight(exchange);
-    route.endpoint().serve(exchange, Parameters.of(name, uri, route.parameters()));
+    Parameters parameters = Parameters.of(name, uri, route.parameters());
+    if (route.readsBody()) {
+      route.endpoint().serve(exchange, parameters);
+    } else {
+      NoBody.require(exchange, () -> route.endpoint().serve(exchange, parameters));
+    }
   }
 
   /** Throws unless the request may go on, by the tokens that count now. */

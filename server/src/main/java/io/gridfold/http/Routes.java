@@ -40,7 +40,8 @@ final class Routes {
           GridQuery.parse(parameters, clock.millis()).serve(exchange, service);
         };
     return List.of(
-        new Route(POST, DATASET + "/readings", WRITE, InputOptions.PARAMETERS, writes::serve),
+        new Route(POST, DATASET + "/readings", WRITE, InputOptions.PARAMETERS, writes::serve)
+            .readingBody(),
         new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate),
         new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid),
         new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve),
@@ -49,7 +50,7 @@ final class Routes {
         new Route(GET, "/v1/datasets", READ, NONE, (e, _) -> status.datasets(e)),
         new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
         new Route(PUT, DATASET, ADMIN, NONE, admin::create),
-        new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention),
+        new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
         new Route(GET, "/v1/backup", ADMIN, NONE, (e, _) -> exports.backup(e)),

@@ -8,6 +8,9 @@ record TimeRange(long fromMillis, long toMillis) {
   static TimeRange parse(Parameters parameters, long nowMillis) {
     String from = parameters.get("from");
     String to = parameters.get("to");
+    if (to == null && from != null && QueryTimes.isRelative(from)) {
+      to = "now";
+    }
     var range =
         new TimeRange(
             from == null ? 0 : QueryTimes.instant("from", from, nowMillis),

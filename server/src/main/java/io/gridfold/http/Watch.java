@@ -24,23 +24,37 @@ final class Watch {
     }
   }
 
+  private static final byte[] KEEP_ALIVE = ": keep-alive\n\n".getBytes(StandardCharsets.UTF_8);
+
   private final Key key;
   private final Service service;
   private final InstantSource clock;
   private final HttpMeters meters;
   private final Set<Exchange> streams = new LinkedHashSet<>();
   private final ScheduledFuture<?> ticks;
+  private final @Nullable ScheduledFuture<?> keepAlives;
   private @Nullable CompletableFuture<Service.Answer> asked;
 
-  Watch(Key key, Service service, InstantSource clock, HttpMeters meters) {
+  Watch(Key key, Service service, InstantSource clock, Shared shared) {
     this.key = key;
     this.service = service;
     this.clock = clock;
-    this.meters = meters;
+    meters = shared.meters;
     long step = key.sliding().stepMillis();
     // An early first tick, at random, keeps watches that were opened together from asking together.
     long delay = ThreadLocalRandom.current().nextLong(step / 2, step + 1);
     ticks = key.loop().scheduleAtFixedRate(this::tick, delay, step, TimeUnit.MILLISECONDS);
+    // Proxies close a connection that stays silent for a minute or less.
+    long quiet = shared.limits.patience().toMillis() * 3 / 2;
+    keepAlives =
+        step <= quiet
+            ? null
+            : key.loop()
+                .scheduleAtFixedRate(
+                    () -> send(List.copyOf(streams), KEEP_ALIVE),
+                    quiet,
+                    quiet,
+                    TimeUnit.MILLISECONDS);
   }
 
   void join(Exchange stream, byte[] firstReply) {
@@ -53,6 +67,9 @@ final class Watch {
     streams.remove(stream);
     if (streams.isEmpty()) {
       ticks.cancel(false);
+      if (keepAlives != null) {
+        keepAlives.cancel(false);
+      }
       if (asked != null) {
         asked.cancel(false);
       }

@@ -52,9 +52,10 @@ final class WatchEndpoint {
         answer -> {
           exchange.channel.config().setOption(ChannelOption.SO_SNDBUF, HttpLimits.UNSENT_BYTES);
           exchange.replyHeaders.set("x-accel-buffering", "no");
+          exchange.endless = true;
           exchange.startStream("text/event-stream");
           watches
-              .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared.meters))
+              .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared))
               .join(exchange, query.print(answer));
         });
   }

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,8 +19,9 @@ record Windows(List<TimeRange> ranges) {
     if (sliding == null) {
       return new Windows(List.of(range));
     }
-    if (parameters.get("from") == null || parameters.get("to") == null) {
-      throw HttpError.badRequest("a series (window or step) needs both from and to");
+    if (parameters.get("from") == null || range.toMillis() == Box.FOREVER) {
+      throw HttpError.badRequest(
+          "a series (window or step) needs both from and to, unless from is relative to now");
     }
     return series(range, sliding);
   }

@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Splits NDJSON into lines of bounded length, without decoding them. One thread uses it. */
@@ -67,6 +68,12 @@ final class ByteLines {
       }
     }
     return -1;
+  }
+
+  boolean startsWith(String ascii) {
+    return length() >= ascii.length()
+        && buffer[start] == ascii.charAt(0)
+        && new String(buffer, start, ascii.length(), StandardCharsets.ISO_8859_1).equals(ascii);
   }
 
   byte[] buffer() {

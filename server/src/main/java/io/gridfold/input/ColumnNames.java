@@ -1,6 +1,7 @@
 package io.gridfold.input;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -39,6 +40,10 @@ final class ColumnNames {
       String name = given.getOrDefault(field, field.key);
       matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and);
     }
+    if (given.getOrDefault(Field.LAT, "lat").equals(given.getOrDefault(Field.LON, "lon"))) {
+      throw new BadInputException(
+          "lat and lon would come from one column; give both lat= and lon=");
+    }
     for (Field field : Field.ALL) {
       if (!given.containsKey(field)) {
         field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
@@ -59,6 +64,21 @@ final class ColumnNames {
       }
     }
     return match;
+  }
+
+  /** As {@link #match}, for a line's first cell, which may start with {@code #}. */
+  Match matchFirst(String name) {
+    Match match = match(name);
+    return match.fields() == 0 && name.startsWith("#") ? match(name.replaceFirst("#+", "")) : match;
+  }
+
+  /** The mask of the fields that any of some cells names, by an option or as usual. */
+  int namedAmong(List<String> cells) {
+    int fields = 0;
+    for (String cell : cells) {
+      fields |= matchFirst(cell).fields() | USUAL.matchFirst(cell).fields();
+    }
+    return fields;
   }
 
   /** Says that nothing holds a field. The noun is "column" or "key". */

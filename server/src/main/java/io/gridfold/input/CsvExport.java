@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
 import io.gridfold.reading.Rows;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,19 @@ public final class CsvExport {
   private static final int MAX_ROW_BYTES =
       2 * Rows.MAX_SENSOR_BYTES + Times.MAX_CHARS + 3 * Decimals.MAX_CHARS + 8;
 
+  private static final byte BYTE_ORDER_MARK_START = (byte) 0xef;
+
+  /** The last line of a failed export. Its open quote stops any strict reader of CSV or JSON. */
+  static final String BROKEN_OFF = "\"THIS EXPORT BROKE OFF AND IS NOT WHOLE";
+
+  static final String BROKEN_OFF_FAULT = "this is an export that broke off; export again";
+
   private CsvExport() {}
+
+  /** What follows the last whole row of a failed export, in place of its line end. */
+  public static byte[] brokenEnd() {
+    return ("\n" + BROKEN_OFF).getBytes(StandardCharsets.UTF_8);
+  }
 
   public static byte[] header() {
     return "sensor,time,lat,lon,value\n".getBytes(StandardCharsets.UTF_8);
@@ -39,7 +52,10 @@ public final class CsvExport {
 
   /** Whether a name starts with a letter or a digit and holds nothing that could need quotes. */
   private static boolean isPlain(byte[] name, int offset, int length) {
-    boolean plain = length > 0 && (name[offset] < 0 || Character.isLetterOrDigit(name[offset]));
+    boolean plain =
+        length > 0
+            && name[offset] != BYTE_ORDER_MARK_START
+            && (name[offset] < 0 || Character.isLetterOrDigit(name[offset]));
     for (int at = offset; at < offset + length; at++) {
       plain &= name[at] != ',' && name[at] != '"' && name[at] != '\r' && name[at] != '\n';
     }
@@ -51,6 +67,8 @@ public final class CsvExport {
     CsvWriter.builder()
         .lineDelimiter(LineDelimiter.LF)
         .bufferSize(0)
+        .quoteStrategy(
+            sensor.startsWith("\ufeff") ? QuoteStrategies.ALWAYS : QuoteStrategies.REQUIRED)
         .build(line)
         .writeRecord(SensorText.needsGuard(sensor) ? "'" + sensor : sensor);
     return line.getBuffer()

@@ -60,7 +60,10 @@ final class CsvInput {
       builder().ofCsvRecord(in).skipLines(top::take, Integer.MAX_VALUE);
     } catch (CsvParseException e) {
       if (!(e.getCause() instanceof EOFException)) {
-        throw new BadInputException(InputFormat.CSV, top.linesAboveRows() + 1, Input.LINE_TOO_LONG);
+        throw new BadInputException(
+            InputFormat.CSV,
+            top.linesTaken() + 1,
+            Input.LINE_TOO_LONG + ". " + Input.LOST_LINE_ENDS);
       }
       // A gzip stream that is cut short ends with the same exception, and now throws it again.
       in.readNBytes(1);
@@ -73,7 +76,7 @@ final class CsvInput {
       return;
     }
     var draft = new RowDraft(options, layout.separator() == ';' ? ',' : '.', clockMillis, batches);
-    var rows = new CsvRows(layout, options.columns == null, draft);
+    var rows = new CsvRows(layout, options, draft);
     CsvReader<CsvRows> reader =
         open.apply(
             builder()
@@ -101,7 +104,8 @@ final class CsvInput {
     }
     return String.valueOf(e.getMessage()).contains("buffer size")
         ? Input.LINE_TOO_LONG + ", or a quote is never closed"
-        : "a quote is never closed, or has text after it; write a quote inside a quoted cell twice";
+        : "a quote is never closed, or has text after it; write a quote inside a quoted cell twice."
+            + " An export that broke off ends this way";
   }
 
   private static CsvReader.CsvReaderBuilder builder() {

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,7 +23,8 @@ record CsvLayout(
     boolean padded = false;
     for (int column = 0; column < names.size(); column++) {
       String name = names.get(column);
-      ColumnNames.Match match = options.names.match(name);
+      ColumnNames.Match match =
+          column == 0 ? options.names.matchFirst(name) : options.names.match(name);
       named = name.isBlank() ? named : column + 1;
       padded |= match.fields() != 0 && name.strip().length() < name.length();
       for (int mask = match.fields(); mask != 0; mask &= mask - 1) {
@@ -63,10 +65,20 @@ record CsvLayout(
   }
 
   private static boolean isNumber(List<String> cells, int column) {
-    if (column >= cells.size()) {
-      return false;
-    }
-    char[] text = cells.get(column).strip().replace(',', '.').toCharArray();
-    return Decimals.scan(text, 0, text.length, '.', 0, true) != Decimals.NOT_A_NUMBER;
+    return column < cells.size() && CsvLines.isNumber(cells.get(column));
+  }
+
+  /** Whether rows mean the same under another header. */
+  boolean readsLike(CsvLayout other) {
+    return separator == other.separator
+        && Arrays.equals(fields, other.fields)
+        && repeated == other.repeated
+        && padded == other.padded;
+  }
+
+  boolean movesAFieldOf(CsvLayout other) {
+    return Field.ALL.stream()
+        .anyMatch(field ->
+            column(field) >= 0 && other.column(field) >= 0 && column(field) != other.column(field));
   }
 }

@@ -7,9 +7,13 @@ import de.siegmar.fastcsv.reader.RecordType;
 final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private static final int NUMBERS = Field.LAT.bit() | Field.LON.bit() | Field.VALUE.bit();
 
+  private static final char BYTE_ORDER_MARK = '\ufeff';
+  private static final int SHORTEST_ROW_CHARS = 16;
+
   private final CsvLayout layout;
   private final boolean hasHeader;
   private final RowDraft draft;
+  private final LaterHeader laterHeader;
   private long line;
   private int cells;
   private int filledCells;
@@ -17,10 +21,11 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private boolean afterWholeNumber;
   private boolean maybeSplitNumber;
 
-  CsvRows(CsvLayout layout, boolean hasHeader, RowDraft draft) {
+  CsvRows(CsvLayout layout, InputOptions options, RowDraft draft) {
     this.layout = layout;
-    this.hasHeader = hasHeader;
     this.draft = draft;
+    hasHeader = options.columns == null;
+    laterHeader = new LaterHeader(layout, options);
   }
 
   /** Where the latest record starts. */
@@ -31,6 +36,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   @Override
   protected void beginRecord(long startingLine) {
     line = startingLine;
+    laterHeader.beginRow();
     cells = 0;
     filledCells = 0;
     chars = 0;
@@ -42,6 +48,18 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   protected void addField(char[] text, int offset, int length, boolean quoted) {
     int from = offset;
     int until = offset + length;
+    // Each of several joined files may bring its own byte-order mark.
+    if (cells == 0 && !quoted && length > 0 && text[from] == BYTE_ORDER_MARK) {
+      from++;
+      if (until - from >= 2 && text[from] == '"' && text[until - 1] == '"') {
+        from++;
+        until--;
+      }
+    }
+    if (quoted && length > SHORTEST_ROW_CHARS) {
+      refuseSwallowedRows(text, from, until);
+    }
+    laterHeader.addCell(text, from, until);
     int fields = cells < layout.fields().length ? layout.fields()[cells] : 0;
     cells++;
     chars += length + 1;
@@ -65,11 +83,31 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     }
   }
 
+  /** Two stray quotes, such as ditto marks, make one valid cell of all the rows between them. */
+  private void refuseSwallowedRows(char[] text, int from, int until) {
+    int at = from;
+    while (at < until && text[at] != '\n' && text[at] != '\r') {
+      at++;
+    }
+    if (at < until
+        && new String(text, at, until - at)
+            .lines()
+            .anyMatch(inner ->
+                CsvLines.holdsTime(inner)
+                    && layout.fits(CsvLines.cells(inner, layout.separator())))) {
+      throw new BadInputException(
+          "a quote that opens here is closed on a later line, and would hide the rows between;"
+              + " write a cell of one quote as four");
+    }
+  }
+
   /** Ends the record that FastCSV has just given. */
   void endRow() {
-    if (filledCells == 0) {
+    boolean wrongWidth =
+        cells < layout.named() || (cells > layout.fields().length && !extraIsHarmless());
+    if (filledCells == 0 || ((wrongWidth || draft.isFaulty()) && laterHeader.repeatsHeader(line))) {
       draft.discard();
-    } else if (cells < layout.named() || (cells > layout.fields().length && !extraIsHarmless())) {
+    } else if (wrongWidth) {
       draft.reject(line, widthFault());
     } else {
       draft.end(line);

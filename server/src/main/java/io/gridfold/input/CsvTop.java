@@ -1,26 +1,35 @@
 package io.gridfold.input;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
+import static io.gridfold.input.CsvLines.cells;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the top of a CSV input, line by line, to find its separator, its columns and its first row.
- * The header is the first line that names every needed column. One thread uses it.
+ * The header is the first line that names every needed column. A {@code #} line that does so is the
+ * header only if no plain one follows before the rows. One thread uses it.
  */
 final class CsvTop {
   static final int MAX_LINES = 1000;
 
-  /** The comma comes last, since rows with the other separators may hold decimal commas. */
-  private static final char[] SEPARATORS = {'\t', ';', '|', ','};
+  private static final char[] SEPARATORS = CsvLines.SEPARATORS.toCharArray();
+
+  private record Miss(int missing, BadInputException fault) {}
 
   private final InputOptions options;
   private final List<String> passed = new ArrayList<>();
   private @Nullable CsvLayout layout;
-  private @Nullable BadInputException nearestMiss;
-  private int nearestMissing = Integer.MAX_VALUE;
+  private @Nullable CsvLayout commented;
+  private int linesAboveRows;
+  private @Nullable Miss nearestMiss;
+  private @Nullable Miss nearestComment;
+  private int filledLines;
+
+  /** What is wrong with the first filled line if no other follows. */
+  private @Nullable BadInputException faultIfAlone;
+
   private int chars;
 
   CsvTop(InputOptions options) {
@@ -36,50 +45,69 @@ final class CsvTop {
 
   /** Takes the next line, and says whether the search is over. */
   boolean take(String line) {
-    if (options.columns == null) {
-      takeAsHeader(line);
-    } else {
-      takeAsFirstRow(line, options.columns);
+    if (line.startsWith(CsvExport.BROKEN_OFF)) {
+      throw fatal(passed.size(), CsvExport.BROKEN_OFF_FAULT);
     }
-    if (layout == null || options.columns == null) {
-      passed.add(line);
+    if (!CsvLines.isEmpty(line)) {
+      if (layout == null && options.columns == null) {
+        takeAsHeader(line);
+      } else if (layout == null && options.columns != null) {
+        takeAsFirstRow(line, options.columns);
+      }
+      faultIfAlone = ++filledLines == 1 ? gluedLines(line) : null;
     }
+    passed.add(line);
     chars += line.length() + 2;
-    if (layout == null && (passed.size() >= MAX_LINES || chars > Input.MAX_LINE_CHARS)) {
-      throw nearestMiss != null
-          ? nearestMiss
-          : new BadInputException("no row is among the first " + passed.size() + " lines");
+    if (layout != null && faultIfAlone == null) {
+      return true;
     }
-    return layout != null;
+    boolean atLimit = passed.size() >= MAX_LINES || chars > Input.MAX_LINE_CHARS;
+    if (atLimit && layout() == null) {
+      throw new BadInputException("no row is among the first " + passed.size() + " lines");
+    }
+    return atLimit;
   }
 
   /** The layout, or null for an input with nothing but empty lines and comments. */
   @Nullable CsvLayout layout() {
-    if (layout == null && nearestMiss != null) {
-      throw nearestMiss;
+    if (faultIfAlone != null) {
+      throw faultIfAlone;
     }
-    return layout;
+    CsvLayout found = layout == null ? commented : layout;
+    if (found == null && nearestMiss != null) {
+      boolean comment = nearestComment != null && nearestComment.missing < nearestMiss.missing;
+      throw (nearestComment != null && comment ? nearestComment : nearestMiss).fault;
+    }
+    return found;
   }
 
   int linesAboveRows() {
+    return linesAboveRows;
+  }
+
+  int linesTaken() {
     return passed.size();
   }
 
   private void takeAsHeader(String line) {
-    if (isEmpty(line) || (line.startsWith("#") && !line.matches("#[,;\t|].*"))) {
+    if (commented != null && commented.fits(cells(line, commented.separator()))) {
+      layout = commented;
       return;
+    }
+    boolean comment = CsvLines.isComment(line);
+    if (comment && linesAboveRows == passed.size()) {
+      linesAboveRows++;
     }
     for (char separator : SEPARATORS) {
       if (separator == ',' || line.indexOf(separator) >= 0) {
         CsvLayout candidate = CsvLayout.of(separator, cells(line, separator), options);
         String fault = fault(candidate);
         if (fault == null) {
-          refuseRowsAbove(candidate);
-          layout = candidate;
+          takeHeader(candidate, comment);
           return;
         }
-        if (candidate.missing() == 0) {
-          throw new BadInputException(InputFormat.CSV, passed.size() + 1, fault);
+        if (candidate.missing() == 0 && !comment) {
+          throw fatal(passed.size(), fault);
         }
         boolean namesNone = candidate.missing() == options.neededFields();
         miss(
@@ -98,8 +126,21 @@ final class CsvTop {
     }
   }
 
+  private void takeHeader(CsvLayout header, boolean comment) {
+    refuseRowsAbove(header);
+    linesAboveRows = passed.size() + 1;
+    if (!comment) {
+      layout = header;
+    } else if (commented == null || commented.readsLike(header)) {
+      commented = header;
+    } else {
+      throw fatal(passed.size(), "two # lines name the columns in different orders; remove one");
+    }
+  }
+
   /** Without a header, a line is passed over only if it cannot be a row, not even a bad one. */
   private void takeAsFirstRow(String line, List<String> columns) {
+    linesAboveRows = passed.size();
     CsvLayout widest = null;
     int mostCells = 1;
     for (char separator : SEPARATORS) {
@@ -117,19 +158,56 @@ final class CsvTop {
         }
       }
     }
-    if (!line.startsWith("#") && !isEmpty(line)) {
+    if (!line.startsWith("#")) {
       layout = widest;
       miss(0, "the cells must be separated by commas, semicolons or tabs", line);
     }
   }
 
+  /** The fault of an input's only line, if that looks like several without their line ends. */
+  private @Nullable BadInputException gluedLines(String line) {
+    if (options.columns != null && layout != null) {
+      List<String> cells = cells(line, layout.separator());
+      int named = options.columns.size();
+      boolean more = cells.size() > named && !cells.stream().skip(named).allMatch(String::isBlank);
+      return more
+          ? fatal(
+              passed.size(),
+              "the only line has "
+                  + cells.size()
+                  + " cells but columns= lists "
+                  + named
+                  + ". Add a comma to columns= for each column to pass over, or put quotes around a"
+                  + " decimal comma. "
+                  + Input.LOST_LINE_ENDS)
+          : null;
+    }
+    if (!CsvLines.holdsTime(line) && CsvLines.numbers(line) < 2) {
+      return null;
+    }
+    boolean header =
+        layout != null
+            || commented != null
+            || (CsvLines.isComment(line) && CsvLines.pieces(line).size() >= 4)
+            || Integer.bitCount(options.names.namedAmong(CsvLines.pieces(line))) >= 2;
+    return header
+        ? fatal(
+            passed.size(),
+            "the only line is a header or comment that holds a time. " + Input.LOST_LINE_ENDS)
+        : null;
+  }
+
   private void miss(int missing, String fault, String line) {
-    if (missing < nearestMissing) {
-      nearestMissing = missing;
+    boolean comment = CsvLines.isComment(line);
+    Miss nearest = comment ? nearestComment : nearestMiss;
+    if (nearest == null || missing < nearest.missing) {
       String shown = BadInputException.printable(line.replace('\t', ' '), 200);
-      nearestMiss =
-          new BadInputException(
-              InputFormat.CSV, passed.size() + 1, fault + "; the line is \"" + shown + '"');
+      var miss = new Miss(missing, fatal(passed.size(), fault + "; the line is \"" + shown + '"'));
+      if (comment) {
+        nearestComment = miss;
+      } else {
+        nearestMiss = miss;
+      }
     }
   }
 
@@ -144,35 +222,18 @@ final class CsvTop {
     return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
   }
 
-  /** A sorted file has its header among its rows, and those above must not pass for titles. */
+  /** Sorted and joined files have rows above a header, and those must not pass for titles. */
   private void refuseRowsAbove(CsvLayout header) {
     for (int i = 0; i < passed.size(); i++) {
       String line = passed.get(i);
-      if (!line.startsWith("#") && header.fits(cells(line, header.separator()))) {
-        throw new BadInputException(
-            InputFormat.CSV,
-            i + 1,
-            "this row is above the header, which is on line " + (passed.size() + 1));
+      if (!line.startsWith("#")
+          && (header.fits(cells(line, header.separator())) || CsvLines.holdsReading(line))) {
+        throw fatal(i, "this row is above the header, which is on line " + (passed.size() + 1));
       }
     }
   }
 
-  private static boolean isEmpty(String line) {
-    int at = 0;
-    while (at < line.length() && " \t,;|\"".indexOf(line.charAt(at)) >= 0) {
-      at++;
-    }
-    return at == line.length();
-  }
-
-  private static List<String> cells(String line, char separator) {
-    if (line.indexOf('"') < 0) {
-      return List.of(line.split(separator == '|' ? "\\|" : String.valueOf(separator), -1));
-    }
-    try {
-      return CsvReader.builder().fieldSeparator(separator).ofSingleCsvRecord(line).getFields();
-    } catch (CsvParseException e) {
-      return List.of(line);
-    }
+  private static BadInputException fatal(int linesAbove, String reason) {
+    return new BadInputException(InputFormat.CSV, linesAbove + 1L, reason);
   }
 }

@@ -3,6 +3,7 @@ package io.gridfold.input;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
@@ -26,6 +27,9 @@ public final class Input {
 
   static final String LINE_TOO_LONG = "the line is longer than the limit of 1 MiB";
 
+  static final String LOST_LINE_ENDS =
+      "If the line ends were lost, as with curl -d, send the file with --data-binary";
+
   /** A CSV body up to this size is decoded in one piece. */
   private static final int SMALL_BYTES = 16 << 10;
 
@@ -39,6 +43,7 @@ public final class Input {
       InputFormat format, InputOptions options, byte[] body, long nowMillis) {
     int expectedRows = Math.min(body.length / ROW_BYTES + 1, 16_384);
     var batches = new Batches(format, options, expectedRows, Integer.MAX_VALUE, _ -> {});
+    OtherFormats.refuse(format, body);
     // A byte-order mark starts with a byte over 127, or with 0.
     if (format == InputFormat.CSV && body.length <= SMALL_BYTES && body.length > 0 && body[0] > 0) {
       new CsvInput(options, () -> nowMillis, batches)
@@ -66,7 +71,11 @@ public final class Input {
       Consumer<Parsed> sink)
       throws IOException {
     var batches = new Batches(format, options, batchRows, batchRows, sink);
-    read(format, options, in, clockMillis, batches);
+    var whole = new PushbackInputStream(in, OtherFormats.HEAD_BYTES);
+    byte[] head = whole.readNBytes(OtherFormats.HEAD_BYTES);
+    OtherFormats.refuse(format, head);
+    whole.unread(head);
+    read(format, options, whole, clockMillis, batches);
     sink.accept(batches.current());
   }
 

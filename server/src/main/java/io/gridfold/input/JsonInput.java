@@ -1,8 +1,9 @@
 package io.gridfold.input;
 
-import java.io.CharConversionException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -13,7 +14,6 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 
@@ -37,7 +37,8 @@ final class JsonInput {
   /** The ends of Jackson's messages that speak of its settings, which a sender cannot change. */
   private static final Pattern LIBRARY_ADVICE =
       Pattern.compile(
-          "(: enable `|, from `| \\(start marker| \\(not recognized| \\(for ).*", Pattern.DOTALL);
+          "(: enable `|, from `| in null$| \\(start marker| \\(not recognized| \\(for ).*",
+          Pattern.DOTALL);
 
   private final InputOptions options;
   private final Batches batches;
@@ -53,7 +54,7 @@ final class JsonInput {
   /** Past a syntax error nobody can tell where elements start, so on_error=skip cannot go on. */
   void readArray(InputStream in) throws IOException {
     long element = 1;
-    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), in)) {
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), new Unchecked(in))) {
       JsonToken first = parser.nextToken();
       if (first != null && first != JsonToken.START_ARRAY) {
         throw new BadInputException(
@@ -66,11 +67,9 @@ final class JsonInput {
       if (parser.nextToken() != null) {
         throw new BadInputException(InputFormat.JSON, element, "more follows the array's end");
       }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     } catch (JacksonException e) {
-      if (e instanceof JacksonIOException io
-          && !(io.getCause() instanceof CharConversionException)) {
-        throw io.getCause();
-      }
       throw new BadInputException(InputFormat.JSON, element, reason(e));
     }
   }
@@ -81,6 +80,8 @@ final class JsonInput {
       // Another format's lines are turned away here, since a parser's exception takes microseconds.
       if (lines.firstVisible() == '{') {
         end(lines.number(), readLine(lines));
+      } else if (lines.startsWith(CsvExport.BROKEN_OFF)) {
+        throw new BadInputException(InputFormat.NDJSON, lines.number(), CsvExport.BROKEN_OFF_FAULT);
       } else if (lines.firstVisible() >= 0) {
         end(lines.number(), "each line of NDJSON must be one JSON object, in UTF-8");
       }
@@ -94,7 +95,7 @@ final class JsonInput {
       String fault = readObject(parser);
       return parser.nextToken() == null
           ? fault
-          : "the line must hold one JSON object and nothing else";
+          : "the line must hold one JSON object and nothing else. " + Input.LOST_LINE_ENDS;
     } catch (JacksonException e) {
       String reason = reason(e);
       batches.countBroken(line.number(), reason);
@@ -161,5 +162,21 @@ final class JsonInput {
     return e instanceof StreamConstraintsException
         ? "the JSON is past a limit: " + detail.replace(" (", " ").replace(")", "")
         : "not valid JSON: " + BadInputException.printable(detail, 160);
+  }
+
+  /** Keeps the source's failures apart from Jackson's own, which it reports for a bad encoding. */
+  private static final class Unchecked extends FilterInputStream {
+    Unchecked(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) {
+      try {
+        return in.read(into, offset, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 }

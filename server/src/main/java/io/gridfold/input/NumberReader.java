@@ -13,6 +13,9 @@ import java.util.regex.Pattern;
 final class NumberReader {
   static final char NO_MARK = 0;
 
+  private static final int MAX_LAT_E7 = 900_000_000;
+  private static final int MAX_LON_E7 = 1_800_000_000;
+
   private static final Pattern GROUPED =
       Pattern.compile(
           "([-+\u2212]?[1-9]\\d{0,2}([., '\u2019\u00a0\u202f])\\d{3}(?:\\2\\d{3}){0,4})((?!\\2)[.,]\\d+)?");
@@ -21,6 +24,7 @@ final class NumberReader {
   private char positionMark;
   private char doubtfulMark;
   private long doubtfulE6;
+  private boolean latFitsAsLon;
 
   /**
    * Starts an input.
@@ -42,16 +46,24 @@ final class NumberReader {
       }
       positionMark = other(positionMark);
     }
-    if (Math.abs(e7) > (field == Field.LAT ? 900_000_000 : 1_800_000_000)) {
+    if (Math.abs(e7) > (field == Field.LAT ? MAX_LAT_E7 : MAX_LON_E7)) {
+      latFitsAsLon |= field == Field.LAT && Math.abs(e7) <= MAX_LON_E7;
       throw new BadInputException(
           field.key
               + " "
               + quote(text, from, until)
-              + (field == Field.LAT
-                  ? " is outside -90 to 90; are latitude and longitude swapped?"
-                  : " is outside -180 to 180"));
+              + (field == Field.LAT ? " is outside -90 to 90" : " is outside -180 to 180"));
     }
     return (int) e7;
+  }
+
+  /** Whether the row's latitude was refused, and the two would be valid the other way round. */
+  boolean wouldFitSwapped(int lonE7) {
+    return latFitsAsLon && Math.abs(lonE7) <= MAX_LAT_E7;
+  }
+
+  void forgetRow() {
+    latFitsAsLon = false;
   }
 
   /** Call {@link #confirmValue} once the row's positions are read too. */

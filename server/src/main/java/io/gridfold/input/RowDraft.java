@@ -57,10 +57,20 @@ final class RowDraft {
     faults[field.index()] = reason;
   }
 
+  boolean isFaulty() {
+    return faultyFields != 0;
+  }
+
   /** Ends a row whose needed fields have all been set or failed. */
   void end(long line) {
     if (faultyFields != 0) {
-      reject(line, String.valueOf(faults[Field.first(faultyFields).index()]));
+      Field first = Field.first(faultyFields);
+      boolean swapped =
+          first == Field.LAT
+              && (faultyFields & Field.LON.bit()) == 0
+              && numbers.wouldFitSwapped(lonE7);
+      reject(
+          line, faults[first.index()] + (swapped ? "; are latitude and longitude swapped?" : ""));
       return;
     }
     try {
@@ -81,6 +91,7 @@ final class RowDraft {
   /** Ends a row that is no reading, and no fault either. */
   void discard() {
     faultyFields = 0;
+    numbers.forgetRow();
   }
 
   static int skipBlanks(char[] text, int from, int until) {

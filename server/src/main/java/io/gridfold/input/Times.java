@@ -20,6 +20,9 @@ public final class Times {
   public static final Map<String, Long> UNIT_MILLIS =
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", Times.DAY_MILLIS);
 
+  /** A smaller number may be seconds, or a date such as 202403010800. This one is in 2001. */
+  public static final long AMBIGUOUS_BELOW_MILLIS = 1_000_000_000_000L;
+
   static final long NOT_A_TIME = Long.MIN_VALUE;
   static final long NO_ZONE = Long.MIN_VALUE + 1;
   static final int MAX_CHARS = 30;

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,6 +25,7 @@ public class WholeGzip extends GZIPInputStream {
   private WholeGzip(Source source, int bufferBytes) throws IOException {
     super(source, bufferBytes);
     this.source = source;
+    source.pastHeader = true;
   }
 
   @Override
@@ -32,7 +34,12 @@ public class WholeGzip extends GZIPInputStream {
     if (!eos) {
       trailer = inf.getBytesWritten() << Integer.SIZE | crc.getValue();
     }
-    int count = super.read(into, offset, length);
+    int count;
+    try {
+      count = super.read(into, offset, length);
+    } catch (EOFException e) {
+      throw cutShort();
+    }
     if (count < 0) {
       source.transferTo(OutputStream.nullOutputStream());
       if (source.lastBytes != trailer) {
@@ -42,10 +49,16 @@ public class WholeGzip extends GZIPInputStream {
     return count;
   }
 
+  /** The JDK's own exception may have no message. */
+  private static EOFException cutShort() {
+    return new EOFException("its gzip data stops before its end");
+  }
+
   /** Remembers the last eight bytes, little-endian. */
   private static final class Source extends InputStream {
     private final InputStream in;
     private long lastBytes;
+    private boolean pastHeader;
 
     Source(InputStream in) {
       this.in = in;
@@ -60,6 +73,9 @@ public class WholeGzip extends GZIPInputStream {
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {
       int count = in.read(into, offset, length);
+      if (count < 0 && !pastHeader) {
+        throw cutShort();
+      }
       for (int at = Math.max(0, count - Long.BYTES); at < count; at++) {
         lastBytes = lastBytes >>> Byte.SIZE | (long) into[offset + at] << (Long.SIZE - Byte.SIZE);
       }

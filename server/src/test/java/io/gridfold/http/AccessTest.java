@@ -161,7 +161,11 @@ class AccessTest {
     try (var node = new TestNode();
         RawClient client = node.connect()) {
       String rest =
-          " HTTP/1.1\r\nHost: " + host + "\r\n" + header + "\r\nContent-Type: text/csv\r\n\r\n";
+          " HTTP/1.1\r\nHost: "
+              + host
+              + "\r\n"
+              + header
+              + "\r\nContent-Type: text/csv\r\nContent-Length: 0\r\n\r\n";
       assertEquals(status, client.send("GET /v1/datasets" + rest).reply().status());
       assertEquals(status, client.send("POST " + SPEED + "/readings" + rest).reply().status());
     }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,7 @@ class ConnectionTest {
     try (RawClient client = node.connect()) {
       client.post(LENGTH).send(BODY);
       for (int i = 0; i < 300; i++) {
-        client.get(SPEED + "/aggregate?from=" + i).get("/nothing" + i);
+        client.get(SPEED + "/aggregate?from=" + Instant.ofEpochMilli(i)).get("/nothing" + i);
       }
       node.service.gate.complete(null);
       client.reply().ok();
@@ -101,10 +102,12 @@ class ConnectionTest {
     try (RawClient writer = node.connect()) {
       writer.post(LENGTH).send(BODY);
       eventually("the write arrives", () -> node.service.held.size() == 1);
+      Thread.sleep(Connection.HALF_CLOSE.multipliedBy(2));
     }
     try (RawClient reader = node.connect()) {
       reader.get(SPEED + "/aggregate");
       eventually("the query arrives", () -> node.service.held.size() == 2);
+      Thread.sleep(Connection.HALF_CLOSE.multipliedBy(2));
     }
     eventually("the query is cancelled", () -> node.service.held.getLast().isCancelled());
     eventually("the service is told", () -> node.service.calls.contains("abandoned"));
@@ -112,6 +115,60 @@ class ConnectionTest {
     assertTrue(node.server.memoryInUseBytes() > 0);
     node.service.gate.complete(null);
     eventually("all memory is free", () -> node.server.memoryInUseBytes() == 0);
+  }
+
+  @Test
+  void answersAClientThatShutsItsSendingSide() throws Exception {
+    node.service.gate = new CompletableFuture<>();
+    try (RawClient client = node.connect()) {
+      client.post(LENGTH).send(BODY).get(SPEED + "/aggregate").get(SPEED + "/readings").endInput();
+      eventually("the write arrives", () -> node.service.held.size() == 1);
+      node.service.gate.complete(null);
+      assertEquals(1, client.reply().ok().get("accepted").asInt());
+      assertEquals(1, client.reply().ok().at("/windows/0/count").asInt());
+      assertEquals(200, client.reply().status());
+      assertEquals(2, client.chunk().lines().count());
+      assertEquals("", client.chunk());
+      assertEquals(0, client.drain());
+    }
+    node.service.gate = new CompletableFuture<>();
+    try (RawClient late = node.connect()) {
+      late.post(LENGTH).send(BODY);
+      Thread.sleep(Connection.HALF_CLOSE.multipliedBy(2));
+      late.endInput();
+      eventually("the service is told", () -> node.service.calls.contains("abandoned"));
+      node.service.gate.complete(null);
+      late.reply().ok();
+    }
+    eventually("all are closed", () -> node.server.openConnections() == 0);
+  }
+
+  @Test
+  void refusesABodyWhoseEndIsMissingOrUnknown() throws IOException {
+    try (RawClient cut = node.connect();
+        RawClient unsized = node.connect()) {
+      cut.post(LENGTH + "0").send(BODY).endInput().reply().refused(400, "before its body");
+      unsized.post("Accept: */*").send(BODY).reply().refused(400, "Content-Length");
+    }
+    assertEquals(Map.of(), node.service.readings);
+  }
+
+  @Test
+  void refusesABodyThatNothingWouldRead() throws IOException {
+    node.send("POST", SPEED + "/readings", BODY, "Content-Type", "text/csv").ok();
+    node.send("DELETE", SPEED, "{\"to\": \"now-1d\"}").refused(400, "no filter");
+    node.send("PUT", "/v1/datasets/other", BODY).refused(400, "POST .../readings");
+    node.send("GET", SPEED + "/aggregate", "bbox=3,3,4,4").refused(400, "in the URL");
+    node.send("POST", "/v1/nodes/a/drain", "{}").refused(400, "no body");
+    node.send("PUT", SPEED + "/retention", "{\"retention\": null, \"retention\": \"1s\"}")
+        .refused(400, "must be");
+    String delete = "DELETE " + SPEED + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    try (RawClient client = node.connect()) {
+      client.send(delete + "2\r\n{}\r\n0\r\n\r\n").reply().refused(400, "no body");
+      assertEquals(List.of("speed"), List.copyOf(node.service.readings.keySet()));
+      client.send(delete + "0\r\n\r\n").reply().ok();
+    }
+    assertEquals(Map.of(), node.service.readings);
   }
 
   @Test

@@ -56,7 +56,13 @@ class QueryTest {
           bbox=175,-90,535,90 | 63
           bbox=-1e9,-90,1e9,90 | 63
           from=now-10m&to=now | 3
-          from=now-10m | 35
+          from=now-10m | 3
+          from=now/d | 31
+          from=now-10m&to=2027-01-06T00:00:00Z | 35
+          from=0&to=9999999999999 | 63
+          from=1000000000000 | 63
+          bbox=13.41,-90,373.40,90 | 62
+          bbox=40,-90,10,90 | 62
           to=now-10m | 28
           from=2027-01-05T08:00:00.250Z&to=1799136000251 | 1
           from=2027-01-05T07:55:00Z&to=2027-01-05T08:00:00.250Z | 2
@@ -83,9 +89,18 @@ class QueryTest {
           aggregate?from=2027-01-05T08:00:00 | no zone
           aggregate?from=now-10 | unit
           aggregate?to=1799136000251000 | milliseconds
-          aggregate?from=now-1h&window=1m | needs both
+          aggregate?from=2027-01-05T08:00:00Z&window=1m | needs both
+          aggregate?to=now&window=1m | needs both
+          aggregate?from=1799136000 | ambiguous
+          aggregate?to=202701050800 | ambiguous
+          grid?from=20270105080000 | ambiguous
+          readings?from=-1 | ambiguous
+          aggregate?bbox=16.38,48.2,16.37,48.21 | swap them, or add 360
+          grid?bbox=39.9999999,0,10,1 | swap them
+          watch?window=1m&bbox=-179,0,-181,1 | swap them
+          readings?bbox=1,0,-1,1 | swap them
           aggregate?from=now-1h&to=now&step=0s | longer than zero
-          aggregate?from=0&to=10001&step=1ms | 10001
+          aggregate?from=now-10001ms&step=1ms | 10001
           aggregate?form=now | "form"
           aggregate?to=now&to=now | more than once
           grid?cols=257&rows=256 | 65792
@@ -103,14 +118,15 @@ class QueryTest {
   void printsTheBoundsThatItUsedAndNullsForAnEmptyWindow() {
     assertEquals(
         """
-        {"cut":N,"windows":[{"from":"2027-01-05T07:50:00.000Z","to":null,"count":0,"sum":0,\
-        "avg":null,"min":null,"max":null}],\
+        {"cut":N,"windows":[{"from":"2027-01-05T07:50:00.000Z","to":"2027-01-05T08:00:01.234Z",\
+        "count":0,"sum":0,"avg":null,"min":null,"max":null}],\
         "stats":{"cells_summarized":0,"rows_scanned":0,"rows_buffered":0,"nodes":1}}
         """,
         NODE.get(SPEED + "/aggregate?bbox=1,1,2,2&from=now-10m/m")
             .text()
             .replaceFirst("[0-9]+", "N"));
     assertEquals("2027-01-05T00:00:00.000Z", windows("to=now/d").at("/0/to").asString());
+    assertTrue(windows("from=0").at("/0/to").isNull());
     assertEquals("1970-01-01T00:00:00.000Z", windows("").at("/0/from").asString());
   }
 
@@ -122,7 +138,8 @@ class QueryTest {
         series.valueStream().map(w -> w.get("sum").asInt()).toList());
     assertEquals("2027-01-05T08:00:01.234Z", series.at("/9/to").asString());
     assertEquals(windows("from=now-1h&to=now&step=7m"), windows("from=now-1h&to=now&window=7m"));
-    assertEquals(10_000, windows("from=0&to=10000&step=1ms").size());
+    assertEquals(series, windows("from=now-19m&window=10m&step=1m"));
+    assertEquals(10_000, windows("from=now-10s&step=1ms").size());
     assertEquals(0, windows("from=now&to=now&step=1s").size());
   }
 

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
@@ -98,7 +99,12 @@ class QuestionPropertyTest {
       long column = along == width ? columns - 1 : along * columns / width;
       expected.add((long) Math.min(lat * 3 / 7, 2) * columns + column);
     }
-    Area area = Area.parse(west + "e-7,0," + east + "e-7,7e-7");
+    String bbox = west + "e-7,0," + east + "e-7,7e-7";
+    if (west > east && west - east < TURN / 12) {
+      assertThrows(HttpError.class, () -> Area.parse(bbox));
+      return;
+    }
+    Area area = Area.parse(bbox);
     var found = new ArrayList<Long>();
     for (Buckets part : area.divide(columns, 3, ALWAYS)) {
       Totals cells =

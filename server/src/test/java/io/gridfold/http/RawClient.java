@@ -42,6 +42,16 @@ final class RawClient implements AutoCloseable {
             + "\r\n\r\n");
   }
 
+  RawClient endInput() throws IOException {
+    socket.shutdownOutput();
+    return this;
+  }
+
+  /** Copies all that comes until the server closes. */
+  void copyTo(OutputStream out) throws IOException {
+    in.transferTo(out);
+  }
+
   /** Reads a reply's head, and its body unless that is a stream. */
   TestNode.Reply reply() throws IOException {
     int status = Integer.parseInt(line().substring(9, 12));

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import static io.gridfold.http.TestNode.SPEED;
 import static io.gridfold.http.TestNode.eventually;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,14 +10,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Refusal;
 import io.gridfold.input.BackupReader;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -63,6 +66,18 @@ class StreamTest {
   }
 
   @Test
+  void aQuietWatchSendsComments() throws IOException {
+    try (var brisk =
+            new TestNode(new HttpLimits(9, 9, Duration.ofSeconds(1), LONG, LONG), 8 << 20);
+        RawClient client = brisk.connect()) {
+      brisk.send("PUT", SPEED, "").ok();
+      client.get(SPEED + "/watch?window=1h").reply();
+      assertTrue(client.chunk().startsWith("data: "));
+      assertEquals(": keep-alive\n\n", client.chunk());
+    }
+  }
+
+  @Test
   void equalWatchesShareOneQueryUpToTheLimit() throws Exception {
     var clients = new ArrayList<RawClient>();
     for (int i = 0; i < 20; i++) {
@@ -104,7 +119,7 @@ class StreamTest {
     assertEquals("2", reply.header("Gridfold-Cut"));
     node.send("POST", "/v1/datasets/copy/readings", reply.text(), "Content-Type", "text/csv").ok();
     assertEquals(node.service.readings.get("speed"), node.service.readings.get("copy"));
-    assertEquals(TestNode.HEADER, node.get(SPEED + "/readings?to=5").text());
+    assertEquals(TestNode.HEADER, node.get(SPEED + "/readings?to=now-1d").text());
   }
 
   @Test
@@ -116,17 +131,55 @@ class StreamTest {
   }
 
   @Test
-  void aPartOfAnExportNeverLooksWhole() throws InterruptedException {
+  void aPartOfAnExportNeverLooksWhole() throws Exception {
     node.service.failingPage = 0;
     node.get(SPEED + "/readings").refused(503, "a tile is away");
     node.service.failingPage = 1;
     assertThrows(CompletionException.class, () -> node.get(SPEED + "/readings"));
     try (RawClient client = node.connect()) {
-      client.send("GET " + SPEED + "/readings HTTP/1.0\r\n\r\n").reply().refused(400, "HTTP/1.1");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      client.get(SPEED + "/readings").reply();
+      assertEquals("\n\"THIS EXPORT BROKE OFF AND IS NOT WHOLE", client.chunk());
+      assertEquals(0, client.drain());
     }
     eventually("the exports are closed", () -> node.service.openExports.get() == 0);
+  }
+
+  @Test
+  void overHttp10OnlyAWholeStreamEndsWithoutAReset() throws IOException {
+    node.service.exportRepeats = 500;
+    for (String path : List.of(SPEED + "/readings", "/v1/backup")) {
+      byte[] whole = node.get(path).bytes();
+      var received = new ByteArrayOutputStream();
+      try (RawClient client = node.connect()) {
+        client.send("GET " + path + " HTTP/1.0\r\nConnection: keep-alive\r\n\r\n").reply();
+        client.copyTo(received);
+      }
+      assertArrayEquals(whole, received.toByteArray());
+    }
+    node.service.failingPage = 400;
+    try (RawClient client = node.connect()) {
+      var received = new ByteArrayOutputStream();
+      client.send("GET " + SPEED + "/readings HTTP/1.0\r\n\r\n").reply();
+      assertThrows(SocketException.class, () -> client.copyTo(received));
+      assertTrue(
+          received
+              .toString(StandardCharsets.UTF_8)
+              .endsWith("0.25\n\"THIS EXPORT BROKE OFF AND IS NOT WHOLE"));
+    }
+  }
+
+  @Test
+  void onlyTheLastPieceOfAnExportEndsWithALineEnd() throws IOException {
+    node.service.exportRepeats = 200;
+    var pieces = new ArrayList<String>();
+    try (RawClient client = node.connect()) {
+      client.get(SPEED + "/readings").reply();
+      for (String piece = client.chunk(); !piece.isEmpty(); piece = client.chunk()) {
+        pieces.add(piece);
+      }
+    }
+    assertEquals(201, String.join("", pieces).lines().count());
+    assertEquals(List.of("\n"), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
   }
 
   @Test

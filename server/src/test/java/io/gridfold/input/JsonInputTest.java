@@ -5,6 +5,7 @@ import static io.gridfold.input.InputFormat.NDJSON;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.charset.StandardCharsets;
@@ -95,10 +96,10 @@ class JsonInputTest {
   @Test
   void utf16LinesAreRefusedAndNotReadAByteOff() {
     String lines = "\ufeff" + (ROW.replace(":7", ":\"Łódź\"") + "\n").repeat(2);
-    Parsed parsed =
-        Inputs.parse(NDJSON, lines.getBytes(StandardCharsets.UTF_16LE), "on_error=skip");
-    assertEquals(0, parsed.rows().size());
-    assertTrue(parsed.errors().getFirst().message().contains("UTF-8"));
+    byte[] body = lines.getBytes(StandardCharsets.UTF_16LE);
+    var refusal =
+        assertThrows(BadInputException.class, () -> Inputs.parse(NDJSON, body, "on_error=skip"));
+    assertTrue(refusal.getMessage().contains("UTF-8"));
   }
 
   @Test

@@ -22,7 +22,29 @@ class TimeReaderTest {
           2016-12-31T23:59:59.500Z | 2016-12-31T23:59:60.5Z |||
           1970-01-01T00:00:00Z | 1969-12-31T19:00:00-05:00 |||
           2027-12-02T00:00:00Z | 2027-12-02T00:00:00Z |||
-          1973-03-03T09:46:40Z | 1e11 |||
+          2001-09-09T01:46:40Z | 1e12 |||
+          1973-03-03T09:46:40Z | 1e11 | ms ||
+          2027-01-05T08:00:00Z | 1.799136E+12 |||
+          2027-06-02T09:15:00Z | 202706020915 || UTC | yyyyMMddHHmm
+          2027-06-02T08:15:00Z | 2027-06-02 09:15 BST || Europe/London | yyyy-MM-dd HH:mm z
+          2027-06-02T08:15:00Z | 2027-06-02 09:15 IST || Europe/Dublin | yyyy-MM-dd HH:mm z
+          2027-06-02T03:45:00Z | 2027-06-02 09:15 ist || Asia/Kolkata | yyyy-MM-dd HH:mm z
+          2027-06-02T01:15:00Z | 2027-06-02 09:15 CST || Asia/Shanghai | yyyy-MM-dd HH:mm z
+          2027-06-02T16:15:00Z | 2027-06-02 09:15 MST || America/Phoenix | yyyy-MM-dd HH:mm z
+          2027-01-01T23:15:00Z | 2027-01-02 09:15 AEST || Australia/Brisbane | yyyy-MM-dd HH:mm z
+          2027-10-31T00:45:00Z | 2027-10-31 02:45 CEST || Europe/Vienna | yyyy-MM-dd HH:mm z
+          2027-10-31T01:45:00Z | 2027-10-31 02:45 CET || Europe/Vienna | yyyy-MM-dd HH:mm z
+          2027-06-02T09:15:00Z | 2027-06-02 09:15 GMT || Europe/London | yyyy-MM-dd HH:mm z
+          2027-06-02T09:15:00Z | 2027-06-02 09:15 UTC ||| yyyy-MM-dd HH:mm z
+          2027-06-02T09:15:00Z | 2027-06-02 09:15Z ||| yyyy-MM-dd HH:mmz
+          2027-06-02T07:15:00Z | 2027-06-02 09:15 GMT+02:00 ||| yyyy-MM-dd HH:mm z
+          2027-06-02T07:15:00Z | 2027-06-02 09:15 +02:00 ||| yyyy-MM-dd HH:mm z
+          2027-06-02T07:15:00Z | 2027-06-02 09:15 Europe/Oslo ||| yyyy-MM-dd HH:mm VV
+          2027-06-02T08:15:00Z | 2027-06-02 09:15 +0100 BST ||| yyyy-MM-dd HH:mm Z z
+          2027-06-02T13:15:00Z | Wed Jun 02 09:15 EDT 2027 || America/Toronto | EEE MMM dd HH:mm zzz yyyy
+          2027-06-02T08:15:00Z | 2.6.27 9:15 British Summer Time || Europe/London | d.M.yy H:mm zzzz
+          2027-06-02T08:15:00Z | 2.6.27 9:15 || Europe/London | d.M.yy H:mm[ z]
+          2027-06-02T08:15:00Z | 2.6.27 z 9:15 || Europe/London | d.M.yy 'z' H:mm
           2027-01-05T08:00:00.250Z | 1799136000.2509 | s ||
           2027-01-05T08:00:00.250Z | 1799136000250999 | us ||
           2027-01-05T08:00:00.250Z | 1799136000250999999 | ns ||
@@ -42,7 +64,22 @@ class TimeReaderTest {
       textBlock =
           """
           time_unit=s | 1799136000 |||
-          time_unit= | 99999999999.9 |||
+          time_unit= | 999999999999.9 |||
+          time_format=yyyyMMddHHmm | 202706020915 || UTC |
+          time_format=yyyyMMddHHmmss | 20270602091500 |||
+          lost its last digits | 1.79914E+12 |||
+          20yy | 2.6.99 || UTC | d.M.yy
+          tz= | 2027-06-02 09:15 BST ||| yyyy-MM-dd HH:mm z
+          tz= | 2027-06-02 09:15 CET ||| yyyy-MM-dd HH:mm VV
+          tz= | 2027-06-02 09:15 CT ||| yyyy-MM-dd HH:mm v
+          tz= | 2027-06-02 09:15 Central Standard Time ||| yyyy-MM-dd HH:mm zzzz
+          is CEST | 2027-06-02 09:15 CET || Europe/Vienna | yyyy-MM-dd HH:mm z
+          is EDT | 2027-06-02 09:15 EST || America/Toronto | yyyy-MM-dd HH:mm z
+          tz= | 2027-06-02 09:15 IST || Europe/Vienna | yyyy-MM-dd HH:mm z
+          skipped | 2027-03-28 02:30 CET || Europe/Vienna | yyyy-MM-dd HH:mm z
+          repeated | 2014-10-26 01:30 MSK || Europe/Moscow | yyyy-MM-dd HH:mm z
+          minutes are mm | 2027-06-02 09:06 || UTC | yyyy-MM-dd HH:MM
+          fraction | 2027-06-02 09:06:00.25 || UTC | yyyy-MM-dd HH:mm:ss.n
           time_unit= | 1799136000250999 |||
           24 hours | 2027-12-02T00:00:00.001Z |||
           1970 | 1969-12-31T23:59:59.999Z |||

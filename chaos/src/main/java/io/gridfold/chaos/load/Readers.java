@@ -22,6 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Asks one node one question, and records the answer. Any thread may call it. */
 record Readers(Api api, History history) {
+  private static final long TURN_E7 = 3_600_000_000L;
+
   Call ask(Target node, Query query) {
     List<Part> parts = new ArrayList<>();
     Call call =
@@ -150,13 +152,16 @@ record Readers(Api api, History history) {
 
   private static String path(Query query, String endpoint) {
     Box box = query.box();
+    // A box that leaves out less than 30 degrees is taken for a slip unless one edge is a turn off.
+    long turnE7 = box.crosses() && (long) box.westE7() - box.eastE7() < TURN_E7 / 12 ? TURN_E7 : 0;
+    boolean moveWest = box.eastE7() == -TURN_E7 / 2;
     return "/v1/datasets/%s/%s?bbox=%s,%s,%s,%s"
         .formatted(
             query.dataset(),
             endpoint,
-            decimal(box.westE7(), 7),
+            decimal(box.westE7() - (moveWest ? turnE7 : 0), 7),
             decimal(box.southE7(), 7),
-            decimal(box.eastE7(), 7),
+            decimal(box.eastE7() + (moveWest ? 0 : turnE7), 7),
             decimal(box.northE7(), 7));
   }
 

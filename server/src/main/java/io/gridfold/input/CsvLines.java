@@ -1,0 +1,76 @@
+package io.gridfold.input;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Tells what kind of thing one line of CSV is. Ordinary rows never come this way. */
+final class CsvLines {
+  /** The comma comes last, since rows with the other separators may hold decimal commas. */
+  static final String SEPARATORS = "\t;|,";
+
+  private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
+
+  /** A date, a time of day or an epoch number, also where it is glued to other text. */
+  private static final Pattern TIME =
+      Pattern.compile("\\d[./-]\\d\\d?[./-]\\d|\\d:\\d\\d|(?<![.\\d])\\d{8}");
+
+  private CsvLines() {}
+
+  static List<String> cells(String line, char separator) {
+    if (line.indexOf('"') < 0) {
+      return List.of(line.split(separator == '|' ? "\\|" : String.valueOf(separator), -1));
+    }
+    try {
+      return CsvReader.builder().fieldSeparator(separator).ofSingleCsvRecord(line).getFields();
+    } catch (CsvParseException e) {
+      return List.of(line);
+    }
+  }
+
+  /** The cells of a line whose separator is unknown. */
+  static List<String> pieces(String line) {
+    return List.of(ANY_SEPARATOR.split(line.replace("\"", ""), -1));
+  }
+
+  static boolean isEmpty(String line) {
+    int at = 0;
+    while (at < line.length() && " \t,;|\"".indexOf(line.charAt(at)) >= 0) {
+      at++;
+    }
+    return at == line.length();
+  }
+
+  /** A first column may be named {@code #}. */
+  static boolean isComment(String line) {
+    return line.startsWith("#") && (line.length() == 1 || SEPARATORS.indexOf(line.charAt(1)) < 0);
+  }
+
+  static boolean hasDigit(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      if (Times.isDigit(text.charAt(at))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean holdsTime(String line) {
+    return hasDigit(line) && TIME.matcher(line).find();
+  }
+
+  static long numbers(String line) {
+    return hasDigit(line) ? pieces(line).stream().filter(CsvLines::isNumber).count() : 0;
+  }
+
+  /** Whether a line has what a reading needs, in whatever order. */
+  static boolean holdsReading(String line) {
+    return holdsTime(line) && numbers(line) >= 2 && pieces(line).size() >= 4;
+  }
+
+  static boolean isNumber(String cell) {
+    char[] text = cell.strip().replace(',', '.').toCharArray();
+    return Decimals.scan(text, 0, text.length, '.', 0, true) != Decimals.NOT_A_NUMBER;
+  }
+}

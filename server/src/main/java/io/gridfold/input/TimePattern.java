@@ -1,0 +1,123 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code time_format}. The zone's name is cut out of each time and given to {@link ZoneNames},
+ * because {@code java.time} would pick any one of the zones that share it. Immutable.
+ */
+final class TimePattern {
+  private static final int MAX_CHARS = 100;
+  private static final Pattern QUOTED = Pattern.compile("'[^']*'");
+  private static final Pattern ZONE_LETTERS = Pattern.compile("z+|v+|VV");
+
+  /** A month where minutes belong, and a count of nanoseconds where a fraction belongs. */
+  private static final Pattern SLIP = Pattern.compile("[Hh]:M|s[.,]\\[?n{1,8}(?!n)");
+
+  private final String pattern;
+  private final @Nullable ZoneId zone;
+  private final DateTimeFormatter withoutZoneName;
+  private final @Nullable DateTimeFormatter beforeZoneName;
+
+  TimePattern(String pattern, @Nullable ZoneId zone) {
+    this.pattern = pattern;
+    this.zone = zone;
+    if (pattern.length() > MAX_CHARS) {
+      throw new BadInputException("time_format may have " + MAX_CHARS + " characters");
+    }
+    String letters = QUOTED.matcher(pattern).replaceAll(text -> "'".repeat(text.group().length()));
+    if (SLIP.matcher(letters).find()) {
+      throw wrong("would misread the time; minutes are mm, and a fraction of a second is SSS");
+    }
+    Matcher name = ZONE_LETTERS.matcher(letters);
+    if (!name.find()) {
+      beforeZoneName = null;
+      withoutZoneName = formatter(pattern);
+      return;
+    }
+    String before = pattern.substring(0, name.start());
+    beforeZoneName = formatter(before);
+    withoutZoneName = formatter(before + pattern.substring(name.end()));
+    if (name.find()) {
+      throw wrong("names the zone twice");
+    }
+  }
+
+  /** Epoch milliseconds, {@link Times#NO_ZONE}, or {@link BadInputException}. */
+  long read(String text) {
+    try {
+      var start = new ParsePosition(0);
+      boolean named = beforeZoneName != null && beforeZoneName.parseUnresolved(text, start) != null;
+      int at = start.getIndex();
+      String name = named ? ZoneNames.find(text, at) : "";
+      TemporalAccessor parsed =
+          withoutZoneName.parse(
+              named ? text.substring(0, at) + text.substring(at + name.length()) : text);
+      LocalDateTime local = local(parsed);
+      ZoneId stated = parsed.query(TemporalQueries.offset());
+      if (stated == null) {
+        stated = name.isEmpty() ? zone : ZoneNames.resolve(name, local, zone);
+      }
+      if (stated == null) {
+        return Times.NO_ZONE;
+      }
+      long seconds = Math.clamp(Times.epochSecond(local, stated), -1, Decimals.LIMIT / 1000);
+      return seconds * 1000 + local.get(ChronoField.MILLI_OF_SECOND);
+    } catch (DateTimeException e) {
+      throw new BadInputException(
+          "time " + quote(text) + " is not a valid time in time_format " + quote(pattern));
+    }
+  }
+
+  private LocalDateTime local(TemporalAccessor parsed) {
+    LocalDate date = parsed.query(TemporalQueries.localDate());
+    LocalTime time = parsed.query(TemporalQueries.localTime());
+    if (date == null || (time == null && hasPartOfATime(parsed))) {
+      throw wrong("does not fix a date and time; use yyyy, MM, dd, HH (or hh with a), mm and ss");
+    }
+    return date.atTime(time == null ? LocalTime.MIDNIGHT : time);
+  }
+
+  private static boolean hasPartOfATime(TemporalAccessor parsed) {
+    return Arrays.stream(ChronoField.values())
+        .anyMatch(field -> field.isTimeBased() && parsed.isSupported(field));
+  }
+
+  private DateTimeFormatter formatter(String part) {
+    try {
+      // Strict, or February 30 would become February 28. Strict years need an era.
+      return new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .appendPattern(part)
+          .parseDefaulting(ChronoField.ERA, 1)
+          .toFormatter(Locale.US)
+          .withResolverStyle(ResolverStyle.STRICT);
+    } catch (IllegalArgumentException e) {
+      throw wrong(
+          "is not a java.time pattern such as dd/MM/yyyy HH:mm: "
+              + quote(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private BadInputException wrong(String fault) {
+    return new BadInputException("time_format " + quote(pattern) + " " + fault);
+  }
+}
