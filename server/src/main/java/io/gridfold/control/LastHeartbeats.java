@@ -109,12 +109,24 @@ final class LastHeartbeats {
 
   /** Whether the node has lately said that its files and the buffer hold all of the tile. */
   boolean holds(NodeId node, Tile tile) {
+    return saidItHolds(node, tile, tile.placedAt());
+  }
+
+  /**
+   * Whether a replica held the tile when it last spoke, perhaps before the tile's other holders
+   * changed. That is enough to show, but not to act on.
+   */
+  boolean held(NodeId replica, Tile tile) {
+    return saidItHolds(replica, tile, tile.bornAt());
+  }
+
+  private boolean saidItHolds(NodeId node, Tile tile, long sinceCut) {
     Heartbeat beat = last(node);
     return beat != null
         && context.map().isUp(node)
         && silentNanos(node) < context.tuning().downNanos() / 2
-        && beat.cut() >= tile.placedAt()
-        && beat.holdings().durableThrough() >= context.view().trim()
+        && beat.cut() >= sinceCut
+        && beat.holdings().durableThrough(tile.id()) >= context.view().trim()
         && !known(node).lacking.contains(tile.id());
   }
 

@@ -15,20 +15,29 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts a planned layer into service, in one entry, once each of its tiles is durable on a majority
- * of its replicas. It abandons a plan whose nodes have failed.
+ * of its replicas. It abandons a plan whose nodes have failed, or whose time is up.
  */
 final class LayerSwitch implements Policy {
+  /** A plan's time, in looks at the tiling. It doubles each time that it proves too short. */
+  private static final int DEADLINE_RETILES = 12;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LayerSwitch.class);
+
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final LongConsumer splitsCounter;
   private final Map<Integer, Long> seenAtNanos = new HashMap<>();
+  private long deadlineNanos;
 
   LayerSwitch(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
+    deadlineNanos = DEADLINE_RETILES * context.tuning().retileNanos();
     splitsCounter =
         context.counter(
             "gridfold_tile_splits_total",
@@ -45,13 +54,20 @@ final class LayerSwitch implements Policy {
                     tile -> tile.shape().layer(), TreeMap::new, Collectors.toList()));
     seenAtNanos.keySet().retainAll(layers.keySet());
     layers.forEach((layer, tiles) -> {
-      boolean overdue =
-          context.nowNanos() - seenAtNanos.computeIfAbsent(layer, _ -> context.nowNanos())
-              > context.tuning().retileNanos();
+      long ageNanos =
+          context.nowNanos() - seenAtNanos.computeIfAbsent(layer, _ -> context.nowNanos());
+      boolean overdue = ageNanos > context.tuning().retileNanos();
       if (!tiles.stream().allMatch(tile -> hasMajority(tile, draft.map::isUp))) {
         tiles.forEach(tile -> draft.removedTiles.add(tile.id()));
       } else if (tiles.stream().allMatch(tile -> isReady(tile, overdue))) {
         takeOver(draft, tiles);
+      } else if (ageNanos > deadlineNanos) {
+        LOG.warn(
+            "{} planned tiles of dataset {} are abandoned, since they were not filled in time",
+            tiles.size(),
+            draft.map.datasetOf(tiles.getFirst()).name());
+        tiles.forEach(tile -> draft.removedTiles.add(tile.id()));
+        deadlineNanos *= 2;
       }
     });
   }

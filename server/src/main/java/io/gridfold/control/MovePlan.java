@@ -9,6 +9,7 @@ import io.gridfold.ledger.Tile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over the tiles: the copies that it starts, and the load that they will bring. */
@@ -22,6 +23,10 @@ final class MovePlan {
   final Placement placement;
   final int copies;
   final int bestSpread;
+
+  /** The spread that tiles can have once the nodes that stay are all up and have room. */
+  final int lastingSpread;
+
   private final int mostMachines;
   private final Map<NodeId, Integer> incoming = new HashMap<>();
 
@@ -31,6 +36,7 @@ final class MovePlan {
     copies = Placement.copies(draft.map);
     var fit = draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList();
     bestSpread = placement.spread(fit);
+    lastingSpread = placement.spread(draft.map.nodes().stream().map(NodeInfo::id).toList());
     mostMachines = Math.min(placement.machines(fit), Placement.COPIES);
     draft
         .map
@@ -42,20 +48,28 @@ final class MovePlan {
     return placement.heat(tile) > WARM_CORES ? Measure.HEAT : Measure.ROWS;
   }
 
-  /** The best node to stand beside these replicas of the tile, if it can take a copy now. */
+  /**
+   * The best node to stand beside these replicas of the tile, if it can take a copy now. A node
+   * that is busy with other copies is waited for, if no other would spread the tile as well.
+   */
   @Nullable NodeId candidate(Tile tile, List<NodeId> beside) {
+    Predicate<NodeId> lacksIt = other -> !tile.replicas().contains(other);
+    NodeId best = placement.next(beside, lacksIt, measure(tile));
     NodeId node =
-        placement.next(
-            beside,
-            other ->
-                !tile.replicas().contains(other)
-                    && incoming.getOrDefault(other, 0) < INCOMING_PER_NODE,
-            measure(tile));
-    return node == null
+        best == null || hasRoom(best)
+            ? best
+            : placement.next(beside, lacksIt.and(this::hasRoom), measure(tile));
+    return best == null
+            || node == null
+            || placement.spread(with(beside, node)) < placement.spread(with(beside, best))
             || placement.machines(with(beside, node))
                 < Math.min(mostMachines, placement.machines(beside) + 1)
         ? null
         : node;
+  }
+
+  private boolean hasRoom(NodeId node) {
+    return incoming.getOrDefault(node, 0) < INCOMING_PER_NODE;
   }
 
   void addIncoming(Tile tile, List<NodeId> nodes) {

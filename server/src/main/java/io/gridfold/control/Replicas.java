@@ -159,7 +159,12 @@ final class Replicas implements Policy {
                 .thenComparingDouble(node -> plan.placement.load(node, measure)));
     List<NodeId> rest = without(tile.replicas(), worst);
     List<NodeId> serving = rest.stream().filter(node -> heartbeats.serves(node, tile)).toList();
-    if (serving.size() >= plan.copies && plan.draft.map.isSpread(serving)) {
+    // A draining node waits for the node that should follow it, if that is away or full just now.
+    boolean thins =
+        plan.placement.info(worst).draining()
+            && heartbeats.holds(worst, tile)
+            && plan.placement.spread(rest) < plan.lastingSpread;
+    if (serving.size() >= plan.copies && plan.draft.map.isSpread(serving) && !thins) {
       plan.draft.place(tile, rest, List.of());
       plan.placement.addTile(worst, -plan.placement.heat(tile), -plan.placement.rows(tile));
     }

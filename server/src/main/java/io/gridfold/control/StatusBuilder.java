@@ -128,7 +128,7 @@ final class StatusBuilder {
   }
 
   private List<NodeId> healthy(Tile tile) {
-    return tile.replicas().stream().filter(node -> heartbeats.holds(node, tile)).toList();
+    return tile.replicas().stream().filter(node -> heartbeats.held(node, tile)).toList();
   }
 
   private static List<String> names(List<NodeId> nodes) {
@@ -163,23 +163,32 @@ final class StatusBuilder {
       warnings.add(
           thin + " of " + tiles.size() + " tiles have fewer than " + copies + " healthy replicas.");
     }
-    var sets =
+    List<List<NodeId>> sets =
         Stream.of(
                 Stream.of(map.header().seats().current()),
                 map.openStreams().map(StreamInfo::replicas),
                 tiles.stream().map(Tile::replicas))
-            .flatMap(Function.identity());
-    if (sets.anyMatch(
-        set ->
-            set.stream()
-                    .map(map::node)
-                    .filter(Objects::nonNull)
-                    .map(NodeInfo::machine)
-                    .distinct()
-                    .count()
-                < Math.min(copies, set.size()))) {
+            .flatMap(Function.identity())
+            .distinct()
+            .toList();
+    if (share(sets, NodeInfo::machine)) {
       warnings.add("Some replicas share a machine, so losing that machine is more than one fault.");
     }
+    if (map.nodes().stream().map(NodeInfo::zone).distinct().count() > 1
+        && share(sets, NodeInfo::zone)) {
+      warnings.add(
+          "Some replicas share a zone, so losing that zone is more than one fault. They spread out"
+              + " once three zones have nodes that are up.");
+    }
     return warnings;
+  }
+
+  /** Whether some set is in fewer places than it should have copies. */
+  private boolean share(List<List<NodeId>> sets, Function<NodeInfo, String> place) {
+    int copies = Placement.copies(map);
+    return sets.stream()
+        .anyMatch(set ->
+            set.stream().map(map::node).filter(Objects::nonNull).map(place).distinct().count()
+                < Math.min(copies, set.size()));
   }
 }

@@ -87,7 +87,11 @@ final class Trimmer implements Policy {
 
   private long durableThrough(NodeId node, Tile tile) {
     return heartbeats.last(node) instanceof Heartbeat beat
-        ? Math.max(beat.holdings().durableThrough(), tile.bornAt() - 1)
+        ? Math.max(
+            beat.cut() >= tile.placedAt()
+                ? beat.holdings().durableThrough(tile.id())
+                : beat.holdings().durableThrough(),
+            tile.bornAt() - 1)
         : 0;
   }
 }

@@ -39,10 +39,17 @@ final class Scatter {
     final Share share;
     final List<NodeId> asked = new ArrayList<>(1);
     final List<NodeId> absent = new ArrayList<>(0);
+
+    /** Those asked that have not replied at all, and so may have pinned the cut's version. */
+    final List<NodeId> working = new ArrayList<>(1);
+
     long askedAtNanos;
 
     /** When it is worth asking another replica, although the last one asked is alive. */
     long retryAtNanos;
+
+    /** A replica no longer had the cut or the box, so no further one is asked. */
+    boolean outdated;
 
     boolean done;
 
@@ -90,6 +97,7 @@ final class Scatter {
       if (pending.done) {
         continue;
       }
+      pending.working.remove(from);
       switch (result.outcome()) {
         case DONE -> {
           if (pending.asked.size() == 1 && isSmall()) {
@@ -100,7 +108,7 @@ final class Scatter {
           unanswered--;
           question.onShare(pending.share, from, result.totals());
         }
-        case OUTDATED -> stuck = true;
+        case OUTDATED -> pending.outdated = true;
         case ABSENT, BEHIND, OVERLOADED -> {
           chooser.avoid(from, pending.share.tile());
           overloaded |= result.outcome() == TileMessage.Outcome.OVERLOADED;
@@ -108,7 +116,7 @@ final class Scatter {
             pending.absent.add(from);
           }
           boolean lost = pending.absent.containsAll(pending.asked);
-          if (lost || from.equals(pending.asked.getLast())) {
+          if (!pending.outdated && (lost || from.equals(pending.asked.getLast()))) {
             if (result.outcome() == TileMessage.Outcome.ABSENT || mayRetry(pending)) {
               again.add(pending);
             } else {
@@ -118,6 +126,7 @@ final class Scatter {
           }
         }
       }
+      stuck |= !pending.done && pending.outdated && pending.working.isEmpty();
     }
     askAgain(again);
     if (stuck && overloaded) {
@@ -135,7 +144,11 @@ final class Scatter {
     var again = new ArrayList<Pending>(0);
     for (Pending pending : shares) {
       long waited = context.nowNanos() - pending.askedAtNanos;
-      if (!pending.done && waited > Peers.PATIENCE_NANOS && !pending.asked.isEmpty()) {
+      if (!pending.done && pending.outdated) {
+        pending.working.forEach(context.peers()::probe);
+        stuck |=
+            waited > 3 * LOST_NANOS || pending.working.stream().allMatch(context.peers()::isSilent);
+      } else if (!pending.done && waited > Peers.PATIENCE_NANOS && !pending.asked.isEmpty()) {
         NodeId node = pending.asked.getLast();
         context.peers().probe(node);
         if (context.peers().isSilent(node)
@@ -193,6 +206,7 @@ final class Scatter {
                 || now - pending.askedAtNanos > 3 * LOST_NANOS;
       } else {
         pending.asked.add(node);
+        pending.working.add(node);
         chooser.slowness.onAsked(node);
         pending.askedAtNanos = now;
         // A large read is slow anywhere, and asking again would only double the work.

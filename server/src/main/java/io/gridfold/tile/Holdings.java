@@ -5,11 +5,14 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.store.TileStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node holds of the tiles that the map at some cut gives it.
  *
  * @param durableThrough the buffer may be trimmed through this cut, as far as this node goes
+ * @param servingThrough the same, if the newcomers may have to begin again
+ * @param newcomers the tiles that are planned, or incoming here
  * @param lacking the tiles that it could not rebuild from its files and the buffer
  * @param behind the tiles that it holds, but whose cuts it applies late, or that it is too cold to
  *     take on
@@ -18,6 +21,8 @@ import java.util.List;
  */
 public record Holdings(
     long durableThrough,
+    long servingThrough,
+    @Nullable List<Integer> newcomers,
     List<Integer> lacking,
     List<Integer> behind,
     boolean caughtUp,
@@ -27,9 +32,19 @@ public record Holdings(
   /** One replica's size, and the time spent on its queries since the node took it. */
   public record Load(int tile, long rows, long sealedRows, long sealedBytes, long queryNanos) {}
 
+  /**
+   * The cut through which one tile needs nothing of the buffer. A newcomer that is stuck holds back
+   * only the newcomers.
+   */
+  public long durableThrough(int tile) {
+    return newcomers == null || newcomers.contains(tile) ? durableThrough : servingThrough;
+  }
+
   public static Holdings of(Context context, Tiles tiles) {
     long trim = context.view().trim();
     long durableThrough = context.view().cut();
+    long servingThrough = durableThrough;
+    var newcomers = new ArrayList<Integer>();
     var lacking = new ArrayList<Integer>();
     var behind = new ArrayList<Integer>();
     boolean caughtUp = true;
@@ -40,13 +55,15 @@ public record Holdings(
         continue;
       }
       Follower follower = tiles.follower(tile.id());
+      long through;
       if (follower == null || follower.durableCut() < context.cuts().trimmedTouch(tile.id())) {
         lacking.add(tile.id());
         // It will need the cuts after whatever it gets, and that is no older than the trim point.
-        durableThrough = context.cuts().lastTouch(tile.id()) > trim ? trim : durableThrough;
+        through = context.cuts().lastTouch(tile.id()) > trim ? trim : Long.MAX_VALUE;
       } else {
-        durableThrough = Math.min(durableThrough, Math.max(trim, follower.durableThrough()));
+        through = Math.max(trim, follower.durableThrough());
       }
+      durableThrough = Math.min(durableThrough, through);
       boolean level = follower != null && follower.hasCaughtUp();
       boolean newcomer = !serves || tile.isPlanned();
       // A dataset's first layer is needed at once, and its own work warms it no slower.
@@ -56,13 +73,23 @@ public record Holdings(
           && (!level || tooCold || follower.behindNanos() > context.tuning().behindNanos())) {
         behind.add(tile.id());
       }
-      if (!newcomer) {
+      if (newcomer) {
+        newcomers.add(tile.id());
+      } else {
+        servingThrough = Math.min(servingThrough, through);
         caughtUp &= level;
         lagNanos = Math.max(lagNanos, follower == null ? 0 : follower.mergeLagNanos());
       }
     }
     return new Holdings(
-        durableThrough, lacking, behind, caughtUp, tiles.strain().wantsRelief(), lagNanos);
+        durableThrough,
+        servingThrough,
+        newcomers,
+        lacking,
+        behind,
+        caughtUp,
+        tiles.strain().wantsRelief(),
+        lagNanos);
   }
 
   public static List<Load> loads(Tiles tiles) {

@@ -4,52 +4,30 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.env.Env;
-import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Tuning;
-import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Entry;
-import io.gridfold.ledger.EntryFeed;
-import io.gridfold.ledger.LedgerMessage;
-import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
-import io.gridfold.peer.Peers;
 import io.gridfold.reading.Box;
-import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.tile.Holdings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Twelve nodes hold four tiles, and report whatever query time a test gives each tile. */
-class ReadersTest implements Loop {
+class ReadersTest {
   private final List<NodeId> nodes =
       IntStream.range(0, 12).mapToObj(i -> new NodeId("n" + i)).toList();
   private final Map<List<Object>, Long> queryNanos = new HashMap<>();
-  private final Context context;
-  private final LastHeartbeats heartbeats;
-  private long nowNanos;
+  private final FakeLeader leader = new FakeLeader();
+  private final Context context = leader.context;
 
   ReadersTest() {
-    var random = new SplittableRandom(1);
-    var meters = new PrometheusMeters();
-    var env = new Env(this, null, null, null, null, null, null, null, random, null, meters);
-    Tuning tuning = Tuning.standard(1 << 30);
-    var view = new LedgerView(nodes.getFirst(), 1, tuning);
-    var peers = new Peers(nodes.getFirst(), env);
-    context = new Context(env, tuning, peers, view, new EntryFeed(env, peers, view, null), null);
-    heartbeats = new LastHeartbeats(context);
-    commit(draft -> {
+    leader.commit(draft -> {
       for (NodeId id : nodes) {
-        draft.nodes.add(new NodeInfo(id, "", "", "" + id, "", 4, 1, 1, NodeInfo.Health.UP, false));
+        draft.nodes.add(FakeLeader.node(id, id.name(), ""));
       }
       for (int i = 0; i < 4; i++) {
         List<NodeId> three = nodes.subList(3 * i, 3 * i + 3);
@@ -75,9 +53,9 @@ class ReadersTest implements Loop {
   private List<Integer> run(int seconds, double... coresByTile) {
     var sizes = new ArrayList<Integer>();
     for (int second = 0; second < seconds; second++) {
-      nowNanos += SECONDS;
+      leader.nowNanos += SECONDS;
       nodes.forEach(node -> beat(node, coresByTile));
-      commit(new Replicas(context, heartbeats)::plan);
+      leader.commit(new Replicas(context, leader.heartbeats)::plan);
       sizes.add(context.map().tile(1).replicas().size());
     }
     return sizes.stream().distinct().toList();
@@ -92,34 +70,6 @@ class ReadersTest implements Loop {
         loads.add(new Holdings.Load(tile.id(), 1_000, 0, 0, sum));
       }
     }
-    long cut = context.view().cut();
-    var holdings = new Holdings(cut, List.of(), List.of(), true, false, 0);
-    heartbeats.take(
-        new Heartbeat(
-            node, 1, nowNanos, cut, true, holdings, Long.MAX_VALUE, 0, loads, List.of(), 0));
-  }
-
-  private void commit(Consumer<Draft> policy) {
-    long cut = context.view().cut() + 1;
-    var draft = new Draft(context.map(), cut);
-    policy.accept(draft);
-    Change change = draft.build();
-    byte[] entry = new Entry(nodes.getFirst(), List.of(), change).encode();
-    context.feed().onEntries(nodes.getFirst(), new LedgerMessage.Entries(0, cut, List.of(entry)));
-  }
-
-  @Override
-  public long nanoTime() {
-    return nowNanos;
-  }
-
-  @Override
-  public void schedule(long delayNanos, Runnable task) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    throw new UnsupportedOperationException();
+    leader.beat(node, 0, loads, List.of());
   }
 }

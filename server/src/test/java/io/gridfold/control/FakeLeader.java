@@ -1,0 +1,85 @@
+package io.gridfold.control;
+
+import io.gridfold.env.Env;
+import io.gridfold.env.Loop;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Entry;
+import io.gridfold.ledger.EntryFeed;
+import io.gridfold.ledger.LedgerMessage;
+import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.peer.Peers;
+import io.gridfold.runtime.PrometheusMeters;
+import io.gridfold.tile.Holdings;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** A leader with no cluster. A test gives it heartbeats, and commits what its policies plan. */
+final class FakeLeader implements Loop {
+  private static final NodeId SELF = new NodeId("leader");
+
+  final Context context;
+  final LastHeartbeats heartbeats;
+  long nowNanos;
+  private long beats;
+
+  FakeLeader() {
+    var random = new SplittableRandom(1);
+    var meters = new PrometheusMeters();
+    var env = new Env(this, null, null, null, null, null, null, null, random, null, meters);
+    Tuning tuning = Tuning.standard(1 << 30);
+    var view = new LedgerView(SELF, 1, tuning);
+    var peers = new Peers(SELF, env);
+    context = new Context(env, tuning, peers, view, new EntryFeed(env, peers, view, null), null);
+    heartbeats = new LastHeartbeats(context);
+  }
+
+  static NodeInfo node(NodeId id, String machine, String zone) {
+    return new NodeInfo(id, "", "", machine, zone, 4, 1, 1, NodeInfo.Health.UP, false);
+  }
+
+  /** The node says that it holds all that the map gives it, but for the tiles that it lacks. */
+  void beat(NodeId node, int featureLevel, List<Holdings.Load> loads, List<Integer> lacking) {
+    long cut = context.view().cut();
+    var holdings = new Holdings(cut, cut, List.of(), lacking, List.of(), true, false, 0);
+    heartbeats.take(
+        new Heartbeat(
+            node,
+            1,
+            ++beats,
+            cut,
+            true,
+            holdings,
+            Long.MAX_VALUE,
+            0,
+            loads,
+            List.of(),
+            featureLevel));
+  }
+
+  void commit(Consumer<Draft> policy) {
+    long cut = context.view().cut() + 1;
+    var draft = new Draft(context.map(), cut);
+    policy.accept(draft);
+    byte[] entry = new Entry(SELF, List.of(), draft.build()).encode();
+    context.feed().onEntries(SELF, new LedgerMessage.Entries(0, cut, List.of(entry)));
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+}

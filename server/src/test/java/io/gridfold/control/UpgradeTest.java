@@ -1,0 +1,69 @@
+package io.gridfold.control;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Stored;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Entry;
+import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.NodeInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two nodes of a cluster that an earlier release founded are upgraded in turn. */
+class UpgradeTest {
+  private static final NodeId A = new NodeId("a");
+  private static final NodeId B = new NodeId("b");
+
+  private final FakeLeader leader = new FakeLeader();
+  private final ClusterMap map = leader.context.map();
+
+  UpgradeTest() {
+    leader.commit(
+        draft -> List.of(A, B).forEach(id -> draft.nodes.add(FakeLeader.node(id, id.name(), ""))));
+  }
+
+  @Test
+  void theLevelRisesOnlyWhenEveryNodeHasIt() {
+    assertFalse(risesAfter(A, Feature.LEVEL));
+    assertFalse(risesAfter(B, 0));
+    assertEquals(List.of(B), Upgrade.below(Feature.LEVEL, map, leader.heartbeats));
+    assertTrue(risesAfter(B, Feature.LEVEL));
+    assertTrue(risesAfter(B, 0));
+  }
+
+  @Test
+  void whatAnEarlierStartSaidDoesNotCount() {
+    assertFalse(risesAfter(A, Feature.LEVEL));
+    leader.commit(draft -> draft.nodes.add(map.node(A).with(2, NodeInfo.Health.UP, false)));
+    assertFalse(risesAfter(B, Feature.LEVEL));
+  }
+
+  @Test
+  void anEntryThatRaisesTheLevelHasAVersionThatEarlierReleasesRefuse() {
+    var draft = new Draft(map, 2);
+    draft.trim = 1;
+    assertEquals(Stored.FIRST_VERSION, new Entry(A, List.of(), draft.build()).encode()[0]);
+    draft.featureLevel = 1;
+    assertEquals(Stored.STRICT_VERSION, new Entry(A, List.of(), draft.build()).encode()[0]);
+  }
+
+  @Test
+  void aNodeThatIsOlderThanItsClusterStops() {
+    var stop =
+        assertThrows(
+            IllegalStateException.class,
+            () -> leader.commit(draft -> draft.featureLevel = Feature.LEVEL + 1));
+    assertTrue(stop.getMessage().endsWith("upgrade this node"), stop.getMessage());
+  }
+
+  private boolean risesAfter(NodeId node, int level) {
+    leader.beat(node, level, List.of(), List.of());
+    leader.commit(new Upgrade(leader.heartbeats)::plan);
+    return map.has(Feature.REVERSIBLE_DRAINS);
+  }
+}

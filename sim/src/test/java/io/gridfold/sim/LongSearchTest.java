@@ -1,0 +1,56 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.sim.check.Dataset;
+import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Client;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.fault.SlowSearches;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A search outlasts the versions that the other replicas keep of a tile that is being written. */
+class LongSearchTest {
+  private final World world = new World(1);
+  private final Rig rig = Rig.start(world, Settings.standard(2L << 30), 3, 3);
+  private final Dataset dataset = rig.history().dataset("d");
+
+  @ParameterizedTest
+  @CsvSource({"1, 1600", "1, 3000", "4096, 2300", "4096, 3000"})
+  void itIsAnsweredAtItsFirstCut(int columns, long searchMillis) {
+    rig.health().await();
+    write(2 * SECONDS);
+    SlowSearches.start(world, Integer.MAX_VALUE, searchMillis * MILLIS);
+    var buckets =
+        new Buckets(
+            IntStream.rangeClosed(0, columns).toArray(),
+            new int[] {0, 1},
+            new long[] {0, Box.FOREVER});
+    var outcomes = new ArrayList<Boolean>();
+    rig.client()
+        .aggregate(
+            rig.anyNode(), dataset, List.of(buckets), Client.Scrutiny.SCAN, _ -> {}, outcomes::add);
+    write(4 * SECONDS);
+    assertEquals(List.of(true), outcomes);
+    assertEquals(0, world.meters().count("gridfold_query_restarts_total"));
+    rig.history().check();
+  }
+
+  private void write(long nanos) {
+    for (long spent = 0; spent < nanos; spent += 20 * MILLIS) {
+      var reading = new Reading("car", world.nowMillis(), 0, 0, 1);
+      rig.client().write(rig.anyNode(), dataset.newBatch(List.of(reading)), _ -> {});
+      world.runFor(20 * MILLIS);
+    }
+  }
+}
