@@ -33,11 +33,18 @@ final class Sweep {
 
   /** Runs the seeds, both ends included, and tells of progress and of each failure. */
   Sweep(long first, long last, int threads, Consumer<String> news) {
+    this(first, last, threads, Integer.MAX_VALUE, news);
+  }
+
+  /** Starts no more seeds once so many have failed. */
+  Sweep(long first, long last, int threads, int mostFailures, Consumer<String> news) {
     var next = new AtomicLong(first);
     try (var pool = new ForkJoinPool(threads)) {
       for (int i = 0; i < threads; i++) {
         pool.execute(() -> {
-          for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
+          for (long seed = next.getAndIncrement();
+              seed <= last && failures.size() < mostFailures;
+              seed = next.getAndIncrement()) {
             run(seed, news);
             if (seed > 0 && seed % SEEDS_PER_CROWD == 0) {
               run(-seed, news);

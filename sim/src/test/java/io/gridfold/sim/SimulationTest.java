@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
 class SimulationTest {
-  private static final int SEEDS = 40;
+  private static final int SEEDS = 1_000;
   private static final int CROWD_SEEDS = 12;
 
   @Test
@@ -42,7 +42,7 @@ class SimulationTest {
   }
 
   private static Sweep sweep(long first, long last) {
-    var sweep = new Sweep(first, last, 2, _ -> {});
+    var sweep = new Sweep(first, last, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
     sweep
         .failures()
         .forEach((seed, failure) -> {

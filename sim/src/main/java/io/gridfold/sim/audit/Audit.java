@@ -82,16 +82,18 @@ public final class Audit implements Member.Watcher {
     }
     var now = new CopyCount(view, this::named, this::faultDomain);
     count = now;
-    if (byHost.values().stream().filter(holder -> holder.mend(health)).count() > 0) {
-      checked.clear();
-      seenCut = 0;
-    }
-    now.chunksAfter(seenCut).forEach(key -> check(now, key));
-    if (view.map().changedAt() > seenCut) {
+    boolean mended = byHost.values().stream().filter(holder -> holder.mend(health)).count() > 0;
+    now.chunksAfter(mended ? 0 : seenCut).forEach(key -> check(now, key));
+    if (mended || view.map().changedAt() > seenCut) {
       for (Tile tile : view.map().tiles()) {
         var asked = new Checked(tile, now.neededCut(tile));
-        if (!asked.equals(checked.put(tile.id(), asked))) {
+        Checked before = checked.put(tile.id(), asked);
+        if (!asked.equals(before) || mended) {
           check(now, tile);
+        }
+        if (before != null && !tile.replicas().containsAll(before.tile.replicas())) {
+          now.shortageOfNodes(tile, before.cut, cluster.replicas())
+              .ifPresent(why -> fail(Invariant.DROPS_LEAVE_THREE_COPIES, why));
         }
       }
     }

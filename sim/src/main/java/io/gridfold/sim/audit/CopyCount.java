@@ -37,7 +37,15 @@ record CopyCount(
 
   /** What is wrong if the tile has too few copies. */
   Optional<String> shortage(Tile tile, int copies) {
-    long cut = neededCut(tile);
+    return shortage(tile, neededCut(tile), copies);
+  }
+
+  /** What is wrong if too few of the tile's nodes have a cut, on whichever machines. */
+  Optional<String> shortageOfNodes(Tile tile, long cut, int copies) {
+    return new CopyCount(ledger, holders, Holder::toString).shortage(tile, cut, copies);
+  }
+
+  private Optional<String> shortage(Tile tile, long cut, int copies) {
     return cut == 0
         ? Optional.empty()
         : shortage(tile.replicas(), holder -> holder.hasTile(tile.id(), cut), copies)

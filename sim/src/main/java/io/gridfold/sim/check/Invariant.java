@@ -8,6 +8,8 @@ public enum Invariant {
   P1_CHUNKS_KEPT_TWICE,
   /** What the buffer no longer has of a serving tile is in synced files on two machines. */
   P1_TILES_KEPT_TWICE,
+  /** A tile loses a replica only while three others have in files what the buffer has not. */
+  DROPS_LEAVE_THREE_COPIES,
   /** A member's term, vote and entries are synced before it tells of them or commits on them. */
   LEDGER_SYNCED_FIRST,
   /** In a healed cluster every chunk and tile is in synced files on three machines. */

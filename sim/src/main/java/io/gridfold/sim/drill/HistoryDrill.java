@@ -66,7 +66,10 @@ public final class HistoryDrill {
         world.hosts().stream().mapToLong(host -> host.disk().paths().size()).max().orElseThrow());
     report.put(
         "most mapped files on a node",
-        world.hosts().stream().mapToLong(host -> host.disk().mappedFiles()).max().orElseThrow());
+        world.hosts().stream()
+            .mapToLong(host -> host.disk().mappedPaths().size())
+            .max()
+            .orElseThrow());
     report.put(
         "most open files on a node",
         world.hosts().stream().mapToLong(Host::openFiles).max().orElseThrow());

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * shows that the cluster has caught up. The world owns it.
  */
 final class DiskLoss {
+  private static final int ROT = 5;
+
   private final Cluster cluster;
   private final World world;
   private final Health health;
@@ -61,6 +63,11 @@ final class DiskLoss {
         harm(member, world.random().nextInt(5));
       }
     }
+  }
+
+  /** Flips a bit in each file that a running node has mapped, so that its next reads meet it. */
+  void rot(Member wanted) {
+    cluster.on(machine(wanted.machine())).forEach(member -> harm(member, ROT));
   }
 
   /**
@@ -107,15 +114,20 @@ final class DiskLoss {
       }
       return;
     }
-    for (int files = world.random().nextInt(1, 6); files > 0 && !disk.paths().isEmpty(); files--) {
+    if (how == ROT) {
+      disk.mappedPaths().forEach(disk::flipBit);
+    }
+    for (int files = how == ROT ? 0 : world.random().nextInt(1, 6);
+        files > 0 && !disk.paths().isEmpty();
+        files--) {
       if (how == 3) {
         disk.flipBit(world.pick(disk.paths()));
       } else {
         disk.loseFile(world.pick(disk.paths()));
       }
     }
-    // Cached pages can hide damage, so only a restart makes sure that the node has met it.
-    long runsOnNanos = world.chance(0.5) ? 0 : world.random().nextLong(2 * SECONDS);
+    // A node may never read what is damaged, so only a restart makes sure that it has met it.
+    long runsOnNanos = how != ROT && world.chance(0.5) ? 0 : world.random().nextLong(2 * SECONDS);
     struckNanos = Math.max(struckNanos, world.nowNanos() + runsOnNanos);
     toRestart.add(member);
     world.after(runsOnNanos, () -> restart(member));

@@ -54,6 +54,7 @@ public final class Faults {
     offer("pause", () -> forAWhile(Host::pause, Host::resume));
     offer("partition", this::partition);
     offer("rough network", this::roughen);
+    offer("messages come again, much later", this::echo);
     offer("stalls", () -> forAWhile(host -> host.setStalls(0.05, SECONDS / 4), Faults::unstall));
     offer("clock jump", () -> onHosts(this::upsetClocks));
     offer("full disk", () -> forAWhile(this::fill, host -> host.disk().makeRoom()));
@@ -62,6 +63,7 @@ public final class Faults {
     if (cluster.replicas() > 1) {
       offer("disk loss", () -> victims().stream().limit(1).forEach(diskLoss::strike));
       offer("disk loss behind a laggard", diskLoss::strikeBehindLaggard);
+      offer("mapped files damaged", () -> victims().stream().limit(1).forEach(diskLoss::rot));
       offer("resizing", resizing::step);
     }
     gapNanos = world.pick(List.of(400L, 1_000L, 2_000L)) * MILLIS;
@@ -203,6 +205,11 @@ public final class Faults {
             ? Weather.ROUGH
             : new Weather(20 * MILLIS, 0.15, 0.15, 0.05, 4 * SECONDS));
     world.after(awhile(), () -> network.setWeather(Weather.CALM));
+  }
+
+  private void echo() {
+    network.setEcho(1 + awhile());
+    world.after(world.random().nextLong(SECONDS), () -> network.setEcho(0));
   }
 
   private static void unstall(Host host) {

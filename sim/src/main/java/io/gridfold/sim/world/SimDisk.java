@@ -4,6 +4,7 @@ import io.gridfold.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -121,9 +122,12 @@ public final class SimDisk {
     return failedSyncs;
   }
 
-  /** How many of the files have been mapped. */
-  public long mappedFiles() {
-    return names.visible.values().stream().filter(SimFile::isMapped).count();
+  /** The files that have been mapped. */
+  public List<String> mappedPaths() {
+    return names.visible.entrySet().stream()
+        .filter(file -> file.getValue().isMapped())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public long usedBytes() {

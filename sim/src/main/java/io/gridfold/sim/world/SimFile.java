@@ -2,6 +2,7 @@ package io.gridfold.sim.world;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -74,10 +75,13 @@ final class SimFile {
     }
   }
 
-  /** Mappings that exist keep their cached pages, and every later read sees the flip. */
+  /** A mapping shows the flip at once, as it does when its page has left the cache. */
   void flipBit(RandomGenerator random) {
-    bytes[random.nextInt(length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-    mapping = null;
+    int at = random.nextInt(length);
+    bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    if (mapping != null) {
+      mapping.set(ValueLayout.JAVA_BYTE, at, bytes[at]);
+    }
   }
 
   SimFile durableCopy() {

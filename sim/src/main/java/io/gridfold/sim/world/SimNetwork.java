@@ -49,6 +49,7 @@ public final class SimNetwork {
   private Filter filter = (_, _, _) -> true;
   private Delay delay = (_, _, _) -> 0;
   private BiFunction<Host, Message, Message> wrapper = (_, message) -> message;
+  private long echoNanos;
   private boolean encodes;
   private long openings;
 
@@ -74,6 +75,12 @@ public final class SimNetwork {
 
   public void setFilter(Filter newFilter) {
     filter = newFilter;
+  }
+
+  /** Each message that is sent from now on comes again this much later, or not if that is 0. */
+  public void setEcho(long nanos) {
+    world.trace(() -> "ECHO after " + nanos / 1e9 + " s");
+    echoNanos = nanos;
   }
 
   public void setSpy(Spy newSpy) {
@@ -145,6 +152,9 @@ public final class SimNetwork {
       // A message in flight can reach a process that starts after it was sent.
       world.after(heldNanos + delayNanos, () -> arrive(from, to, copy));
     } while (world.chance(weather.repeat));
+    if (echoNanos > 0) {
+      world.after(heldNanos + echoNanos, () -> arrive(from, to, copy));
+    }
   }
 
   private static void arrive(Host from, Host to, Message message) {

@@ -1,0 +1,79 @@
+package io.gridfold.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Among so many readings that differ in one field, about 18 pairs share any 32-bit hash. Equal
+ * hashes must neither hide a repeat nor make one.
+ */
+class CollisionTest {
+  private static final int ROWS = 400_000;
+
+  enum Field {
+    SENSOR,
+    TIME,
+    LAT,
+    LON,
+    VALUE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readingsWithEqualHashesCountOnceEach(Field field) {
+    var rig =
+        new Rig(
+            new StoreSettings(1024, 1 << 20, 16, 1 << 20, 1 << 24, 0, 1 << 26),
+            Feed.Kind.TRAFFIC,
+            1);
+    List<Reading> all =
+        rig.random
+            .ints(0, 900_000_000)
+            .distinct()
+            .limit(ROWS)
+            .mapToObj(n -> reading(field, n))
+            .toList();
+    List<Reading> half = all.subList(0, ROWS / 2);
+
+    add(rig, half, ROWS / 2);
+    add(rig, half, ROWS / 2);
+    rig.checkpoint();
+    add(rig, all, ROWS);
+    rig.checkpoint();
+    add(rig, all, ROWS);
+
+    rig.store = rig.stores.create("whole", rig.damage::add);
+    add(rig, all, ROWS);
+    rig.checkpoint();
+    add(rig, all, ROWS);
+    var scanned = new HashSet<Reading>();
+    TileVersion.Cursor cursor = rig.store.current().scan(Box.ALL);
+    for (Rows rows; (rows = cursor.next(4_096)) != null; ) {
+      for (int row = 0; row < rows.size(); row++) {
+        scanned.add(Reading.of(rows, row));
+      }
+    }
+    assertTrue(scanned.equals(new HashSet<>(all)));
+  }
+
+  private static void add(Rig rig, List<Reading> readings, long expectedRows) {
+    rig.store.add(++rig.cut, List.of(Reading.rows(readings)));
+    assertEquals(expectedRows, rig.store.size().rows());
+  }
+
+  private static Reading reading(Field field, int number) {
+    return new Reading(
+        field == Field.SENSOR ? "car" + number : "car",
+        field == Field.TIME ? number : 7,
+        field == Field.LAT ? number : 7,
+        field == Field.LON ? number : 7,
+        field == Field.VALUE ? number : 7);
+  }
+}

@@ -1,0 +1,195 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.intake.IntakeMessage;
+import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.merge.MergeMessage;
+import io.gridfold.sim.client.Client.Outcome;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.Host;
+import io.gridfold.tile.TileMessage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Sequences that tempt the cluster to count on too few copies, and that random faults seldom make.
+ * The audit fails each at the step that does.
+ */
+class ThinCopiesTest {
+  private static final long NEVER = 3_600 * SECONDS;
+
+  /** Nothing holds writes back for late replicas, so the buffer fills. */
+  private static final Settings SMALL_BUFFER =
+      Scene.oneTile()
+          .with("bufferBytes", 1L << 13)
+          .with("behindNanos", NEVER)
+          .with("giveUpNanos", NEVER);
+
+  @Test
+  void aFullBufferIsNotTrimmedWhileOneReplicaHasTheRows() {
+    var scene = new Scene(1, SMALL_BUFFER, 3);
+    Member fed = scene.rig.anyNode();
+    scene.write(fed, scene.newReadings(10));
+    scene.awaitTrim();
+
+    scene.swallow(
+        (to, message) -> message instanceof MergeMessage.Slices && !to.equals(fed.host()));
+    scene.feed(fed, 6 * SECONDS);
+
+    assertTrue(scene.world.meters().count("client write OVERLOADED") > 0);
+    assertTrue(scene.status().bufferBytes() >= 1 << 13);
+    scene.finish();
+  }
+
+  @Test
+  void aLayerDoesNotTakeOverWhileOneReplicaHasItsRows() {
+    var scene = new Scene(1, Settings.tiny(), 3);
+    Member fed = scene.rig.anyNode();
+    var starved = new HashSet<Host>();
+    scene.swallow((to, message) -> {
+      boolean lost = message instanceof TileMessage.ScanPage && !to.equals(fed.host());
+      if (lost) {
+        starved.add(to);
+      }
+      return lost;
+    });
+
+    scene.feed(fed, 8 * SECONDS);
+
+    assertEquals(2, starved.size());
+    assertEquals(0, scene.world.meters().count("gridfold_tile_splits_total"));
+    scene.finish();
+  }
+
+  @Test
+  void aDrainedReplicaStaysWhileAnotherIsBehindTheBuffer() {
+    var scene = new Scene(1, SMALL_BUFFER, 4);
+    scene.write(scene.rig.anyNode(), scene.newReadings(10));
+    List<Member> replicas = scene.replicas();
+    Member sound = replicas.get(0);
+    Member behind = replicas.get(1);
+    Member leaving = replicas.get(2);
+    scene.swallow((to, message) ->
+        to.equals(behind.host())
+            && (message instanceof MergeMessage.Slices
+                || message instanceof TileMessage.CopyOffer));
+    scene.feed(sound, 3 * SECONDS);
+
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(sound, leaving, outcome));
+    scene.feed(sound, 8 * SECONDS);
+
+    assertTrue(scene.world.meters().count("gridfold_tile_moves_total") > 0);
+    assertTrue(scene.replicas().contains(leaving));
+    scene.swallow((_, _) -> false);
+    scene
+        .rig
+        .health()
+        .await(() -> scene.rig.health().shows(leaving, "drained"), "the drain goes on");
+    scene.rig.cluster().remove(leaving);
+    scene.finish();
+  }
+
+  /** No checkpoint falls due, so the buffer holds the only copies. */
+  @Test
+  void emptiedNodesGetTheirChunksBackOneAfterAnother() {
+    var scene = new Scene(1, Scene.oneTile().with("checkpointNanos", NEVER), 3);
+    scene.feed(scene.rig.anyNode(), SECONDS / 2);
+
+    for (Member node : scene.nodes()) {
+      node.host().crash();
+      node.host().disk().wipe();
+      scene.world.runFor(2 * SECONDS);
+      scene.rig.health().await();
+      scene.rig.audit().checkHealed();
+    }
+
+    assertTrue(scene.status().bufferBytes() > 0);
+    scene.export(scene.rig.anyNode());
+    assertEquals(1, scene.rig.history().check().exact());
+  }
+
+  @Test
+  void aNodeThatMissedChunksIsNotReadyWithoutThem() {
+    var scene = new Scene(1, Scene.oneTile().with("checkpointNanos", NEVER), 3);
+    scene.feed(scene.rig.anyNode(), SECONDS / 2);
+    Member emptied = scene.rig.anyNode();
+
+    scene.swallow((_, message) -> message instanceof IntakeMessage.FetchedChunks);
+    emptied.host().crash();
+    emptied.host().disk().wipe();
+    scene.world.runFor(5 * SECONDS);
+
+    assertFalse(emptied.isReady());
+    assertTrue(scene.rig.health().shows(emptied, "catching_up"));
+  }
+
+  @Test
+  void whatAReplicaSyncedBeforeItWasEmptiedIsNeverCommitted() {
+    var scene = new Scene(1, Scene.oneTile(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(10));
+    scene.awaitTrim();
+    var second = new ArrayList<Host>();
+    scene
+        .world
+        .network()
+        .setFilter((_, to, message) ->
+            !(message instanceof IntakeMessage.StoreChunk) || (second.isEmpty() && second.add(to)));
+    scene.swallow((_, message) -> message instanceof LeaderMessage.Report);
+    scene
+        .rig
+        .client()
+        .write(scene.rig.anyNode(), scene.dataset.newBatch(scene.newReadings(5)), Outcome.IGNORE);
+    scene.world.runFor(100 * MILLIS);
+
+    second.getFirst().crash();
+    second.getFirst().disk().wipe();
+    scene.world.runFor(6 * SECONDS);
+    scene.rig.health().await();
+    scene.swallow((_, _) -> false);
+    scene.world.runFor(SECONDS);
+
+    scene.world.network().setFilter((_, _, _) -> true);
+    scene.finish();
+  }
+
+  /** The whole first tile moves, and is so large that each new replica saves it in parts. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8, 16, 24, 32, 40})
+  void aCrashAmidAHandOverLeavesNoPartThatCountsAsAll(int pages) {
+    var scene =
+        new Scene(
+            pages,
+            Settings.tiny()
+                .with("tileMaxRows", 1L << 20)
+                .with("memoryBytes", 1L << 17)
+                .with("tileRowsPerSecond", 100)
+                .with("pageBytes", 256),
+            3);
+    Member victim = scene.rig.health().inLedger("member").getFirst();
+    int[] left = {pages};
+    scene.swallow((to, message) -> {
+      if (message instanceof TileMessage.ScanPage && to.equals(victim.host()) && --left[0] == 0) {
+        scene.world.after(0, to::crash);
+      }
+      return false;
+    });
+
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    scene.write(leader, scene.newReadings(300));
+    scene.feed(leader, 4 * SECONDS);
+
+    assertTrue(left[0] <= 0, "the hand-over was too short");
+    assertTrue(scene.world.meters().count("gridfold_tile_splits_total") > 0);
+    scene.finish();
+  }
+}
