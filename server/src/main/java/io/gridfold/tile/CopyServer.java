@@ -78,8 +78,15 @@ public final class CopyServer {
                     ask.call(), checkpoint == null ? new byte[0] : read(checkpoint, ask))));
   }
 
-  /** No bytes if the file is damaged, which the scrubber will find too. */
+  /**
+   * No bytes if the file is damaged, which the scrubber will find too, or if the range is not in
+   * the offer: after a restart, a late copy of the request is offered other files.
+   */
   private static byte[] read(Checkpoint checkpoint, AskBytes ask) {
+    if (ask.file() >= checkpoint.files().size()
+        || ask.offset() + ask.length() > checkpoint.files().get(ask.file()).contents().byteSize()) {
+      return new byte[0];
+    }
     var range = checkpoint.files().get(ask.file()).contents().asSlice(ask.offset(), ask.length());
     try {
       return DamagedFileException.whileMapped(() -> range.toArray(ValueLayout.JAVA_BYTE));

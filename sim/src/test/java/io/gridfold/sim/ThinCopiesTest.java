@@ -14,6 +14,7 @@ import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
 import io.gridfold.tile.TileMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -159,6 +160,34 @@ class ThinCopiesTest {
     scene.world.runFor(SECONDS);
 
     scene.world.network().setFilter((_, _, _) -> true);
+    scene.finish();
+  }
+
+  /** A source that has restarted may have offered other files under the same number. */
+  @Test
+  void aRequestForBytesOutsideAnOfferOnlyFailsThatCopy() {
+    var scene = new Scene(1, Scene.oneTile(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(10));
+    scene.awaitTrim();
+    var wrong = new ArrayDeque<>(List.of(List.of(0, 1 << 20), List.of(99, 0)));
+    scene
+        .world
+        .network()
+        .setWrapper((_, message) -> {
+          if (message instanceof TileMessage.AskBytes ask
+              && wrong.poll() instanceof List<Integer> place) {
+            return new TileMessage.AskBytes(
+                ask.call(), ask.offer(), place.getFirst(), place.getLast(), ask.length());
+          }
+          return message;
+        });
+
+    Host emptied = scene.rig.anyNode().host();
+    emptied.crash();
+    emptied.disk().wipe();
+    scene.world.runFor(3 * SECONDS);
+
+    assertTrue(wrong.isEmpty());
     scene.finish();
   }
 
