@@ -2,6 +2,9 @@ package io.gridfold.consensus;
 
 import io.gridfold.consensus.LogFile.Frame;
 import io.gridfold.consensus.LogFile.Standing;
+import io.gridfold.env.DamageReports;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ final class Log {
   private final List<Entry> entries = new ArrayList<>();
   private Standing standing;
   private @Nullable Snapshot snapshot;
+  private boolean alone;
   private boolean standingChanged;
   private long changedFromIndex = CLEAN;
 
@@ -46,6 +50,30 @@ final class Log {
       standing =
           new Standing(
               founders, standing.term(), standing.votedFor(), standing.known(), standing.blank());
+    }
+  }
+
+  /**
+   * Call it once, before this member acts. Other members make good what a log has lost, but a sole
+   * voter would take a shorter history for the whole, so it stops.
+   */
+  void account(NodeId self, DamageReports reports) {
+    alone = standing.known().voters().equals(List.of(self));
+    DamagedFileException damage = file.damage();
+    if (!alone) {
+      if (damage != null) {
+        reports.report(damage, "the rest will come from the ledger's members");
+      }
+      return;
+    }
+    if (damage != null) {
+      throw new DataLossException(damage.getMessage() + ", and the ledger has no other member");
+    }
+    long reach = file.readReach();
+    if (reach > lastIndex()) {
+      throw new DataLossException(
+          "ledger/log is damaged or missing: it had %d entries and now has %d, and the ledger has no other member"
+              .formatted(reach, lastIndex()));
     }
   }
 
@@ -109,6 +137,11 @@ final class Log {
               null,
               changedFromIndex,
               tailFrom(changedFromIndex)));
+    } else {
+      return;
+    }
+    if (alone && standing.known().members().size() == 1) {
+      file.reach(lastIndex());
     }
     replaceFile = false;
     standingChanged = false;
@@ -121,8 +154,17 @@ final class Log {
     sync();
   }
 
+  /** The files, which can be scrubbed after this log is closed too. */
+  LogFile file() {
+    return file;
+  }
+
   void close() {
     file.close();
+  }
+
+  long lastIndex() {
+    return firstIndex() + entries.size() - 1;
   }
 
   private long firstIndex() {

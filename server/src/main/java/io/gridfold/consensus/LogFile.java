@@ -1,31 +1,25 @@
 package io.gridfold.consensus;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.gridfold.env.Checksums;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
-import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The one file that holds all of a member's state: a run of frames, each a length, a CRC-32C and a
- * {@link Frame} in {@link Stored}'s versioned format. The first frame is a whole state and the
+ * A member's state on its disk. In {@code log}, the first {@link Frame} is a whole state and the
  * others are changes to it, so whatever precedes a torn or damaged frame is a state that the member
- * once had: an old disk, which every start allows for. Owned by the consensus loop.
+ * once had: an old disk, which every start allows for.
+ *
+ * <p>A sole voter has nobody to ask whether its disk is old, and a damaged last frame looks like a
+ * torn one. So after each sync of the log it adds the last index to {@code reach}, and syncs that
+ * before anything is acknowledged. Owned by the consensus loop.
  */
 final class LogFile {
-  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final String FOLDER = "ledger";
-  private static final String PATH = FOLDER + "/log";
-  private static final String DRAFT = FOLDER + "/log.new";
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   /**
    * What a member remembers besides its log.
@@ -47,81 +41,77 @@ final class LogFile {
       @JsonProperty("fromIndex") long fromIndex,
       @JsonProperty("entries") List<Entry> entries) {}
 
-  private final Disk disk;
-  private Disk.@Nullable Output output;
-  private long appendedBytes;
+  private final FrameFile log;
+  private final FrameFile reach;
+  private long firstFrameBytes;
+
+  /** Whether {@code reach} has been written since the log was replaced. */
+  private boolean reaching;
+
+  private @Nullable DamagedFileException damage;
 
   LogFile(Disk disk) {
-    this.disk = disk;
+    log = new FrameFile(disk, FOLDER, "log");
+    reach = new FrameFile(disk, FOLDER, "reach");
   }
 
   /** Reads the frames up to the first bad one. */
   List<Frame> read() {
-    var frames = new ArrayList<Frame>();
-    if (!disk.list(FOLDER).contains("log")) {
-      return frames;
-    }
-    var bytes = ByteBuffer.wrap(disk.read(PATH, 0, Math.toIntExact(disk.size(PATH))));
-    int goodBytes = 0;
-    while (bytes.remaining() > HEADER_BYTES) {
-      int length = bytes.getInt();
-      int checksum = bytes.getInt();
-      if (length <= 0 || length > bytes.remaining()) {
-        break;
-      }
-      var body = new byte[length];
-      bytes.get(body);
-      if (Checksums.crc32c(body) != checksum) {
-        break;
-      }
-      frames.add(Stored.decode(body, Frame.class));
-      goodBytes = bytes.position();
-    }
-    if (goodBytes < bytes.limit()) {
-      LOG.warn(
-          "{} is torn or damaged after byte {} of {}; the rest will come from the other members",
-          PATH,
-          goodBytes,
-          bytes.limit());
-    }
-    return frames;
+    FrameFile.Contents contents = log.read();
+    damage = contents.damage();
+    return contents.bodies().stream().map(body -> Stored.decode(body, Frame.class)).toList();
   }
 
-  /** Atomically and durably replaces the file with one that holds this whole state. */
+  /** What {@link #read} stopped at, unless that was the end or may be a torn tail. */
+  @Nullable DamagedFileException damage() {
+    return damage;
+  }
+
+  /** An index that a sole voter's log has reached, or 0. */
+  long readReach() {
+    List<byte[]> indexes = reach.read().bodies();
+    return indexes.isEmpty() ? 0 : ByteBuffer.wrap(indexes.getLast()).getLong();
+  }
+
+  /** Atomically and durably replaces the log with one that holds this whole state. */
   void replace(Frame whole) {
     close();
-    try {
-      output = disk.create(DRAFT);
-      append(whole);
-    } catch (DiskFullException full) {
-      close();
-      disk.delete(DRAFT);
-      throw full;
-    }
-    disk.rename(DRAFT, PATH);
-    disk.syncFolder(FOLDER);
-    appendedBytes = 0;
+    reaching = false;
+    log.replace(Stored.encode(whole));
+    firstFrameBytes = log.size();
   }
 
-  /** Durably adds a change, with one write and one sync. */
+  /** Durably adds a change. */
   void append(Frame change) {
-    Disk.Output file = Objects.requireNonNull(output);
-    byte[] body = Stored.encode(change);
-    var frame = ByteBuffer.allocate(HEADER_BYTES + body.length);
-    file.append(frame.putInt(body.length).putInt(Checksums.crc32c(body)).put(body).flip());
-    file.sync();
-    appendedBytes += frame.limit();
+    log.append(Stored.encode(change));
   }
 
-  /** The size of the changes since the file was last replaced. */
+  /** Durably records where the synced log ends. */
+  void reach(long index) {
+    byte[] body = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+    if (reaching) {
+      reach.append(body);
+    } else {
+      reach.replace(body);
+      reaching = true;
+    }
+  }
+
+  /** The size of the changes since the log was last replaced. */
   long appendedBytes() {
-    return appendedBytes;
+    return log.size() - firstFrameBytes;
+  }
+
+  /** See {@link FrameFile#scrub}. */
+  void scrub() {
+    log.scrub();
+    if (reaching) {
+      reach.scrub();
+    }
   }
 
   void close() {
-    if (output != null) {
-      output.close();
-      output = null;
-    }
+    log.close();
+    reach.close();
   }
 }

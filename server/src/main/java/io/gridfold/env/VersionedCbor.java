@@ -10,7 +10,6 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** A byte with the format's version, and then a record as CBOR with named fields. */
 final class VersionedCbor {
-  private static final String NEWER = "; a later release wrote this, so run that release";
 
   private final int newestVersion;
   private final CBORMapper mapper;
@@ -45,18 +44,17 @@ final class VersionedCbor {
   <T> T read(byte[] bytes, int from, Class<T> type) {
     int version = bytes.length == from ? 0 : bytes[from];
     if (version < 1 || version > newestVersion) {
-      throw new IllegalArgumentException(
-          "expected a format version from 1 to "
-              + newestVersion
-              + " but got "
-              + version
-              + (version > 0 ? NEWER : ""));
+      String problem =
+          "expected a format version from 1 to " + newestVersion + " but got " + version;
+      throw version > 0
+          ? UnusableFolderException.ofLaterRelease(problem)
+          : new IllegalArgumentException(problem);
     }
     try {
       return mapper.readValue(bytes, from + 1, bytes.length - from - 1, type);
     } catch (UnrecognizedPropertyException unknown) {
-      throw new IllegalArgumentException(
-          "a stored record has the unknown field " + unknown.getPropertyName() + NEWER, unknown);
+      throw UnusableFolderException.ofLaterRelease(
+          "a stored record has the unknown field " + unknown.getPropertyName());
     }
   }
 }

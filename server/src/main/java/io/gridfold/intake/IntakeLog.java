@@ -1,5 +1,7 @@
 package io.gridfold.intake;
 
+import io.gridfold.env.DamageReports;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.intake.LogFile.Place;
@@ -7,17 +9,18 @@ import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Context;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The chunks that this node holds, of all streams, in one run of files, so that one sync serves
@@ -25,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * disk.
  */
 public final class IntakeLog {
-  private static final Logger LOG = LoggerFactory.getLogger(IntakeLog.class);
 
   /** {@code places} is empty if the disk was full. */
   private record Written(@Nullable LogFile file, List<Place> places) {}
@@ -37,7 +39,13 @@ public final class IntakeLog {
   private final Map<String, List<Place>> files = new TreeMap<>();
   private final LinkedHashMap<ChunkKey, Chunk> recent = new LinkedHashMap<>();
   private final Map<ChunkKey, List<Runnable>> syncing = new HashMap<>();
+
+  /** The files that are being checked whole. */
+  private final Set<String> suspects = new HashSet<>();
+
   private final LongConsumer syncTimer;
+  private final DamageReports damage;
+  private final LogScrubber scrubber;
   private Map<ChunkKey, Chunk> queued = new LinkedHashMap<>();
   private long queuedBytes;
   private long recentBytes;
@@ -45,11 +53,17 @@ public final class IntakeLog {
   private @Nullable LogFile file;
   private boolean writing;
   private long damageCount;
+  private boolean scrubbing;
+
+  /** The newest file that has lost a chunk. It may have been deleted, so it gets no more. */
+  private long damagedFile = -1;
 
   public IntakeLog(Context context) {
     this.context = context;
     this.disk = context.env().disk();
     this.memoryLimit = context.tuning().memoryBytes() / 64;
+    damage = new DamageReports(context.env().meters());
+    scrubber = new LogScrubber(this::isHeld, 4L * context.tuning().pageBytes());
     syncTimer = context.timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
   }
 
@@ -61,7 +75,7 @@ public final class IntakeLog {
             context.env().io(),
             () -> {
               var found = new TreeMap<String, List<Place>>();
-              LogFile.list(disk).forEach(path -> found.put(path, LogFile.scan(disk, path)));
+              LogFile.list(disk).forEach(path -> found.put(path, scan(path)));
               return found;
             },
             found -> {
@@ -69,6 +83,32 @@ public final class IntakeLog {
               nextFile = found.isEmpty() ? 0 : LogFile.number(found.lastKey()) + 1;
               done.run();
             });
+  }
+
+  private List<Place> scan(String path) {
+    try {
+      LogScan scan = LogScan.of(disk, path);
+      scan.gaps().stream()
+          .filter(gap -> !gap.torn())
+          .limit(1)
+          .forEach(gap -> report(path, gap.from()));
+      return scan.places();
+    } catch (DamagedFileException _) {
+      report(path, 0);
+      return List.of();
+    }
+  }
+
+  private void report(String path, long offset) {
+    damage.report(
+        new DamagedFileException(
+            path, "the record at byte " + offset + " is not as it was written"),
+        "its chunks will be fetched from other replicas, if there are any");
+  }
+
+  /** The highest stream of which it holds a chunk, or 0. */
+  public int highestStream() {
+    return places.keySet().stream().mapToInt(ChunkKey::stream).max().orElse(0);
   }
 
   /** Whether the chunk is on the disk or on its way there. */
@@ -163,34 +203,58 @@ public final class IntakeLog {
     }
   }
 
-  /** Checks a random chunk of each file. */
+  /** Reads some more of the chunks again, to see that they are still there. */
   void scrub() {
-    var sample =
-        files.values().stream()
-            .filter(held -> !held.isEmpty())
-            .map(held -> held.get(context.env().random().nextInt(held.size())))
-            .toList();
-    if (!sample.isEmpty()) {
-      context.env().background().execute(() -> sample.forEach(this::readOrForget));
+    if (!scrubbing) {
+      scrubbing = true;
+      check(
+          scrubber.next(files.values()),
+          lost -> {
+            scrubbing = false;
+            lost.forEach(this::onDamage);
+          });
     }
+  }
+
+  private void check(List<Place> some, Consumer<List<Place>> onLost) {
+    context
+        .loop()
+        .offload(
+            context.env().background(),
+            () -> some.stream().filter(place -> !LogFile.isWhole(disk, place)).toList(),
+            onLost);
   }
 
   private @Nullable Chunk readOrForget(Place place) {
     Chunk chunk = LogFile.read(disk, place);
     if (chunk == null) {
-      context
-          .loop()
-          .execute(() -> {
-            if (places.remove(place.key(), place)) {
-              LOG.warn(
-                  "{} is damaged at byte {}; fetching that chunk from another replica",
-                  place.path(),
-                  place.offset());
-              damageCount++;
-            }
-          });
+      context.loop().execute(() -> onDamage(place));
     }
     return chunk;
+  }
+
+  /** Damage seldom stops at one record, so the rest of its file is checked at once. */
+  private void onDamage(Place place) {
+    if (forget(place) && suspects.add(place.path())) {
+      report(place.path(), place.offset());
+      damagedFile = Math.max(damagedFile, LogFile.number(place.path()));
+      check(
+          List.copyOf(files.getOrDefault(place.path(), List.of())),
+          lost -> {
+            suspects.remove(place.path());
+            lost.forEach(this::forget);
+          });
+    }
+  }
+
+  private boolean forget(Place place) {
+    boolean held = places.remove(place.key(), place);
+    damageCount += held ? 1 : 0;
+    return held;
+  }
+
+  private boolean isHeld(Place place) {
+    return place.equals(places.get(place.key()));
   }
 
   private void index(String path, List<Place> added) {
@@ -207,13 +271,17 @@ public final class IntakeLog {
     queued = new LinkedHashMap<>();
     queuedBytes = 0;
     LogFile current = file;
+    boolean spent =
+        current != null
+            && (current.size() >= context.tuning().logFileBytes()
+                || LogFile.number(current.path()) == damagedFile);
     long number = nextFile++;
     long startedAtNanos = context.nowNanos();
     context
         .loop()
         .offload(
             context.env().io(),
-            () -> writeBatch(current, number, batch),
+            () -> writeBatch(current, spent, number, batch),
             written -> {
               syncTimer.accept(context.nowNanos() - startedAtNanos);
               writing = false;
@@ -231,9 +299,10 @@ public final class IntakeLog {
             });
   }
 
-  private Written writeBatch(@Nullable LogFile current, long number, Map<ChunkKey, Chunk> batch) {
+  private Written writeBatch(
+      @Nullable LogFile current, boolean spent, long number, Map<ChunkKey, Chunk> batch) {
     LogFile target = current;
-    if (target != null && target.size() >= context.tuning().logFileBytes()) {
+    if (target != null && spent) {
       target.close();
       target = null;
     }

@@ -4,6 +4,7 @@ import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Stored;
+import io.gridfold.env.UnusableFolderException;
 import io.gridfold.ledger.ChunkKey;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -27,7 +28,8 @@ public final class LogFile {
    */
   private static final long MAGIC_AND_VERSION = 0x4746_494E_0001_FFFEL;
 
-  private static final int HEADER_BYTES = 24;
+  static final int START_BYTES = Long.BYTES;
+  static final int HEADER_BYTES = 24;
 
   /** Records are gathered up to about this size, and then written in one call. */
   private static final int WRITE_BYTES = 512 << 10;
@@ -51,7 +53,11 @@ public final class LogFile {
   }
 
   /** Where a chunk's record is. */
-  public record Place(ChunkKey key, String path, long offset, int length) {}
+  public record Place(ChunkKey key, String path, long offset, int length) {
+    long end() {
+      return offset + HEADER_BYTES + length;
+    }
+  }
 
   private final String path;
   private final Disk.Output output;
@@ -126,35 +132,33 @@ public final class LogFile {
     unwritten.reset();
   }
 
-  /**
-   * The whole records of a file. A damaged chunk is skipped, and a damaged header ends the file.
-   */
-  public static List<Place> scan(Disk disk, String path) {
-    var places = new ArrayList<Place>();
-    long size = disk.size(path);
-    long start = size < Long.BYTES ? 0 : ByteBuffer.wrap(disk.read(path, 0, Long.BYTES)).getLong();
+  /** Refuses a file of a later format. A damaged start harms no record, so it passes. */
+  static void checkVersion(Disk disk, String path) {
+    long start = ByteBuffer.wrap(disk.read(path, 0, START_BYTES)).getLong();
     short version = (short) (start >> 16);
     if (start != MAGIC_AND_VERSION
         && start >> 32 == MAGIC_AND_VERSION >> 32
         && version == (short) ~start) {
-      throw new IllegalStateException(
-          path + " has format version " + version + ", and this release reads only 1");
+      throw UnusableFolderException.ofLaterRelease(path + " has format version " + version);
     }
-    for (long offset = Long.BYTES; offset + HEADER_BYTES <= size; ) {
-      byte[] bytes = disk.read(path, offset, HEADER_BYTES);
-      var header = ByteBuffer.wrap(bytes);
-      if (header.getInt(HEADER_BYTES - 4) != Checksums.crc32c(bytes, 0, HEADER_BYTES - 4)) {
-        break;
-      }
-      var place =
-          new Place(
-              new ChunkKey(header.getInt(4), header.getLong(8)), path, offset, header.getInt(0));
-      if (readRecord(disk, place) != null) {
-        places.add(place);
-      }
-      offset += HEADER_BYTES + place.length;
-    }
-    return places;
+  }
+
+  static boolean isHeader(byte[] bytes, int at) {
+    var header = ByteBuffer.wrap(bytes);
+    return header.getInt(at) > 0
+        && header.getInt(at + HEADER_BYTES - 4) == Checksums.crc32c(bytes, at, HEADER_BYTES - 4);
+  }
+
+  /** Where the record's header says that its chunk is, or null if that header is damaged. */
+  static @Nullable Place readHeader(Disk disk, String path, long offset) {
+    byte[] bytes = disk.read(path, offset, HEADER_BYTES);
+    var header = ByteBuffer.wrap(bytes);
+    var key = new ChunkKey(header.getInt(4), header.getLong(8));
+    return isHeader(bytes, 0) ? new Place(key, path, offset, header.getInt(0)) : null;
+  }
+
+  static boolean isWhole(Disk disk, Place place) {
+    return readRecord(disk, place) != null;
   }
 
   /** The chunk, or null if it is damaged or gone. */
@@ -166,10 +170,9 @@ public final class LogFile {
   private static byte @Nullable [] readRecord(Disk disk, Place place) {
     try {
       byte[] record = disk.read(place.path, place.offset, HEADER_BYTES + place.length);
-      var header = ByteBuffer.wrap(record);
       boolean whole =
-          header.getInt(HEADER_BYTES - 4) == Checksums.crc32c(record, 0, HEADER_BYTES - 4)
-              && header.getInt(HEADER_BYTES - 8)
+          isHeader(record, 0)
+              && ByteBuffer.wrap(record).getInt(HEADER_BYTES - 8)
                   == Checksums.crc32c(record, HEADER_BYTES, place.length);
       return whole ? record : null;
     } catch (DamagedFileException _) {

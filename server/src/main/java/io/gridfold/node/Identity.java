@@ -1,7 +1,9 @@
 package io.gridfold.node;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Checksums;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Stored;
@@ -24,25 +26,44 @@ record Identity(
 
   /** Null if the file is missing or damaged. Blocks on the disk. */
   static @Nullable Identity read(Disk disk) {
-    if (!disk.list("").contains(PATH) || disk.size(PATH) < Long.BYTES) {
+    try {
+      return readOrThrow(disk);
+    } catch (DamagedFileException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Null if there is no such file. Throws {@link DamagedFileException} if it is damaged. Blocks on
+   * the disk.
+   */
+  static @Nullable Identity readOrThrow(Disk disk) {
+    if (!disk.list("").contains(PATH)) {
       return null;
     }
     byte[] file = disk.read(PATH, 0, (int) disk.size(PATH));
-    byte[] body = Arrays.copyOfRange(file, Long.BYTES, file.length);
-    return ByteBuffer.wrap(file).getLong() == checksum(body)
-        ? Stored.decode(body, Identity.class)
-        : null;
+    byte[] body = Arrays.copyOfRange(file, Math.min(Long.BYTES, file.length), file.length);
+    if (body.length == 0 || ByteBuffer.wrap(file).getLong() != checksum(body)) {
+      throw new DamagedFileException(PATH, "it fails its checksum");
+    }
+    return Stored.decode(body, Identity.class);
+  }
+
+  /** Throws {@link DamagedFileException} unless the disk holds this one. Blocks on the disk. */
+  void check(Disk disk) {
+    if (!equals(readOrThrow(disk))) {
+      throw new DamagedFileException(PATH, "it is gone, or not the one that was written");
+    }
   }
 
   /** Says whether there was room. Blocks on the disk. */
   boolean write(Disk disk) {
     byte[] body = Stored.encode(this);
-    try (Disk.Output output = disk.create(PATH + ".new")) {
-      output.append(
-          ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body).flip());
-      output.sync();
-      disk.rename(PATH + ".new", PATH);
-      disk.syncFolder("");
+    try {
+      AtomicFile.write(
+          disk,
+          PATH,
+          ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body).array());
       return true;
     } catch (DiskFullException _) {
       return false;

@@ -2,125 +2,128 @@ package io.gridfold.node;
 
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
-import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.Env;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Loss;
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.LogFile;
+import io.gridfold.intake.LogScan;
 import io.gridfold.ledger.Dataset;
-import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
-import io.gridfold.store.StoreSettings;
-import io.gridfold.store.Stores;
-import io.gridfold.store.TileStore;
-import io.gridfold.store.TileVersion;
+import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every reading that some stopped nodes' folders still hold, in tiles or in the buffer,
- * without the ledger. A dataset is a set, so it does not matter that most come more than once. It
- * may include writes that were never acknowledged. Every method blocks on the disks.
+ * Reads every sound reading that some stopped nodes' folders still hold, in tiles or in the buffer,
+ * without the ledger and without changing them. A dataset is a set, so it does not matter that most
+ * come more than once. It may include writes that were never acknowledged. Every method blocks on
+ * the disks.
  */
 public final class Salvage {
-  private static final int PAGE_ROWS = 32_768;
-
-  private final List<Env> folders;
-  private final StoreSettings settings;
+  private final Map<String, Disk> folders;
   private final Identity newest;
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
 
-  /** Takes an environment for each folder; only its disk, executors and meters are used. */
-  public Salvage(List<Env> folders, StoreSettings settings) {
+  /** Takes the folders by the names that its messages give them. */
+  public Salvage(Map<String, Disk> folders) {
     this.folders = folders;
-    this.settings = settings;
     var identities =
-        folders.stream().map(env -> Identity.read(env.disk())).filter(Objects::nonNull).toList();
-    if (identities.stream().map(Identity::clusterId).distinct().count() != 1) {
-      throw new IllegalArgumentException(
-          identities.isEmpty()
-              ? "none of these folders belongs to a Gridfold node"
-              : "these folders belong to different clusters");
+        folders.values().stream().map(Identity::read).filter(Objects::nonNull).toList();
+    if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
+      throw new IllegalArgumentException("these folders belong to different clusters");
     }
-    newest = Collections.max(identities, Comparator.comparingLong(Identity::cut));
+    newest =
+        identities.stream()
+            .max(Comparator.comparingLong(Identity::cut))
+            .orElse(new Identity(0, 0, 1, List.of()));
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
+    folders.forEach((name, disk) -> {
+      if (Identity.read(disk) == null
+          && TileFolders.list(disk).isEmpty()
+          && LogFile.list(disk).isEmpty()) {
+        throw new IllegalArgumentException(name + " holds no data of a Gridfold node");
+      }
+      TileFolders.list(disk).forEach(tile -> include(tile.dataset()));
+      readBuffer(disk, part -> include(part.dataset()), _ -> {});
+    });
   }
 
-  /** The datasets as the best-informed folder last knew them. */
+  /** A dataset that no identity knows gets a name. One that they know to be deleted stays out. */
+  private void include(int id) {
+    if (id >= newest.nextDataset()) {
+      String name = "unnamed-" + id;
+      while (newest.datasets().stream().map(Dataset::name).anyMatch(name::equals)) {
+        name += "-";
+      }
+      datasets.put(id, new Dataset(id, name, 0, 0));
+    }
+  }
+
+  /** The datasets as the best-informed folder last knew them, and any that it did not know. */
   public Service.Catalog catalog() {
     return new Service.Catalog(
-        newest.cut(), newest.datasets().stream().map(Dataset::info).toList());
+        newest.cut(), datasets.values().stream().map(Dataset::info).toList());
   }
 
-  /** Hands over the readings, and a sentence for each thing that had to be left out. */
-  public void read(Consumer<Export.Page> pages, Consumer<String> losses) {
-    for (Env env : folders) {
-      for (TileFolders.Found tile : TileFolders.list(env.disk())) {
-        if (dataset(tile.dataset(), losses) instanceof Dataset dataset) {
-          readTile(env, tile.folder(), dataset, pages, losses);
+  /** Hands over the readings, and each thing that had to be left out. */
+  public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
+    folders.forEach((name, disk) -> {
+      Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
+      for (TileFolders.Found tile : TileFolders.list(disk)) {
+        if (datasets.get(tile.dataset()) instanceof Dataset dataset) {
+          new StoredTile(disk, tile.folder())
+              .salvage(rows -> pages.accept(page(dataset, rows)), named);
         }
       }
-      for (String path : LogFile.list(env.disk())) {
-        for (LogFile.Place place : LogFile.scan(env.disk(), path)) {
-          for (Chunk.Part part :
-              LogFile.read(env.disk(), place) instanceof Chunk chunk
-                  ? chunk.parts()
-                  : List.<Chunk.Part>of()) {
-            if (dataset(part.dataset(), losses) instanceof Dataset dataset) {
-              pages.accept(
-                  new Export.Page(
-                      dataset.name(), retained(RowsCodec.decode(part.rows()), dataset)));
+      readBuffer(
+          disk,
+          part -> {
+            if (datasets.get(part.dataset()) instanceof Dataset dataset) {
+              pages.accept(page(dataset, RowsCodec.decode(part.rows())));
             }
-          }
+          },
+          named);
+    });
+  }
+
+  private static void readBuffer(Disk disk, Consumer<Chunk.Part> parts, Consumer<Loss> losses) {
+    for (String path : LogFile.list(disk)) {
+      LogScan scan = LogScan.of(disk, path);
+      for (LogScan.Gap gap : scan.gaps()) {
+        String bytes = (gap.until() - gap.from()) + " bytes from byte " + gap.from();
+        losses.accept(
+            Loss.uncounted(
+                gap.torn()
+                    ? path
+                        + " ends in half a record, "
+                        + bytes
+                        + ". If a power loss or a full disk left it so, it was not acknowledged"
+                    : path + " has damaged records, in " + bytes));
+      }
+      for (LogFile.Place place : scan.places()) {
+        if (LogFile.read(disk, place) instanceof Chunk chunk) {
+          chunk.parts().forEach(parts);
+        } else {
+          losses.accept(Loss.uncounted(path + " has a damaged record at byte " + place.offset()));
         }
       }
     }
   }
 
-  private void readTile(
-      Env env,
-      String folder,
-      Dataset dataset,
-      Consumer<Export.Page> pages,
-      Consumer<String> losses) {
-    try {
-      if (Stores.of(env, settings).open(folder, _ -> {}) instanceof TileStore store) {
-        TileVersion version = store.current();
-        store.close().join();
-        TileVersion.Cursor cursor = version.scan(dataset.retained(Box.ALL));
-        for (Rows rows; (rows = cursor.next(PAGE_ROWS)) != null; ) {
-          pages.accept(new Export.Page(dataset.name(), rows));
-        }
-      }
-    } catch (DamagedFileException damage) {
-      losses.accept(String.valueOf(damage.getMessage()));
-    }
-  }
-
-  /** Null for a dataset that was deleted, or made too late for any folder to know its name. */
-  private @Nullable Dataset dataset(int id, Consumer<String> losses) {
-    if (id >= newest.nextDataset()) {
-      losses.accept(
-          "rows of a dataset that was created in the cluster's last moments have no name");
-    }
-    return datasets.get(id);
-  }
-
-  private static Rows retained(Rows rows, Dataset dataset) {
+  private static Export.Page page(Dataset dataset, Rows rows) {
     var kept = new RowsBuilder(rows.size());
     for (int row = 0; row < rows.size(); row++) {
       if (rows.timeMillis()[row] >= dataset.horizonMillis()) {
         kept.add(rows, row);
       }
     }
-    return kept.build();
+    return new Export.Page(dataset.name(), kept.build());
   }
 }

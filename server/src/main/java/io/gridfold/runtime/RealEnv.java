@@ -3,13 +3,9 @@ package io.gridfold.runtime;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
-import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
-import io.gridfold.env.Message;
 import io.gridfold.env.Meters;
-import io.gridfold.env.Network;
-import io.gridfold.env.NodeId;
 import io.gridfold.runtime.transport.PeerNetwork;
 import io.gridfold.runtime.transport.PeerSettings;
 import io.gridfold.runtime.transport.PeerThreads;
@@ -59,30 +55,6 @@ public final class RealEnv {
         new SplittableRandom(new SecureRandom().nextLong()),
         InstantSource.system(),
         meters);
-  }
-
-  /** Environments for a tool that reads folders. They share their threads, and have no peers. */
-  public static List<Env> offline(List<Disk> disks) {
-    var meters = new PrometheusMeters();
-    var loop = new NettyLoop("main");
-    var pool = new Pool("offline", Runtime.getRuntime().availableProcessors(), 0, meters);
-    var nobody =
-        new Network() {
-          @Override
-          public void listen(Receiver receiver) {}
-
-          @Override
-          public void send(NodeId to, Message message) {}
-
-          @Override
-          public void learn(NodeId node, String address) {}
-        };
-    var random = new SplittableRandom();
-    var clock = InstantSource.system();
-    return disks.stream()
-        .map(disk ->
-            new Env(loop, loop, pool, pool, pool, pool, nobody, disk, random, clock, meters))
-        .toList();
   }
 
   private static void watchDelay(Loop loop, LongConsumer delay) {

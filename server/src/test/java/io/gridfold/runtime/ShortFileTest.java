@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShortFileTest {
   @Test
   void everyReadOfAFileThatWasCutShortIsDamage(@TempDir Path dir) throws Throwable {
-    Env env = RealEnv.offline(List.of(new FileDisk(dir))).getFirst();
+    Env env = new ScratchEnv(dir).env();
     TileStore store = Stores.of(env, StoreSettings.standard(256 << 20)).create("tile", _ -> {});
     store.add(1, List.of(rows(20_000)));
     store.checkpoint().join();

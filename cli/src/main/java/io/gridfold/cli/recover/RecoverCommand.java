@@ -2,24 +2,24 @@ package io.gridfold.cli.recover;
 
 import io.gridfold.api.Service;
 import io.gridfold.cli.admin.Confirmation;
-import io.gridfold.cli.node.Thresholds;
+import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
-import io.gridfold.env.Env;
+import io.gridfold.env.Loss;
 import io.gridfold.input.Backup;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.node.Salvage;
 import io.gridfold.runtime.FileDisk;
 import io.gridfold.runtime.FolderLock;
-import io.gridfold.runtime.RealEnv;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -31,8 +31,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "recover",
     description = {
-      "Save what is left of a cluster that has lost its ledger's majority for good.",
-      "It reads stopped nodes' folders, and writes a file for 'gridfold restore'."
+      "Save what is left of a cluster that has lost its ledger or its only copy of a file.",
+      "It reads stopped nodes' folders, and writes a file for 'gridfold restore'.",
+      "If damage makes it leave anything out, it still writes the file, and exits with 1."
     })
 public final class RecoverCommand implements Callable<Integer> {
   private static final String WARNING =
@@ -55,17 +56,16 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Mixin private Confirmation confirmation = new Confirmation();
 
-  private final List<FolderLock> locks = new ArrayList<>();
+  private final List<Closeable> locks = new ArrayList<>();
   private final Map<String, Long> rowsByDataset = new TreeMap<>();
-  private final Set<String> losses = new LinkedHashSet<>();
+  private final List<Loss> losses = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
     if (Files.exists(output)) {
       throw new IOException(output + " exists already. Give another --output");
     }
-    var settings = Thresholds.of(Runtime.getRuntime().maxMemory(), Map.of()).store();
-    var salvage = new Salvage(open(), settings);
+    var salvage = new Salvage(open());
     Service.Catalog catalog = salvage.catalog();
     System.out.printf(
         "These folders know of the datasets %s.%n",
@@ -74,16 +74,31 @@ public final class RecoverCommand implements Callable<Integer> {
     write(salvage);
     rowsByDataset.forEach(
         (dataset, rows) -> System.out.printf("%s: %d readings, repeats included%n", dataset, rows));
-    losses.forEach(loss -> System.out.println("Left out: " + loss));
+    for (Loss loss : losses) {
+      String rows = loss.rows() > 0 ? loss.rows() + " readings" : "an unknown number of readings";
+      System.out.printf("Left out: %s, since %s%n", rows, loss.what());
+    }
     System.out.printf(
         "Start a new cluster on empty folders, and run: gridfold restore %s%n", output);
-    for (FolderLock lock : locks) {
+    for (Closeable lock : locks) {
       lock.close();
+    }
+    if (!losses.isEmpty()) {
+      throw new IOException(shortfall());
     }
     return 0;
   }
 
-  private List<Env> open() throws IOException {
+  private String shortfall() {
+    return ("%s holds all that is sound, but damage left out %d counted readings, and %d parts whose"
+            + " readings cannot be counted. Other nodes' folders may hold copies of them")
+        .formatted(
+            output,
+            losses.stream().mapToLong(Loss::rows).sum(),
+            losses.stream().filter(loss -> loss.rows() == 0).count());
+  }
+
+  private Map<String, Disk> open() throws IOException {
     var real = new LinkedHashSet<Path>();
     for (Path folder : folders) {
       if (!Files.isDirectory(folder)) {
@@ -91,12 +106,12 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       real.add(folder.toRealPath());
     }
-    var disks = new ArrayList<Disk>();
+    var disks = new LinkedHashMap<String, Disk>();
     for (Path folder : real) {
-      locks.add(new FolderLock(folder));
-      disks.add(new UntouchedDisk(new FileDisk(folder)));
+      locks.add(FolderLock.toRead(folder));
+      disks.put(folder.toString(), new FailingDisk(new FileDisk(folder)));
     }
-    return RealEnv.offline(disks);
+    return disks;
   }
 
   private void write(Salvage salvage) {
@@ -109,7 +124,7 @@ public final class RecoverCommand implements Callable<Integer> {
     var writer = new BackupWriter(new Backup.Catalog(catalog.cut(), datasets));
     var target = new FileDisk(output.toAbsolutePath().resolveSibling(""));
     String name = String.valueOf(output.getFileName());
-    try (Disk.Output out = target.create(name + ".part")) {
+    try (var out = new AtomicFile(target, name, name + ".part")) {
       out.append(ByteBuffer.wrap(writer.start()));
       salvage.read(
           page -> {
@@ -120,11 +135,7 @@ public final class RecoverCommand implements Callable<Integer> {
           },
           losses::add);
       out.append(ByteBuffer.wrap(writer.end()));
-      out.sync();
-      target.rename(name + ".part", name);
-      target.syncFolder("");
-    } finally {
-      target.delete(name + ".part");
+      out.commit();
     }
   }
 }

@@ -6,6 +6,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
 import io.gridfold.intake.LogFile;
+import io.gridfold.intake.LogScan;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
@@ -148,7 +149,7 @@ final class Holder {
     for (String path : chunks.containsKey(key) ? List.<String>of() : LogFile.list(disk)) {
       long bytes = disk.size(path);
       if (!Objects.equals(scannedBytes.put(path, bytes), bytes)) {
-        LogFile.scan(disk, path).forEach(place -> chunks.put(place.key(), path));
+        LogScan.of(disk, path).places().forEach(place -> chunks.put(place.key(), path));
       }
     }
     return chunks.containsKey(key);
