@@ -75,6 +75,12 @@ public interface Consensus {
    */
   void remember(Group committed);
 
+  /**
+   * Reads a little of this node's log again, and writes it afresh if it is damaged or gone. Call it
+   * now and then.
+   */
+  void scrub();
+
   /** Takes a message from a peer's consensus. */
   void receive(NodeId from, ConsensusMessage message);
 

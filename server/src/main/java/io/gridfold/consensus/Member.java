@@ -51,7 +51,8 @@ final class Member implements RaftLoop.Listener, Transport {
   private static final long SLEEP_AFTER_MILLIS = 3 * RaftLoop.TIMEOUT_MILLIS;
 
   /**
-   * Five minutes at the usual time-out. An idle group takes no snapshot that would mend the file.
+   * Five minutes at the usual time-out. A scrub sees only the page cache, and an idle group takes
+   * no snapshot that would mend the file.
    */
   private static final int TICKS_PER_REWRITE = 6_000;
 
@@ -161,6 +162,10 @@ final class Member implements RaftLoop.Listener, Transport {
 
   void seat(List<NodeId> voters, boolean maySwap) {
     loop.execute(() -> seating.want(voters, maySwap));
+  }
+
+  void rewriteLog() {
+    loop.execute(log::rewrite);
   }
 
   void remember(Group committed) {

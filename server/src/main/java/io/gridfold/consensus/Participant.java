@@ -4,6 +4,8 @@ import io.gridfold.consensus.Consensus.Machine;
 import io.gridfold.consensus.Consensus.Options;
 import io.gridfold.consensus.ConsensusMessage.BootAsk;
 import io.gridfold.consensus.ConsensusMessage.BootWho;
+import io.gridfold.env.DamageReports;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
@@ -26,8 +28,10 @@ final class Participant implements Consensus {
   private final Options options;
   private final Applier applier;
   private final Random random;
+  private final DamageReports reports;
   private List<NodeId> founders;
   private @Nullable Member member;
+  private @Nullable LogFile file;
   private boolean waitingForRoom;
   private long failedWakes;
   private volatile boolean hasLog;
@@ -38,6 +42,7 @@ final class Participant implements Consensus {
     this.options = options;
     applier = new Applier(machine);
     random = new Random(seed);
+    reports = new DamageReports(env.meters());
     founders = options.founders().stream().sorted().toList();
   }
 
@@ -56,6 +61,8 @@ final class Participant implements Consensus {
     if (known.index() > log.standing().known().index()) {
       log.know(known, log.standing().blank());
     }
+    log.account(options.self(), reports);
+    file = log.file();
     return log;
   }
 
@@ -86,14 +93,38 @@ final class Participant implements Consensus {
         });
   }
 
-  private void storeAsleep(Group committed) {
+  @Override
+  public void scrub() {
+    env.consensusLoop().execute(this::scrubFile);
+  }
+
+  private void scrubFile() {
+    LogFile scrubbed = file;
+    try {
+      // After a write that found no room, the file may end in part of it.
+      if (scrubbed != null && !waitingForRoom) {
+        scrubbed.scrub();
+      }
+    } catch (DamagedFileException damage) {
+      reports.report(damage, "it will be written again");
+      if (member != null) {
+        member.rewriteLog();
+      } else if (!storeAsleep(known)) {
+        file = scrubbed;
+      }
+    }
+  }
+
+  /** Says whether there was room. If not, it is asked again. */
+  private boolean storeAsleep(Group committed) {
     Log log = readLog();
     try {
       log.know(committed, log.standing().blank());
       log.sync();
       known = committed;
+      return true;
     } catch (DiskFullException _) {
-      // The caller repeats it.
+      return false;
     } finally {
       log.close();
     }

@@ -14,8 +14,6 @@ public record Remembered(int term, @Nullable NodeId votedFor, long lastIndex) {
   /** Blocks on the disk, and changes nothing. */
   public static Remembered on(Disk disk) {
     var log = new Log(disk, List.of());
-    long snapshotIndex = log.snapshot() instanceof Snapshot snapshot ? snapshot.at().index() : 0;
-    return new Remembered(
-        log.standing().term(), log.standing().votedFor(), snapshotIndex + log.entries().size());
+    return new Remembered(log.standing().term(), log.standing().votedFor(), log.lastIndex());
   }
 }
