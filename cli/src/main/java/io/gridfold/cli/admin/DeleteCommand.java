@@ -1,6 +1,7 @@
 package io.gridfold.cli.admin;
 
 import io.gridfold.cli.data.ClusterOptions;
+import io.gridfold.client.Gridfold;
 import io.gridfold.client.Query;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -10,7 +11,9 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** Deletes a dataset. */
-@Command(name = "delete", description = "Delete a dataset and all of its readings.")
+@Command(
+    name = "delete",
+    description = "Delete a dataset, with all of its readings and its retention.")
 public final class DeleteCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private Confirmation confirmation = new Confirmation();
@@ -20,9 +23,18 @@ public final class DeleteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    confirmation.require("This deletes " + dataset + " and all of its readings, for good.");
+    Gridfold client = cluster.connect();
+    var doomed = Doomed.of(client, Query.of(dataset));
+    String retention =
+        doomed.retention().isForever()
+            ? ""
+            : " Its retention of %s goes too, so a later write starts a dataset that keeps everything."
+                .formatted(doomed.retention());
+    confirmation.require(
+        "This deletes %s and %s in it, for good.%s"
+            .formatted(dataset, doomed.inWords(), retention));
 
-    JsonNode reply = cluster.connect().request("DELETE", Query.of(dataset).datasetPath(), null);
+    JsonNode reply = client.request("DELETE", Query.of(dataset).datasetPath(), null);
     System.out.printf("Deleted %s at cut %s.%n", dataset, reply.get("cut"));
     return 0;
   }

@@ -1,19 +1,20 @@
 package io.gridfold.cli.admin;
 
 import io.gridfold.cli.data.ClusterOptions;
+import io.gridfold.cli.data.Retention;
+import io.gridfold.client.Gridfold;
 import io.gridfold.client.Query;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 
 /** Sets how long a dataset keeps its readings. */
 @Command(name = "retention", description = "Set how long a dataset keeps its readings.")
 public final class RetentionCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
+  @Mixin private Confirmation confirmation = new Confirmation();
 
   @Parameters(index = "0", paramLabel = "DATASET", description = "Its name.")
   private String dataset = "";
@@ -21,18 +22,24 @@ public final class RetentionCommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "AGE",
-      description = "Older readings are dropped for good: 30d, 12h, or 'forever' to drop none.")
+      description =
+          "Older readings are dropped for good: 30d, 12h, 10m (minutes), or 'forever' to drop none.")
   private String age = "";
 
   @Override
   public Integer call() throws IOException {
-    boolean forever = age.equalsIgnoreCase("forever");
-    var body = JsonNodeFactory.instance.objectNode().put("retention", forever ? null : age);
-    JsonNode reply =
-        cluster.connect().request("PUT", Query.of(dataset).path("retention"), body.toString());
-    System.out.printf(
-        "From cut %s, %s keeps readings for %s.%n",
-        reply.get("cut"), dataset, forever ? "ever" : age);
+    var retention = Retention.parse(age);
+    Gridfold client = cluster.connect();
+    if (!retention.isForever()) {
+      var doomed = Doomed.of(client, Query.of(dataset).with("to", "now-" + age));
+      if (retention.isShorterThan(doomed.retention()) && !doomed.isNone()) {
+        confirmation.require(
+            "This drops %s of %s for good: all that are older than %s."
+                .formatted(doomed.inWords(), dataset, retention));
+      }
+    }
+    long cut = retention.applyTo(client, dataset);
+    System.out.printf("From cut %d, %s keeps readings for %s.%n", cut, dataset, retention);
     return 0;
   }
 }

@@ -2,17 +2,23 @@ package io.gridfold.cli.data;
 
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
+import io.gridfold.input.Backup;
 import io.gridfold.input.BackupReader;
+import io.gridfold.input.BadInputException;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Saves the cluster's backup stream, and checks it on the way. */
@@ -24,22 +30,60 @@ public final class BackupCommand implements Callable<Integer> {
       description = "Appears only when whole; .gz compresses; - is standard output.")
   private Path file;
 
+  @Option(
+      names = "--overwrite",
+      description = "Replace FILE even if it is no backup, or has datasets that the cluster lacks.")
+  private boolean overwrite;
+
   @Mixin private ClusterOptions cluster;
 
   private String summary = "";
 
   @Override
   public Integer call() throws IOException {
+    FileType type = FileType.of(file);
+    if (type.isWellKnown()) {
+      throw new IOException(
+          "a backup is no .%s file. Name it NAME.backup or NAME.backup.gz, or use 'gridfold export'"
+              .formatted(type.suffix()));
+    }
+    Set<String> held = !overwrite && Saver.wouldReplace(file) ? datasetsInFile() : Set.of();
     Gridfold client = cluster.connect();
-    Saver.save(() -> client.download("/v1/backup"), file, this::copy);
+    Saver.save(() -> client.download("/v1/backup"), file, (in, out) -> copy(in, out, held));
     Progress.say("Backed up " + summary + ".");
     return 0;
   }
 
-  private void copy(Download in, OutputStream out) throws IOException {
+  private Set<String> datasetsInFile() throws IOException {
+    try (var old = new Sources(List.of(file)).open(file)) {
+      return names(new BackupReader(old).catalog());
+    } catch (BadInputException e) {
+      throw new IOException(
+          "%s exists, and %s. Give another name, or --overwrite".formatted(file, e.getMessage()),
+          e);
+    }
+  }
+
+  /** After a loss, a nightly job would otherwise write an empty cluster over the only copy. */
+  private void requireAll(Set<String> held, Backup.Catalog catalog) throws IOException {
+    var lost = new TreeSet<>(held);
+    lost.removeAll(names(catalog));
+    if (!lost.isEmpty()) {
+      throw new IOException(
+          "%s holds %s, which the cluster does not have. Give another name, or --overwrite"
+              .formatted(file, String.join(", ", lost)));
+    }
+  }
+
+  private static Set<String> names(Backup.Catalog catalog) {
+    return Set.copyOf(catalog.datasets().stream().map(Backup.Dataset::name).toList());
+  }
+
+  private void copy(Download in, OutputStream out, Set<String> held) throws IOException {
     var rows = new AtomicLong();
     try (var progress = new Progress(rows::get, () -> Double.NaN)) {
       var reader = new BackupReader(new BufferedInputStream(new Tee(in, out)));
+      requireAll(held, reader.catalog());
       reader.forEachPage(page -> rows.addAndGet(page.rows().size()));
       summary =
           Progress.count(reader.catalog().datasets().size(), "dataset")

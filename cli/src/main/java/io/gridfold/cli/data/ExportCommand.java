@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,19 +30,14 @@ import tools.jackson.core.json.JsonFactory;
     description = "Print the readings in a box and time range, at one cut.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class ExportCommand implements Callable<Integer> {
-  private enum Format {
-    CSV,
-    JSON,
-    NDJSON,
-    TABLE
-  }
-
   private static final int PAGE_ROWS = 4096;
 
   @Mixin private Selection selection;
 
-  @Option(names = "--format", description = "csv (the default), json, ndjson or table.")
-  private Format format = Format.CSV;
+  @Option(
+      names = "--format",
+      description = "csv, json, ndjson or table. Default: what the file's name says, or csv.")
+  private @Nullable ExportFormat askedFormat;
 
   @Option(
       names = {"--output", "-o"},
@@ -49,26 +45,57 @@ public final class ExportCommand implements Callable<Integer> {
       description = "Appears only when whole; .gz compresses. Default: standard output.")
   private Path output = Sources.STANDARD;
 
+  @Option(names = "--overwrite", description = "Replace FILE even if it is not an earlier export.")
+  private boolean overwrite;
+
   @Mixin private ClusterOptions cluster;
 
   private long cut;
 
   @Override
   public Integer call() throws IOException {
+    ExportFormat format = ExportFormat.choose(output, askedFormat);
+    if (!overwrite && Saver.wouldReplace(output)) {
+      requireEarlierExport();
+    }
     Gridfold client = cluster.connect();
-    Saver.save(() -> client.export(selection.query()), output, this::copy);
+    Saver.Copy copy =
+        Saver.isStream(output) && format != ExportFormat.TABLE
+            ? (in, out) -> stream(format, in, out)
+            : (in, out) -> copy(format, in, out);
+    Saver.save(() -> client.export(selection.query()), output, copy);
     if (!output.equals(Sources.STANDARD)) {
       Progress.say("Exported cut " + cut + " to " + output + ".");
     }
     return 0;
   }
 
-  private void copy(Download in, OutputStream out) throws IOException {
+  private void requireEarlierExport() throws IOException {
+    try (var old = new Sources(List.of(output)).open(output)) {
+      if (!WholeInput.isExport(old)) {
+        throw new IOException(
+            output + " exists, and is not an export. Give another name, or --overwrite");
+      }
+    }
+  }
+
+  private void stream(ExportFormat format, Download in, OutputStream out) throws IOException {
+    var unfinished = new UnfinishedOutput(out);
+    try {
+      copy(format, in, unfinished);
+    } catch (IOException | RuntimeException e) {
+      unfinished.breakOff();
+      throw e;
+    }
+    unfinished.finish();
+  }
+
+  private void copy(ExportFormat format, Download in, OutputStream out) throws IOException {
     cut = in.cut();
     switch (format) {
       case CSV -> in.transferTo(out);
       case TABLE -> table(in, out);
-      case JSON, NDJSON -> json(in, out, format == Format.JSON);
+      case JSON, NDJSON -> json(in, out, format == ExportFormat.JSON);
     }
   }
 

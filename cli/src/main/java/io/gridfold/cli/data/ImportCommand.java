@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -57,6 +59,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   private final AtomicLong skipped = new AtomicLong();
+  private final Set<String> filesAllBad = new ConcurrentSkipListSet<>();
 
   @Override
   public Integer call() throws IOException {
@@ -66,6 +69,7 @@ public final class ImportCommand implements Callable<Integer> {
       var rows = new AtomicLong();
       String read =
           load(sources, options, batch -> rows.addAndGet(batch.size()), () -> {}, rows::get);
+      requireGoodRows(rows.get());
       System.out.println("Checked " + read + skippedNote());
       return 0;
     }
@@ -78,8 +82,10 @@ public final class ImportCommand implements Callable<Integer> {
                 rows -> uploader.send(dataset, rows),
                 uploader::await,
                 uploader::acknowledgedRows);
+        requireGoodRows(uploader.acknowledgedRows());
+        uploader.requireSomeStored();
         String where = uploader.cut() == 0 ? "" : " into " + dataset + ", at cut " + uploader.cut();
-        System.out.println("Imported " + sent + where + skippedNote());
+        System.out.println("Imported " + sent + where + uploader.expiredNote() + skippedNote());
         return 0;
       } catch (GridfoldException | BadInputException e) {
         boolean passing = !(e instanceof GridfoldException refusal) || refusal.isTransient();
@@ -114,9 +120,12 @@ public final class ImportCommand implements Callable<Integer> {
     String name = Sources.name(file);
     try (var in = sources.open(file)) {
       InputFormat found = format == null ? Sources.format(in) : format;
+      var good = new AtomicLong();
+      var bad = new AtomicLong();
       Consumer<Parsed> onBatch =
           batch -> {
-            skipped.addAndGet(batch.rejected());
+            good.addAndGet(batch.rows().size());
+            bad.addAndGet(batch.rejected());
             for (Parsed.BadRow row : batch.errors()) {
               Progress.say(
                   name
@@ -127,12 +136,29 @@ public final class ImportCommand implements Callable<Integer> {
             }
             sink.accept(batch.rows());
           };
-      Input.stream(found, options, in, System::currentTimeMillis, Uploader.BATCH_ROWS, onBatch);
+      var whole = new WholeInput(in, Sources.isPipe(file));
+      Input.stream(found, options, whole, System::currentTimeMillis, Uploader.BATCH_ROWS, onBatch);
+      skipped.addAndGet(bad.get());
+      if (good.get() == 0 && bad.get() > 0) {
+        filesAllBad.add(name);
+      }
     } catch (EOFException e) {
       throw new BadInputException(name + ": the gzip data ends early, so the file is incomplete");
     } catch (BadInputException | IOException e) {
       throw new BadInputException(
           name + ": " + ReadOptions.withFlags(String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** Skipping is for some bad rows. A file with no good one has the wrong format or options. */
+  private void requireGoodRows(long others) throws IOException {
+    if (!filesAllBad.isEmpty()) {
+      throw new IOException(
+          "every row is bad in "
+              + String.join(", ", filesAllBad)
+              + (others == 0
+                  ? ""
+                  : ". The other files gave " + Progress.count(others, "reading") + skippedNote()));
     }
   }
 

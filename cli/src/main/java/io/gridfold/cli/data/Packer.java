@@ -4,16 +4,16 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 
 /** Repacks pages of any size into full batches for an {@link Uploader}. One thread uses it. */
-final class Packer {
+public final class Packer {
   private final Uploader uploader;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
 
-  Packer(Uploader uploader) {
+  public Packer(Uploader uploader) {
     this.uploader = uploader;
   }
 
-  void add(String pageDataset, Rows rows) {
+  public void add(String pageDataset, Rows rows) {
     if (!pageDataset.equals(dataset)) {
       send();
       dataset = pageDataset;
@@ -27,7 +27,7 @@ final class Packer {
   }
 
   /** Returns once every row added so far is acknowledged. */
-  void flush() {
+  public void flush() {
     send();
     uploader.await();
   }

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * Shows how far a transfer is on standard error, from a thread of its own: as a bar on a terminal,
  * and as a line every 10 seconds in a log.
  */
-final class Progress implements AutoCloseable {
+public final class Progress implements AutoCloseable {
   private static final boolean TERMINAL =
       Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   private static final String CLEAR_LINE = TERMINAL ? "\r\033[K" : "";
@@ -38,12 +38,16 @@ final class Progress implements AutoCloseable {
   }
 
   /** Prints a line on standard error, in place of the bar. */
-  static void say(String line) {
+  public static void say(String line) {
     System.err.println(CLEAR_LINE + line);
   }
 
-  static String count(long number, String noun) {
-    return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
+  public static String count(long number, String noun) {
+    return number(number) + " " + noun + (number == 1 ? "" : "s");
+  }
+
+  static String number(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
   }
 
   /** The readings so far and the time that they took. */

@@ -13,7 +13,7 @@ import picocli.CommandLine.Spec;
 
 /** A write's HTTP parameters as command-line options: {@code time_unit} is {@code --time-unit}. */
 @SuppressWarnings({"NullAway.Init", "UnusedVariable"}) // picocli fills the fields, and is asked
-final class ReadOptions {
+public final class ReadOptions {
   private static final Pattern PARAMETER =
       Pattern.compile("(?<= |^)(" + String.join("|", InputOptions.PARAMETERS) + ")=");
 
@@ -64,7 +64,7 @@ final class ReadOptions {
       description = "point or comma: settles values such as 1,234.")
   private @Nullable String decimal;
 
-  InputOptions toInputOptions(String onError) {
+  public InputOptions toInputOptions(String onError) {
     var parameters = new HashMap<String, String>();
     parameters.put("on_error", onError);
     for (String name : InputOptions.PARAMETERS) {
@@ -81,7 +81,7 @@ final class ReadOptions {
   }
 
   /** Spells the parameters that a message suggests as this command takes them. */
-  static String withFlags(String message) {
+  public static String withFlags(String message) {
     return PARAMETER.matcher(message).replaceAll(found -> flag(found.group(1)) + "=");
   }
 

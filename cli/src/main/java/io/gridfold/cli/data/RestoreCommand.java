@@ -7,13 +7,12 @@ import io.gridfold.input.Backup;
 import io.gridfold.input.BackupReader;
 import io.gridfold.input.BadInputException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,8 +34,14 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--merge",
-      description = "Add to datasets that exist already, as after an interrupted restore.")
+      description =
+          "Add to datasets that exist, as after an interrupted restore. They keep their retention.")
   private boolean merge;
+
+  @Option(
+      names = "--no-retention",
+      description = "Give new datasets no retention, so that none of their readings is too old.")
+  private boolean noRetention;
 
   @Option(names = "--dry-run", description = "Check the file and store nothing.")
   private boolean dryRun;
@@ -48,25 +53,29 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (file.equals(Sources.STANDARD) || (Files.exists(file) && !Files.isRegularFile(file))) {
+    if (Saver.isStream(file)) {
       throw new IOException(
           file + " must be a regular file, since it is checked before it is loaded");
     }
-    Backup.Catalog catalog = check();
     if (dryRun) {
+      check(merge ? Retention.ofAll(cluster.connect()) : Map.of());
       return 0;
     }
     try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
-      if (!merge) {
-        refuseExisting(uploader.cluster(), catalog);
-      }
+      Gridfold client = uploader.cluster();
+      RestorePlan plan = check(Retention.ofAll(client));
       var source = new Sources(List.of(file));
       try (var progress = new Progress(uploader::acknowledgedRows, source::shareRead)) {
+        // A feed may have created a dataset during the check, and that one exists too.
+        var missing = plan.toCreate(Retention.ofAll(client).keySet());
+        missing.forEach((dataset, retention) -> create(client, dataset, retention));
         var packer = new Packer(uploader);
-        read(source, page -> packer.add(page.dataset(), page.rows()));
+        try (var in = source.open(file)) {
+          new BackupReader(in).forEachPage(page -> packer.add(page.dataset(), page.rows()));
+        }
         packer.flush();
-        catalog.datasets().forEach(dataset -> recreate(uploader.cluster(), dataset));
-        Progress.say("Restored " + progress.summary() + ".");
+        uploader.requireSomeStored();
+        Progress.say("Restored " + progress.summary() + uploader.expiredNote() + ".");
       } catch (GridfoldException | BadInputException e) {
         throw new IOException(
             e.getMessage() + "\nRun the restore again with --merge to finish.", e);
@@ -75,54 +84,42 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Backup.Catalog check() throws IOException {
+  /** Reads the whole file, and says what restoring it would leave out. */
+  private RestorePlan check(Map<String, Retention> existing) throws IOException {
     var source = new Sources(List.of(file));
     var rows = new AtomicLong();
-    try (var progress = new Progress(rows::get, source::shareRead)) {
-      Backup.Catalog catalog = read(source, page -> rows.addAndGet(page.rows().size()));
+    try (var progress = new Progress(rows::get, source::shareRead);
+        var in = source.open(file)) {
+      var reader = new BackupReader(in);
+      Backup.Catalog catalog = reader.catalog();
+      var plan =
+          new RestorePlan(catalog, existing, merge, !noRetention, System.currentTimeMillis());
+      reader.forEachPage(page -> {
+        rows.addAndGet(page.rows().size());
+        plan.count(page);
+      });
       Progress.say(
           "Checked %s at cut %d: %s."
               .formatted(
                   Progress.count(catalog.datasets().size(), "dataset"),
                   catalog.cut(),
                   progress.summary()));
-      return catalog;
+      plan.notes().forEach(Progress::say);
+      return plan;
     } catch (BadInputException | IOException e) {
       String why = e.getMessage() == null ? "the gzip data ends early" : e.getMessage();
       throw new IOException(file + ": " + why + ". Nothing was restored.", e);
     }
   }
 
-  private Backup.Catalog read(Sources source, Consumer<Backup.Page> sink) throws IOException {
-    try (var in = source.open(file)) {
-      var reader = new BackupReader(in);
-      reader.forEachPage(sink);
-      return reader.catalog();
-    }
-  }
-
-  /** Other readings would make the answers differ, and the backup's retention could drop them. */
-  private static void refuseExisting(Gridfold client, Backup.Catalog catalog) throws IOException {
-    var existing = client.request("GET", "/v1/datasets", null).findValuesAsString("name");
-    for (Backup.Dataset dataset : catalog.datasets()) {
-      if (existing.contains(dataset.name())) {
-        throw new IOException(
-            "the cluster already has the dataset "
-                + dataset.name()
-                + ". Delete it first, or give --merge to add the backup's readings to it");
-      }
-    }
-  }
-
-  /** The writes have created only the datasets that hold readings. */
-  private static void recreate(Gridfold client, Backup.Dataset dataset) {
-    String span =
-        dataset.retentionMillis() == 0 ? "null" : "\"" + dataset.retentionMillis() + "ms\"";
-    Query query = Query.of(dataset.name());
+  /** The retention comes before the readings, so that the cluster counts those that it refuses. */
+  private static void create(Gridfold client, String dataset, Retention retention) {
     for (int attempt = 1; ; attempt++) {
       try {
-        client.request("PUT", query.datasetPath(), null);
-        client.request("PUT", query.path("retention"), "{\"retention\": " + span + "}");
+        client.request("PUT", Query.of(dataset).datasetPath(), null);
+        if (!retention.isForever()) {
+          retention.applyTo(client, dataset);
+        }
         return;
       } catch (GridfoldException e) {
         if (!e.isTransient() || attempt == ATTEMPTS) {

@@ -7,10 +7,9 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.temporal.ChronoUnit;
 import java.util.function.Supplier;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -30,12 +29,25 @@ final class Saver {
 
   private Saver() {}
 
+  /** Whether the target is standard output, a pipe or a device, where a part cannot be hidden. */
+  static boolean isStream(Path target) {
+    return target.equals(Sources.STANDARD)
+        || (Files.exists(target) && !Files.isRegularFile(target));
+  }
+
+  /** Whether saving would destroy what a file holds. */
+  static boolean wouldReplace(Path target) throws IOException {
+    return !isStream(target) && Files.exists(target) && Files.size(target) > 0;
+  }
+
   static void save(Supplier<Download> source, Path target, Copy copy) throws IOException {
-    boolean gzip = target.toString().endsWith(".gz");
+    boolean gzip = FileType.of(target).gzip();
     if (target.equals(Sources.STANDARD)) {
       write(source, new FileOutputStream(FileDescriptor.out), false, copy);
-    } else if (Files.exists(target) && !Files.isRegularFile(target)) {
-      write(source, new FileOutputStream(target.toFile()), gzip, copy);
+    } else if (isStream(target)) {
+      try (var device = new FileOutputStream(target.toFile())) {
+        write(source, device, gzip, copy);
+      }
     } else {
       replace(
           source, Files.exists(target) ? target.toRealPath() : target.toAbsolutePath(), gzip, copy);
@@ -44,18 +56,19 @@ final class Saver {
 
   private static void replace(Supplier<Download> source, Path file, boolean gzip, Copy copy)
       throws IOException {
-    if (!Files.isDirectory(file.resolveSibling("."))) {
-      throw new IOException(file.getParent() + ": no such folder");
-    }
-    Path part = Path.of(file + "." + ProcessHandle.current().pid() + ".part");
-    Files.createFile(part).toFile().deleteOnExit();
-    if (Files.exists(file)) {
-      Files.setPosixFilePermissions(part, Files.getPosixFilePermissions(file));
+    if (wouldReplace(file)) {
+      Progress.say(
+          "This replaces %s (%s, written %s) once the new file is whole."
+              .formatted(
+                  file,
+                  Progress.count(Files.size(file), "byte"),
+                  Files.getLastModifiedTime(file).toInstant().truncatedTo(ChronoUnit.SECONDS)));
     }
     for (int attempt = 1; ; attempt++) {
-      try {
-        write(source, new FileOutputStream(part.toFile()), gzip, copy);
-        break;
+      try (var part = new PartFile(file)) {
+        write(source, part, gzip, copy);
+        part.commit();
+        return;
       } catch (Download.BrokenException e) {
         if (attempt == ATTEMPTS) {
           throw e;
@@ -63,27 +76,21 @@ final class Saver {
         Progress.say("starting again: " + e.getMessage());
       }
     }
-    sync(part);
-    Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(file.resolveSibling("."));
   }
 
+  /** Leaves the file open. After a failure, what it holds has no gzip trailer. */
   private static void write(Supplier<Download> source, OutputStream file, boolean gzip, Copy copy)
       throws IOException {
-    try (file;
-        Download in = source.get()) {
-      // A failure leaves this unclosed, so that a part gets no gzip trailer.
-      var out = new BufferedOutputStream(gzip ? new FastGzip(file) : file, BUFFER_BYTES);
+    try (Download in = source.get()) {
+      OutputStream packed = gzip ? new FastGzip(file) : file;
+      var out = new BufferedOutputStream(packed, BUFFER_BYTES);
       copy.run(in, out);
-      out.close();
+      out.flush();
+      if (packed instanceof FastGzip compressed) {
+        compressed.finish();
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 

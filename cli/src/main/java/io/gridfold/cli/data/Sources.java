@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A command's input files, plain or gzipped, and how much of them has been read. Thread-safe. */
-final class Sources {
+public final class Sources {
   /** The name of standard input, and of standard output. */
   static final Path STANDARD = Path.of("-");
 
@@ -25,16 +25,16 @@ final class Sources {
 
   /** Fails before any work is done if a file cannot be read. */
   Sources(List<Path> files) throws IOException {
+    if (files.indexOf(STANDARD) != files.lastIndexOf(STANDARD)) {
+      throw new IOException("standard input can be read only once");
+    }
     double total = 0;
     for (Path file : files) {
       if (!file.equals(STANDARD) && (!Files.isReadable(file) || Files.isDirectory(file))) {
         throw new IOException(
             file + (Files.exists(file) ? ": not a file that you may read" : ": no such file"));
       }
-      total +=
-          !file.equals(STANDARD) && Files.isRegularFile(file)
-              ? (double) Files.size(file)
-              : Double.NaN;
+      total += isPipe(file) ? Double.NaN : (double) Files.size(file);
     }
     totalBytes = total;
   }
@@ -59,11 +59,20 @@ final class Sources {
   }
 
   static InputFormat format(BufferedInputStream in) throws IOException {
-    return format(peek(in, HEAD_BYTES));
+    return format(head(in));
+  }
+
+  /** The first bytes, which stay to be read. */
+  static byte[] head(BufferedInputStream in) throws IOException {
+    return peek(in, HEAD_BYTES);
+  }
+
+  static boolean isPipe(Path file) {
+    return file.equals(STANDARD) || !Files.isRegularFile(file);
   }
 
   /** Goes by the content, since a .json file holds NDJSON as often as an array. */
-  static InputFormat format(byte[] head) {
+  public static InputFormat format(byte[] head) {
     int first = 0;
     for (int at = 0; at < head.length; at++) {
       // This passes over blanks, a byte-order mark and the zeros of UTF-16.

@@ -16,15 +16,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * Sends batches of rows to a cluster, several at once, and counts what is acknowledged.
  * Thread-safe.
  */
-final class Uploader implements AutoCloseable {
+public final class Uploader implements AutoCloseable {
   static final int BATCH_ROWS = 10_000;
-  static final int IN_FLIGHT = 8;
+  public static final int IN_FLIGHT = 8;
 
   private static final long NOTICE_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Gridfold cluster;
   private final Pipeline pipeline;
   private final AtomicLong acknowledged = new AtomicLong();
+  private final AtomicLong expired = new AtomicLong();
   private final AtomicLong cut = new AtomicLong();
   private volatile boolean sent;
 
@@ -34,7 +35,7 @@ final class Uploader implements AutoCloseable {
   }
 
   /** Fails at once if no node answers, since a wrong URL should not be retried for minutes. */
-  static Uploader connect(ClusterOptions options, int inFlight, Duration patience)
+  public static Uploader connect(ClusterOptions options, int inFlight, Duration patience)
       throws IOException {
     var noticedNanos = new AtomicLong(System.nanoTime() - NOTICE_GAP_NANOS);
     Gridfold cluster =
@@ -47,7 +48,7 @@ final class Uploader implements AutoCloseable {
     return new Uploader(cluster, inFlight);
   }
 
-  Gridfold cluster() {
+  public Gridfold cluster() {
     return cluster;
   }
 
@@ -68,8 +69,25 @@ final class Uploader implements AutoCloseable {
     return sent;
   }
 
-  long acknowledgedRows() {
+  public long acknowledgedRows() {
     return acknowledged.get();
+  }
+
+  /** For the end of a summary: how many rows were not stored for their age, if any. */
+  public String expiredNote() {
+    return expired.get() == 0
+        ? ""
+        : "; " + Progress.count(expired.get(), "reading") + " expired and not stored";
+  }
+
+  /** Fails if every row was past its dataset's retention. */
+  void requireSomeStored() throws IOException {
+    if (acknowledged.get() == 0 && expired.get() > 0) {
+      throw new IOException(
+          "nothing was stored: "
+              + Progress.count(expired.get(), "reading")
+              + " expired, being past the dataset's retention. 'gridfold retention' lengthens it");
+    }
   }
 
   /** A cut that holds everything acknowledged so far. */
@@ -88,6 +106,7 @@ final class Uploader implements AutoCloseable {
     byte[] body = ByteBuffer.allocate(header.length + page.length).put(header).put(page).array();
     WriteResult result = cluster.write(dataset, "text/csv", body, Map.of());
     acknowledged.addAndGet(result.accepted());
+    expired.addAndGet(result.expired());
     cut.accumulateAndGet(result.cut(), Math::max);
   }
 

@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.TestCluster;
@@ -9,6 +10,7 @@ import io.gridfold.client.BatchWriter;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.Query;
 import io.gridfold.client.Reading;
+import io.gridfold.client.RejectedReadingsException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +51,39 @@ class ClientIT {
         stage(client, writer, 2, () -> cluster.kill(1));
       }
       Samples.assertHolds(3 * STAGE_ROWS, cluster, 0, "faults");
+    }
+  }
+
+  @Test
+  void theDefaultWriterNamesEachReadingThatItCouldNotStore(@TempDir Path dir) throws Exception {
+    try (var cluster = TestCluster.start(dir, 1)) {
+      Gridfold client = Gridfold.at(List.of(cluster.url(0))).build();
+      client.request("PUT", "/v1/datasets/week", null);
+      client.request("PUT", "/v1/datasets/week/retention", "{\"retention\": \"7d\"}");
+      Instant now = Instant.now();
+      var odd =
+          List.of(
+              new Reading("ahead", now.plus(Duration.ofDays(3)), 1, 1, 1),
+              new Reading("expired", now.minus(Duration.ofDays(9)), 1, 1, 1),
+              new Reading("no end", Instant.MAX, 1, 1, 1),
+              new Reading("no start", Instant.MIN, 1, 1, 1),
+              new Reading("no fix", now, Double.NaN, 1, 1),
+              new Reading("huge", now, 1, 1, Double.POSITIVE_INFINITY),
+              new Reading("half \ud83d a pair", now, 1, 1, 1),
+              new Reading("\ud83d\ude97".repeat(20 << 20), now, 1, 1, 1));
+      BatchWriter writer = client.writer("week");
+      for (int n = 0; n < 20_000; n++) {
+        writer.add(new Reading("car", now.minusMillis(n), 52.5, 13.4, n));
+        if (n < odd.size()) {
+          writer.add(odd.get(n));
+        }
+      }
+      var report = assertThrows(RejectedReadingsException.class, writer::close);
+      assertEquals(odd.size(), report.count());
+      assertTrue(report.rejections().stream().map(one -> one.reading()).toList().containsAll(odd));
+      Samples.assertHolds(20_000, cluster, 0, "week");
+      var result = client.write("week", List.of(odd.get(1)));
+      assertEquals(List.of(0L, 1L), List.of(result.accepted(), result.expired()));
     }
   }
 

@@ -81,7 +81,7 @@ class ThreeNodesIT {
       Gridfold.run(Gridfold.command("delete", "spare", url), "yes\n").succeeded();
       assertEquals(404, cluster.get(1, "/v1/datasets/spare/aggregate").statusCode());
 
-      Gridfold.run("retention", "speed", "30d", url).succeeded();
+      Gridfold.run("retention", "speed", "30d", "--yes", url).succeeded();
       Gridfold.await(
           "old readings to go", () -> cluster.totals(1, "speed").get("count").asInt() == 0);
     }

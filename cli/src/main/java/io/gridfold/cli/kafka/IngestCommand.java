@@ -1,4 +1,4 @@
-package io.gridfold.cli.data;
+package io.gridfold.cli.kafka;
 
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,5 +1,8 @@
-package io.gridfold.cli.data;
+package io.gridfold.cli.kafka;
 
+import io.gridfold.cli.data.ClusterOptions;
+import io.gridfold.cli.data.ReadOptions;
+import io.gridfold.cli.data.Uploader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
@@ -30,7 +33,9 @@ final class KafkaCommand implements Callable<Integer> {
       description = "Brokers, unless the properties name them.")
   private @Nullable String brokers;
 
-  @Option(names = "--group", description = "The consumer group. Default: gridfold-DATASET.")
+  @Option(
+      names = "--group",
+      description = "The consumer group. Default: gridfold-DATASET-CLUSTER_ID.")
   private @Nullable String group;
 
   @Option(
@@ -42,6 +47,15 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(names = "--exit-at-end", description = "Stop once no record is left to read.")
   private boolean exitAtEnd;
 
+  @Option(
+      names = "--dead-letter",
+      paramLabel = "FILE",
+      description = "Where bad records are kept. Default: gridfold-DATASET.rejected.ndjson.")
+  private @Nullable Path deadLetterFile;
+
+  @Option(names = "--keep-going", description = "Go on even if nearly all records are bad.")
+  private boolean keepGoing;
+
   @Mixin private ReadOptions reading;
   @Mixin private ClusterOptions cluster;
 
@@ -52,9 +66,17 @@ final class KafkaCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var records = new RecordReader(reading.toInputOptions("skip"));
     Properties properties = properties();
+    var deadLetters =
+        new DeadLetters(
+            deadLetterFile == null
+                ? Path.of("gridfold-" + dataset + ".rejected.ndjson")
+                : deadLetterFile);
     try (var uploader =
         Uploader.connect(cluster, Uploader.IN_FLIGHT, ChronoUnit.FOREVER.getDuration())) {
-      new KafkaIngest(uploader, dataset, records).run(properties, topics, exitAtEnd);
+      var badShare = new BadShare(keepGoing);
+      var sink = new RecordSink(uploader, dataset, records, deadLetters, badShare);
+      var owner = new Group(dataset, uploader.cluster().clusterId());
+      new KafkaIngest(properties, owner, sink, badShare).run(topics, exitAtEnd);
     }
     return 0;
   }
@@ -71,8 +93,6 @@ final class KafkaCommand implements Callable<Integer> {
     if (!properties.containsKey("bootstrap.servers")) {
       throw new IOException("give --bootstrap-server, or bootstrap.servers in --properties");
     }
-    properties.putIfAbsent("group.id", "gridfold-" + dataset);
-    properties.putIfAbsent("auto.offset.reset", "earliest");
     properties.putIfAbsent("isolation.level", "read_committed");
     properties.putIfAbsent("allow.auto.create.topics", "false");
     properties.putIfAbsent("max.poll.records", "100000");

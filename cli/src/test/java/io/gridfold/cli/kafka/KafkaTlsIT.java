@@ -1,8 +1,9 @@
-package io.gridfold.cli.data;
+package io.gridfold.cli.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
@@ -122,9 +123,12 @@ class KafkaTlsIT {
     admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(27))).all().get();
     var again =
         Gridfold.run(ingest(broker.tlsAddress(), "short", "short", mutual, "--exit-at-end"), "");
-    again.succeeded();
+    assertEquals(1, again.status());
+    assertTrue(again.err().contains("deleted up to 5 records"), again.err());
     assertTrue(again.err().contains("is out of range for partition short-0"), again.err());
     Samples.assertHolds(15, cluster, 0, "short");
+    Gridfold.run(ingest(broker.tlsAddress(), "short", "short", mutual, "--exit-at-end"), "")
+        .succeeded();
   }
 
   private static void assertRefused(String address, String properties, String words)
@@ -190,7 +194,10 @@ class KafkaTlsIT {
 
   private static long committed(String dataset, TopicPartition partition) throws Exception {
     var offsets =
-        admin.listConsumerGroupOffsets("gridfold-" + dataset).partitionsToOffsetAndMetadata().get();
+        admin
+            .listConsumerGroupOffsets(KafkaBroker.defaultGroup(cluster, dataset))
+            .partitionsToOffsetAndMetadata()
+            .get();
     return offsets.get(partition) == null ? -1 : offsets.get(partition).offset();
   }
 }

@@ -1,8 +1,9 @@
-package io.gridfold.cli.data;
+package io.gridfold.cli.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ class KafkaIT {
   private static final int STAGE_RECORDS = 3000;
 
   @TempDir Path dir;
+  private String group;
   private final List<Process> started = new ArrayList<>();
 
   @AfterEach
@@ -48,6 +50,7 @@ class KafkaIT {
         var cluster = TestCluster.start(dir.resolve("cluster"), 1);
         var admin = Admin.create(Map.of("bootstrap.servers", broker.address()))) {
       admin.createTopics(List.of(new NewTopic("cars", 3, (short) 1))).all().get();
+      group = KafkaBroker.defaultGroup(cluster, "cars");
       ProcessBuilder ingest =
           Gridfold.command(
               "ingest",
@@ -60,6 +63,7 @@ class KafkaIT {
               broker.address(),
               "--properties",
               properties,
+              "--dead-letter=" + dir.resolve("bad.ndjson"),
               "--columns=sensor,time,lat,lon,value");
       produce(broker, 0);
       started.add(Gridfold.start(ingest, log));
@@ -119,8 +123,8 @@ class KafkaIT {
     }
   }
 
-  private static long committed(Admin admin) throws Exception {
-    var offsets = admin.listConsumerGroupOffsets("gridfold-cars").partitionsToOffsetAndMetadata();
+  private long committed(Admin admin) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
     return offsets.get().values().stream().mapToLong(OffsetAndMetadata::offset).sum();
   }
 }

@@ -1,5 +1,6 @@
-package io.gridfold.cli.data;
+package io.gridfold.cli.kafka;
 
+import io.gridfold.cli.data.Sources;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;

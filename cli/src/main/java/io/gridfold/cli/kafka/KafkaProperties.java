@@ -1,5 +1,6 @@
-package io.gridfold.cli.data;
+package io.gridfold.cli.kafka;
 
+import io.gridfold.cli.data.Progress;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;

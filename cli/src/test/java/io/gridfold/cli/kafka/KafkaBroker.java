@@ -1,6 +1,7 @@
-package io.gridfold.cli.data;
+package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,10 @@ final class KafkaBroker implements AutoCloseable {
             transaction.state.log.num.partitions=1
             group.initial.rebalance.delay.ms=0
             group.min.session.timeout.ms=1000
+            group.consumer.min.session.timeout.ms=1000
+            group.consumer.session.timeout.ms=8000
+            group.consumer.min.heartbeat.interval.ms=100
+            group.consumer.heartbeat.interval.ms=500
             broker.heartbeat.interval.ms=500
             broker.session.timeout.ms=3000
             log.cleaner.dedupe.buffer.size=2097152
@@ -68,6 +73,12 @@ final class KafkaBroker implements AutoCloseable {
     Gridfold.run(java("kafka.tools.StorageTool", "format", id, "-c", config.toString()), "")
         .succeeded();
     start();
+  }
+
+  /** The group of an ingest into this dataset that is given none. */
+  static String defaultGroup(TestCluster cluster, String dataset) throws Exception {
+    var id = cluster.get(0, "/healthz").headers().firstValue("Gridfold-Cluster");
+    return "gridfold-" + dataset + "-" + id.orElseThrow();
   }
 
   String address() {

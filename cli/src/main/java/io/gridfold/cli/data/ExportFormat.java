@@ -1,0 +1,42 @@
+package io.gridfold.cli.data;
+
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The forms in which {@code export} writes. */
+enum ExportFormat {
+  CSV,
+  JSON,
+  NDJSON,
+  TABLE;
+
+  private static final Map<String, ExportFormat> BY_SUFFIX =
+      Map.of("csv", CSV, "json", JSON, "ndjson", NDJSON, "jsonl", NDJSON);
+
+  /** The format that the file's name and the option agree on. */
+  static ExportFormat choose(Path file, @Nullable ExportFormat asked) {
+    FileType type = FileType.of(file);
+    ExportFormat named = BY_SUFFIX.get(type.suffix());
+    if (named != null && asked != null && named != asked) {
+      throw new IllegalArgumentException(
+          "the name %s says %s, but --format says %s. Change one of them"
+              .formatted(file, named.option(), asked.option()));
+    }
+    if (named != null) {
+      return named;
+    }
+    boolean saysNothing = type.suffix().isEmpty() || type.suffix().equals("txt");
+    if (type.isWellKnown() || (asked == null && !saysNothing)) {
+      throw new IllegalArgumentException(
+          "export writes no .%s files. End the name in .csv, .json or .ndjson%s"
+              .formatted(type.suffix(), type.isWellKnown() ? "" : ", or give --format"));
+    }
+    return asked == null ? CSV : asked;
+  }
+
+  private String option() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,109 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.input.Backup;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Which retention each dataset has after a restore, and how many of the backup's readings are too
+ * old for it. A dataset that exists always keeps its own. One thread uses it.
+ */
+final class RestorePlan {
+  private static final class Target {
+    final Retention saved;
+    final Retention retention;
+    final boolean exists;
+    long rows;
+    long tooOld;
+
+    Target(Retention saved, Retention retention, boolean exists) {
+      this.saved = saved;
+      this.retention = retention;
+      this.exists = exists;
+    }
+  }
+
+  private final Map<String, Target> targets = new LinkedHashMap<>();
+  private final boolean merges;
+  private final long nowMillis;
+
+  RestorePlan(
+      Backup.Catalog catalog,
+      Map<String, Retention> existing,
+      boolean merges,
+      boolean setsRetention,
+      long nowMillis) {
+    this.merges = merges;
+    this.nowMillis = nowMillis;
+    for (Backup.Dataset dataset : catalog.datasets()) {
+      var saved = new Retention(dataset.retentionMillis());
+      Retention retention =
+          existing.getOrDefault(dataset.name(), setsRetention ? saved : Retention.FOREVER);
+      targets.put(
+          dataset.name(), new Target(saved, retention, existing.containsKey(dataset.name())));
+    }
+    requireMergeFor(existing.keySet());
+  }
+
+  void count(Backup.Page page) {
+    Target target = Objects.requireNonNull(targets.get(page.dataset()));
+    target.rows += page.rows().size();
+    if (!target.retention.isForever()) {
+      long horizonMillis = nowMillis - target.retention.millis();
+      for (int row = 0; row < page.rows().size(); row++) {
+        target.tooOld += page.rows().timeMillis()[row] < horizonMillis ? 1 : 0;
+      }
+    }
+  }
+
+  /** What to tell the user before anything is written. */
+  List<String> notes() {
+    var notes = new ArrayList<String>();
+    targets.forEach((name, target) -> {
+      if (target.exists && !target.retention.equals(target.saved)) {
+        notes.add(
+            "%s goes on keeping readings for %s, though the backup says for %s."
+                .formatted(name, target.retention, target.saved));
+      }
+      if (target.tooOld > 0) {
+        notes.add(
+            "%s: %s retention of %s drops %s of the backup's %s. To keep them, %s."
+                .formatted(
+                    name,
+                    target.exists ? "its" : "the backup's",
+                    target.retention,
+                    Progress.count(target.tooOld, "reading"),
+                    Progress.number(target.rows),
+                    target.exists
+                        ? "lengthen it with 'gridfold retention' first"
+                        : "give --no-retention"));
+      }
+    });
+    return notes;
+  }
+
+  /** The datasets that the cluster lacks, each with the retention to give it. */
+  Map<String, Retention> toCreate(Set<String> existing) {
+    requireMergeFor(existing);
+    var missing = new LinkedHashMap<String, Retention>();
+    targets.forEach((name, target) -> missing.put(name, target.retention));
+    missing.keySet().removeAll(existing);
+    return missing;
+  }
+
+  /** Other readings would make the answers differ from the backup's. */
+  private void requireMergeFor(Set<String> existing) {
+    for (String name : targets.keySet()) {
+      if (!merges && existing.contains(name)) {
+        throw new IllegalStateException(
+            "the cluster already has the dataset "
+                + name
+                + ". Delete it first, or give --merge to add the backup's readings to it");
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.gridfold.cli.data;
+
+import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+
+/**
+ * Fails at the end of an export that broke off, before its last row is read, even where bad rows
+ * are skipped. A whole export ends in a line end, but people's files often do not. So only input
+ * that starts exactly as an export does is held to that. One thread uses it.
+ */
+final class WholeInput extends FilterInputStream {
+  private static final Pattern CSV_EXPORT =
+      Pattern.compile(
+          "sensor,time,lat,lon,value\n(\"([^\"]|\"\")*\"|[^,]*),[-0-9]{10}T[:0-9]{8}\\.[0-9]{3}Z,");
+  private static final Pattern NDJSON_EXPORT = Pattern.compile("\\{\"sensor\":\"");
+  private static final Pattern ANY_EXPORT =
+      Pattern.compile(
+          "sensor,time,lat,lon,value\n|\\[?\\{\"sensor\":\"|(\\[])?\n$|sensor +time +lat +lon +value");
+
+  /** Less than this leaves a node in one piece, and is as likely to be typed by hand. */
+  private static final int TELLING_CHARS = 1000;
+
+  private final boolean piped;
+  private final boolean isLong;
+  private final boolean csv;
+  private final boolean ndjson;
+  private int last = -1;
+
+  WholeInput(BufferedInputStream in, boolean piped) throws IOException {
+    super(in);
+    this.piped = piped;
+    String head = head(in);
+    isLong = head.length() >= TELLING_CHARS;
+    csv = CSV_EXPORT.matcher(head).lookingAt();
+    ndjson = NDJSON_EXPORT.matcher(head).lookingAt();
+  }
+
+  /** Whether the input starts as an export in any format does. */
+  static boolean isExport(BufferedInputStream in) throws IOException {
+    return ANY_EXPORT.matcher(head(in)).lookingAt();
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int read = in.read(into, offset, length);
+    if (read > 0) {
+      last = Byte.toUnsignedInt(into[offset + read - 1]);
+    } else if (read < 0) {
+      checkEnd();
+    }
+    return read;
+  }
+
+  private void checkEnd() throws IOException {
+    if (last < 0 && piped) {
+      throw new IOException("it is empty, so the command that feeds it may have failed");
+    }
+    boolean inLine = last != '\n' && last != '\r';
+    if ((csv && ((piped && isLong) ? inLine : last == ','))
+        || (ndjson && last > ' ' && last != '}')) {
+      throw new IOException(
+          "it ends in the middle of a line, as an export does that broke off. Export it again, or"
+              + " end its last line if it is whole");
+    }
+  }
+
+  private static String head(BufferedInputStream in) throws IOException {
+    return new String(Sources.head(in), StandardCharsets.ISO_8859_1);
+  }
+}

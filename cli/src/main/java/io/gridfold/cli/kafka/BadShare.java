@@ -1,0 +1,52 @@
+package io.gridfold.cli.kafka;
+
+import io.gridfold.cli.data.Progress;
+import java.io.IOException;
+
+/**
+ * Tells a run with the wrong options from one that meets some bad records. While nine records in
+ * ten are bad the run commits nothing, so a corrected run reads them again. One thread uses it.
+ */
+final class BadShare {
+  /** Fewer do not hold up a group that has worked before. */
+  private static final int FEW = 10;
+
+  private static final int ENOUGH_WHEN_IDLE = 100;
+
+  /** A backlog may start with a burst of bad records, and still be mostly good. */
+  private static final int ENOUGH = 10_000;
+
+  private final boolean keepsGoing;
+  private long good;
+  private long bad;
+  private String firstCause = "";
+
+  BadShare(boolean keepsGoing) {
+    this.keepsGoing = keepsGoing;
+  }
+
+  void good() {
+    good++;
+  }
+
+  void bad(String cause) {
+    firstCause = bad++ == 0 ? cause : firstCause;
+  }
+
+  boolean isNearlyAll(boolean groupHasCommitted) {
+    return !keepsGoing && bad >= (groupHasCommitted ? FEW : 1) && bad >= 9 * good;
+  }
+
+  /** Whether more records are unlikely to change the picture. */
+  boolean isSettled(boolean idle) {
+    return bad >= (idle ? ENOUGH_WHEN_IDLE : ENOUGH);
+  }
+
+  IOException failure() {
+    return new IOException(
+        ("stopped without committing, at %s and %s. The first cause: %s. Correct the options and"
+                + " run it again, or give --keep-going if the records are at fault")
+            .formatted(
+                Progress.count(bad, "bad record"), Progress.count(good, "good one"), firstCause));
+  }
+}
