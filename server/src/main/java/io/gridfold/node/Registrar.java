@@ -3,19 +3,16 @@ package io.gridfold.node;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
+import io.gridfold.env.UnusableFolderException;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.NodeInfo;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Registers this start in the ledger, and keeps the folder's {@link Identity} current. Owned by the
- * main loop.
- */
+/** Registers this start in the ledger. Owned by the main loop. */
 final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
   private static final long REPEAT_NANOS = 200 * Tuning.MILLIS;
@@ -25,8 +22,6 @@ final class Registrar {
   private final NodeConfig config;
   private final long folderClusterId;
   private final Pacer pacer;
-  private long writtenCatalogCut = -1;
-  private boolean writing;
   private int tries;
 
   Registrar(Context context, NodeConfig config, @Nullable Identity found) {
@@ -38,8 +33,7 @@ final class Registrar {
 
   /** Call it at the start, and whenever the view advances. */
   void wake() {
-    if (!context.view().isRegistered()
-        || writtenCatalogCut != context.map().header().catalogCut()) {
+    if (!context.view().isRegistered()) {
       pacer.soon();
     }
   }
@@ -47,29 +41,12 @@ final class Registrar {
   private void check() {
     Change.Header header = context.map().header();
     if (folderClusterId != 0 && header.clusterId() != 0 && header.clusterId() != folderClusterId) {
-      throw new IllegalStateException(
-          "this node's folder holds data of another cluster; start it with an empty folder, or salvage the data with `gridfold recover`");
+      throw new UnusableFolderException(
+          "this node's folder holds data of another cluster",
+          "Start it with an empty folder, or salvage the data with `gridfold recover`");
     }
     if (!context.view().isRegistered()) {
       join();
-    } else if (!writing) {
-      writing = true;
-      var identity =
-          new Identity(
-              header.clusterId(),
-              context.view().cut(),
-              header.nextIds().dataset(),
-              List.copyOf(context.map().datasets()));
-      context
-          .loop()
-          .offload(
-              context.env().io(),
-              () -> identity.write(context.env().disk()),
-              written -> {
-                writing = false;
-                writtenCatalogCut = written ? header.catalogCut() : writtenCatalogCut;
-                wake();
-              });
     }
   }
 

@@ -14,7 +14,6 @@ import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Relays;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.StoreSettings;
-import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.Warmth;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A started node. At first it only follows the ledger, and takes part in Raft if it is a member.
- * Its other roles begin once it has read its disk and registered. Owned by the main loop.
+ * Its other roles begin once it has read its disk, has registered, and finds that the ledger
+ * accounts for all that it read. Owned by the main loop.
  */
 final class RunningNode {
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
@@ -44,10 +44,11 @@ final class RunningNode {
   private final NodeConfig config;
   private final Consensus consensus;
   private final Witness witness;
+  private final FolderKeeper keeper;
   private final LongConsumer cutGauge;
   private final LongConsumer bufferGauge;
   private @Nullable Registrar registrar;
-  private List<TileFolders.Found> folders = List.of();
+  private @Nullable Inventory found;
   private boolean serving;
 
   RunningNode(Env env, NodeConfig config, Tuning tuning, StoreSettings settings, Warmth warmth) {
@@ -83,6 +84,7 @@ final class RunningNode {
             machine);
     sequencer = new Sequencer(context, consensus);
     statusDesk = new StatusDesk(context, sequencer);
+    keeper = new FolderKeeper(context, consensus);
     witness = new Witness(context, consensus, machine);
     roles = new Roles(context, settings, warmth, relays, witness::hasCaughtUp);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
@@ -94,34 +96,17 @@ final class RunningNode {
     context.env().network().listen(new Router(context, consensus, sequencer, statusDesk, roles));
     context.freshness().start();
     context.feed().start();
-    roles.log.load(this::listFolders);
+    roles.log.load(() -> keeper.read(roles.log.highestStream(), this::register));
   }
 
-  private void listFolders() {
-    Env env = context.env();
-    env.loop()
-        .offload(
-            env.io(),
-            () -> TileFolders.list(env.disk()),
-            found -> {
-              folders = found;
-              register();
-            });
-  }
-
-  private void register() {
-    Env env = context.env();
-    env.loop()
-        .<@Nullable Identity>offload(
-            env.io(),
-            () -> Identity.read(env.disk()),
-            identity -> {
-              if (identity != null) {
-                clusterId = HexFormat.of().toHexDigits(identity.clusterId());
-              }
-              registrar = new Registrar(context, config, identity);
-              registrar.wake();
-            });
+  private void register(Inventory inventory) {
+    found = inventory;
+    Identity identity = inventory.identity();
+    if (identity != null) {
+      clusterId = HexFormat.of().toHexDigits(identity.clusterId());
+    }
+    registrar = new Registrar(context, config, identity);
+    registrar.wake();
   }
 
   void watchLedger(Consumer<LedgerView> watcher) {
@@ -157,11 +142,12 @@ final class RunningNode {
     bufferGauge.accept(context.cuts().bufferBytes());
     if (serving) {
       roles.advance();
-    } else if (context.view().isRegistered()) {
+      keeper.wake();
+    } else if (found != null && context.view().isRegistered() && keeper.start(found)) {
       LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
       clusterId = HexFormat.of().toHexDigits(context.map().header().clusterId());
       serving = true;
-      roles.start(folders);
+      roles.start(found.tiles());
       context.freshness().fresh(_ -> {});
     }
     witness.wake();

@@ -115,12 +115,6 @@ final class Acquirer {
               if (opened == null) {
                 end();
                 tiles.settle(replica);
-              } else if (Objects.requireNonNull(opened.durable()).cut()
-                      >= context.view().incarnation()
-                  && context.view().isRegistered()) {
-                throw new IllegalStateException(
-                    replica.folder()
-                        + " holds cuts that the ledger has lost; stop the cluster and salvage its data with `gridfold recover`");
               } else {
                 succeed(opened, Objects.requireNonNull(opened.durable()).cut());
               }

@@ -1,0 +1,137 @@
+package io.gridfold.node;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.env.DamageReports;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Change;
+import io.gridfold.ledger.Context;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the folder against the ledger before anything in it is deleted, overwritten or served. From
+ * then on it keeps the folder's {@link Identity} current, and has that and the ledger's log checked
+ * and written again if they are harmed. Owned by the main loop.
+ */
+final class FolderKeeper {
+  private static final long RETRY_NANOS = 200 * Tuning.MILLIS;
+
+  private final Context context;
+  private final Consensus consensus;
+  private final Disk disk;
+  private final DamageReports reports;
+  private final Pacer writer;
+  private boolean condemned;
+  private boolean busy;
+  private @Nullable Identity written;
+  private long writtenCatalogCut = -1;
+
+  FolderKeeper(Context context, Consensus consensus) {
+    this.context = context;
+    this.consensus = consensus;
+    disk = context.env().disk();
+    reports = new DamageReports(context.env().meters());
+    writer = new Pacer(context.loop(), () -> RETRY_NANOS, this::write);
+  }
+
+  /** Takes the highest stream in the buffer. */
+  void read(int stream, Consumer<Inventory> then) {
+    context.loop().offload(context.env().io(), () -> Inventory.read(disk, stream, reports), then);
+  }
+
+  /**
+   * Starts, if the ledger that has registered this start accounts for what was found. If not, it
+   * returns false and the node soon stops.
+   */
+  boolean start(Inventory found) {
+    if (condemned) {
+      return false;
+    }
+    Optional<String> unknown = found.beyond(context.view());
+    condemned = unknown.isPresent();
+    if (condemned) {
+      context
+          .env()
+          .io()
+          .execute(() -> {
+            throw Inventory.condemn(disk, unknown.orElseThrow());
+          });
+      return false;
+    }
+    context.loop().every(Tuning.SECONDS, this::scrub);
+    wake();
+    return true;
+  }
+
+  /** Once it has started, call it whenever the view advances. */
+  void wake() {
+    if (writtenCatalogCut != context.map().header().catalogCut()) {
+      writer.soon();
+    }
+  }
+
+  private void write() {
+    Change.Header header = context.map().header();
+    var identity =
+        new Identity(
+            header.clusterId(),
+            context.view().cut(),
+            header.nextIds().dataset(),
+            List.copyOf(context.map().datasets()));
+    onDisk(
+        () -> identity.write(disk),
+        hadRoom -> {
+          if (hadRoom) {
+            written = identity;
+            writtenCatalogCut = header.catalogCut();
+          }
+        });
+  }
+
+  private void scrub() {
+    consensus.scrub();
+    if (written instanceof Identity expected) {
+      onDisk(
+          () -> isThere(expected),
+          there -> {
+            if (!there) {
+              written = null;
+              writtenCatalogCut = -1;
+            }
+          });
+    }
+  }
+
+  private boolean isThere(Identity expected) {
+    try {
+      expected.check(disk);
+      return true;
+    } catch (DamagedFileException damage) {
+      reports.report(damage, "it will be written again");
+      return false;
+    }
+  }
+
+  /** Does nothing while other work is under way, whose end asks again for any write that is due. */
+  private void onDisk(Supplier<Boolean> work, Consumer<Boolean> then) {
+    if (!busy) {
+      busy = true;
+      context
+          .loop()
+          .offload(
+              context.env().io(),
+              work,
+              result -> {
+                busy = false;
+                then.accept(result);
+                wake();
+              });
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.gridfold.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gridfold.env.AtomicFile;
+import io.gridfold.env.DamageReports;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.DataLossException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
+import io.gridfold.ledger.Change;
+import io.gridfold.ledger.LedgerView;
+import io.gridfold.store.StoredTile;
+import io.gridfold.tile.TileFolders;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a folder held at the start. All of it was written in an earlier life, so the ledger that
+ * registers this start must know of all of it.
+ *
+ * @param tileCut the newest cut of any tile's checkpoint
+ * @param stream the highest stream that has a chunk in the buffer
+ */
+record Inventory(
+    @Nullable Identity identity, List<TileFolders.Found> tiles, long tileCut, int stream) {
+  /**
+   * Every start adds cuts to a short ledger, so after enough of them it would seem long enough.
+   * This file keeps the first verdict.
+   */
+  private static final String VERDICT = "stopped";
+
+  /** Blocks on the disk. */
+  static Inventory read(Disk disk, int stream, DamageReports reports) {
+    if (disk.list("").contains(VERDICT)) {
+      throw stop(new String(disk.read(VERDICT, 0, (int) disk.size(VERDICT)), UTF_8).strip());
+    }
+    Identity identity = null;
+    try {
+      identity = Identity.readOrThrow(disk);
+    } catch (DamagedFileException damage) {
+      reports.report(damage, "it will be written again");
+    }
+    List<TileFolders.Found> tiles = TileFolders.list(disk);
+    long tileCut =
+        tiles.stream().mapToLong(tile -> new StoredTile(disk, tile.folder()).cut()).max().orElse(0);
+    return new Inventory(identity, tiles, tileCut, stream);
+  }
+
+  /** Something that the ledger does not know of, if there is any. The start must be registered. */
+  Optional<String> beyond(LedgerView ledger) {
+    long cut = Math.max(tileCut, identity == null ? 0 : identity.cut());
+    if (cut >= ledger.incarnation()) {
+      return Optional.of("cut " + cut);
+    }
+    Change.NextIds unused = ledger.map().header().nextIds();
+    if (stream >= unused.stream()) {
+      return Optional.of("readings of stream " + stream);
+    }
+    return tiles.stream()
+        .filter(tile -> tile.tile() >= unused.tile())
+        .map(TileFolders.Found::folder)
+        .findFirst();
+  }
+
+  /** Keeps the verdict for later starts, and returns what stops this one. Blocks on the disk. */
+  static DataLossException condemn(Disk disk, String unknown) {
+    String verdict =
+        "the ledger has lost its newest entries: this folder has "
+            + unknown
+            + ", of which it knows nothing";
+    try {
+      AtomicFile.write(disk, VERDICT, (verdict + "\n").getBytes(UTF_8));
+    } catch (DiskFullException _) {
+      // The ledger cannot grow on a full disk either.
+    }
+    return stop(verdict);
+  }
+
+  private static DataLossException stop(String verdict) {
+    return new DataLossException(
+        verdict + " (if you put the newer ledger back, delete the file '" + VERDICT + "')");
+  }
+}
