@@ -5,11 +5,13 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 
 /**
- * Divides a {@link CsvExport} into pieces so that {@link ExportPipe} can tell when some are
- * missing: the first is long enough to be recognised, and only the last ends with a line end. One
- * thread uses it at a time.
+ * Divides a {@link CsvExport} into pieces so that an import can tell when a killed node left some
+ * out: only the last ends with a line end. One thread uses it at a time.
  */
 public final class CsvStream {
+  /** Enough for an import to recognise an export. */
+  private static final int FIRST_BYTES = 4096;
+
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
   private boolean started;
 
@@ -28,7 +30,7 @@ public final class CsvStream {
       return page;
     }
     held.writeBytes(page);
-    started = held.size() > ExportPipe.HEAD_BYTES;
+    started = held.size() > FIRST_BYTES;
     return started ? Arrays.copyOf(held.toByteArray(), held.size() - 1) : new byte[0];
   }
 

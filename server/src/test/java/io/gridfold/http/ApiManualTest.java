@@ -2,7 +2,6 @@ package io.gridfold.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,10 +26,7 @@ class ApiManualTest {
             new ProcessBuilder(
                 example.group(1).equals("sh") ? "sh" : "python3", "-c", example.group(2));
         command.environment().put("GRIDFOLD", node.url());
-        command.environment().put("no_proxy", "127.0.0.1");
-        Process process = command.redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertEquals(0, process.waitFor(), output);
+        String output = Programs.output(command);
         if (example.group(3).equals("json")) {
           assertEquals(stable(example.group(4)), stable(output));
         } else {

@@ -1,0 +1,116 @@
+package io.gridfold.http;
+
+import static io.gridfold.http.TestNode.SPEED;
+import static io.gridfold.http.TestNode.eventually;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.BufferedReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A real nginx, with its defaults or with deploy/nginx.conf. */
+class ProxyTest {
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final String ROW = "tug,1799136000000,53.5,9.9,4.25\n";
+  private static final String DEFAULTS =
+      "server { listen 127.0.0.1:8080; location / { proxy_pass http://127.0.0.1:8402; } }";
+
+  @AutoClose
+  private final TestNode node =
+      new TestNode(new HttpLimits(99, 9, Duration.ofSeconds(2), LONG, LONG), 256 << 20);
+
+  @TempDir private Path folder;
+  private Process nginx;
+
+  private void startProxy(boolean example) throws Exception {
+    Programs.need("nginx");
+    String site =
+        (example ? Files.readString(Path.of("../deploy/nginx.conf")) : DEFAULTS)
+            .replace("127.0.0.1:8080", "unix:" + folder.resolve("socket"))
+            .replaceAll("127.0.0.1:840([01]);", "unix:" + folder.resolve("down") + "$1;")
+            .replace("127.0.0.1:8402", "127.0.0.1:" + node.server.port());
+    var http = new StringBuilder("access_log off;\n");
+    for (String use : List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")) {
+      http.append(use).append("_temp_path ").append(use).append(";\n");
+    }
+    Files.writeString(
+        folder.resolve("nginx.conf"),
+        "daemon off; master_process off; pid pid; events {} http {" + http + site + "}");
+    nginx =
+        new ProcessBuilder("nginx", "-p", folder.toString(), "-c", "nginx.conf", "-e", "log")
+            .start();
+    eventually("nginx listens", () -> Files.exists(folder.resolve("socket")));
+  }
+
+  @AfterEach
+  void stopProxy() throws InterruptedException {
+    if (nginx != null) {
+      nginx.destroyForcibly().waitFor();
+    }
+  }
+
+  private ProcessBuilder curl(String path, String... options) {
+    var command = new ArrayList<>(List.of("curl", "-fsSN", "-m", "60", "--noproxy", "*"));
+    command.addAll(List.of("--unix-socket", "socket", "http://localhost" + path));
+    command.addAll(List.of(options));
+    return new ProcessBuilder(command).directory(folder.toFile());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamArrivesWholeOrFails(boolean example) throws Exception {
+    startProxy(example);
+    node.write(ROW).ok();
+    node.service.exportRepeats = 5000;
+    for (String path : List.of(SPEED + "/readings", "/v1/backup")) {
+      node.service.failingPage = -1;
+      Programs.output(curl(path, "-o", "whole"));
+      assertArrayEquals(node.get(path).bytes(), Files.readAllBytes(folder.resolve("whole")));
+      node.service.failingPage = 4000;
+      assertNotEquals(0, curl(path, "-o", "part").start().waitFor(), path);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQuietWatchIsNotHeldBackOrSilent(boolean example) throws Exception {
+    startProxy(example);
+    node.write(ROW).ok();
+    Process watch = curl(SPEED + "/watch?window=5m").start();
+    try (BufferedReader lines = watch.inputReader(StandardCharsets.UTF_8)) {
+      assertTrue(lines.readLine().contains("\"sum\":4.25"));
+      assertEquals("", lines.readLine());
+      assertEquals(": keep-alive", lines.readLine());
+    } finally {
+      watch.destroy();
+    }
+  }
+
+  @Test
+  void theExampleTakesALargeWriteFromItsOwnPagePastNodesThatAreDown() throws Exception {
+    startProxy(true);
+    Files.writeString(folder.resolve("rows"), TestNode.HEADER + ROW.repeat(100_000));
+    String reply =
+        Programs.output(
+            curl(
+                SPEED + "/readings",
+                "-HContent-Type: text/csv",
+                "-HOrigin: http://localhost",
+                "--data-binary",
+                "@rows"));
+    assertEquals(100_000, Json.MAPPER.readTree(reply).get("accepted").asInt());
+  }
+}
