@@ -4,6 +4,7 @@ import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,12 +52,32 @@ public interface Consensus {
     }
   }
 
-  /** Starts this node's part. Call it on the main loop; it does not block. */
+  /** Starts this node's part on the plain network, and lets it found the group. */
   static Consensus start(Env env, Options options, Machine machine) {
-    var participant = new Participant(env, options, machine, env.random().nextLong());
+    Consensus consensus = start(env, options, machine, env.network()::send);
+    consensus.found();
+    return consensus;
+  }
+
+  /** Starts this node's part. Call it on the main loop; it does not block. */
+  static Consensus start(
+      Env env, Options options, Machine machine, BiConsumer<NodeId, ConsensusMessage> send) {
+    var participant = new Participant(env, options, machine, send, env.random().nextLong());
     env.consensusLoop().execute(participant::start);
     return participant;
   }
+
+  /**
+   * Lets founders that all have empty disks begin a new log, which they never do by themselves. One
+   * of them need be told, and it forgets that when it stops.
+   */
+  void found();
+
+  /** Goes on as after a restart: this member does not count until all the others have answered. */
+  void startOver();
+
+  /** Drops a peer's answer to this start, since another process has taken that peer's place. */
+  void forget(NodeId peer);
 
   /**
    * Whether this node has a log that counts. After a start on an empty disk it has none until every

@@ -32,6 +32,7 @@ final class Guard {
 
   private Group known;
   private boolean blank;
+  private boolean founding;
   private boolean settled;
   private int floorTerm;
 
@@ -62,6 +63,19 @@ final class Guard {
   /** No leader of a term before this one may count on the member. */
   int floorTerm() {
     return floorTerm;
+  }
+
+  void found() {
+    founding = true;
+  }
+
+  void forget(NodeId peer) {
+    answers.remove(peer);
+  }
+
+  /** Whether a log has been begun, or may be. Blank members alone may have lost one. */
+  boolean isFounded() {
+    return !blank || founding || answers.values().stream().anyMatch(answer -> !answer.blank());
   }
 
   void learn(Group committed) {
@@ -98,6 +112,7 @@ final class Guard {
   void review(Position last, Group latest, boolean waited) {
     if (!settled
         && known.has(options.self())
+        && isFounded()
         && awaited(latest).isEmpty()
         && blankMajority(last).isEmpty()
         && (waited || !lacksWitness())) {

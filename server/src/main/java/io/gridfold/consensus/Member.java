@@ -56,7 +56,6 @@ final class Member implements RaftLoop.Listener, Transport {
    */
   private static final int TICKS_PER_REWRITE = 6_000;
 
-  private final Env env;
   private final NodeId self;
   private final Log log;
   private final Applier applier;
@@ -78,7 +77,6 @@ final class Member implements RaftLoop.Listener, Transport {
   private long ticks;
 
   Member(Env env, Options options, Log log, Applier applier, Random random, Participant owner) {
-    this.env = env;
     this.self = options.self();
     this.log = log;
     this.applier = applier;
@@ -166,6 +164,14 @@ final class Member implements RaftLoop.Listener, Transport {
 
   void rewriteLog() {
     loop.execute(log::rewrite);
+  }
+
+  void found() {
+    guard.found();
+  }
+
+  void forget(NodeId peer) {
+    guard.forget(peer);
   }
 
   void remember(Group committed) {
@@ -276,7 +282,7 @@ final class Member implements RaftLoop.Listener, Transport {
   }
 
   private void send(NodeId to, ConsensusMessage message) {
-    loop.callBack(() -> env.network().send(to, message));
+    loop.callBack(() -> owner.send(to, message));
   }
 
   @Override
@@ -367,7 +373,7 @@ final class Member implements RaftLoop.Listener, Transport {
     owner.onDiskFull();
   }
 
-  private void stop() {
+  void stop() {
     loop.stop();
     log.close();
     applier.showNoLeader();

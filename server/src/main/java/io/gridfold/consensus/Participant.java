@@ -12,32 +12,41 @@ import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in the group over its whole run. It is dormant, with no timer and no file open,
- * unless its disk or the founders make it a member, or a peer speaks to it as one. Any thread may
- * call it; its state is owned by the consensus loop.
+ * unless its disk makes it a member, it is told to found the group, or a peer speaks to it as one.
+ * Any thread may call it; its state is owned by the consensus loop.
  */
 final class Participant implements Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
   private final Env env;
   private final Options options;
+  private final BiConsumer<NodeId, ConsensusMessage> send;
   private final Applier applier;
   private final Random random;
   private final DamageReports reports;
   private List<NodeId> founders;
   private @Nullable Member member;
   private @Nullable LogFile file;
+  private boolean founding;
   private boolean waitingForRoom;
   private long failedWakes;
   private volatile boolean hasLog;
   private volatile Group known = Group.founding(List.of());
 
-  Participant(Env env, Options options, Machine machine, long seed) {
+  Participant(
+      Env env,
+      Options options,
+      Machine machine,
+      BiConsumer<NodeId, ConsensusMessage> send,
+      long seed) {
+    this.send = send;
     this.env = env;
     this.options = options;
     applier = new Applier(machine);
@@ -50,9 +59,14 @@ final class Participant implements Consensus {
     Log log = readLog();
     founders = log.standing().founders();
     known = log.standing().known();
-    if (known.has(options.self())) {
+    if (known.has(options.self()) && (founding || !isUnbegun(log))) {
       wake(log);
     }
+  }
+
+  /** Whether nothing on the disk shows that the group was ever founded. */
+  private static boolean isUnbegun(Log log) {
+    return log.standing().blank() && log.standing().known().index() == 0;
   }
 
   /** Damage to the file since it was last open does not undo what this run knows of the members. */
@@ -64,6 +78,45 @@ final class Participant implements Consensus {
     log.account(options.self(), reports);
     file = log.file();
     return log;
+  }
+
+  void send(NodeId to, ConsensusMessage message) {
+    send.accept(to, message);
+  }
+
+  @Override
+  public void found() {
+    env.consensusLoop()
+        .execute(() -> {
+          founding = true;
+          if (member != null) {
+            member.found();
+          } else if (!waitingForRoom) {
+            start();
+          }
+        });
+  }
+
+  @Override
+  public void startOver() {
+    env.consensusLoop()
+        .execute(() -> {
+          if (member != null) {
+            member.stop();
+            member = null;
+            start();
+          }
+        });
+  }
+
+  @Override
+  public void forget(NodeId peer) {
+    env.consensusLoop()
+        .execute(() -> {
+          if (member != null) {
+            member.forget(peer);
+          }
+        });
   }
 
   @Override
@@ -141,8 +194,9 @@ final class Participant implements Consensus {
         founders = ask.founders();
       }
       if (founders.isEmpty()) {
-        env.network().send(from, new BootWho());
-      } else {
+        send(from, new BootWho());
+      } else if (known.index() > 0 || !founders.equals(List.of(options.self()))) {
+        // A sole voter leads as soon as it wakes, so a peer must not wake one that has no log.
         wake(readLog());
       }
     }
@@ -179,6 +233,9 @@ final class Participant implements Consensus {
 
   private void wake(Log log) {
     member = new Member(env, options, log, applier, random, this);
+    if (founding) {
+      member.found();
+    }
     member.start();
     failedWakes = member == null ? failedWakes : 0;
   }

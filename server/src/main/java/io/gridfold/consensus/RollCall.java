@@ -136,7 +136,7 @@ final class RollCall {
               + " data with `gridfold recover`.",
           lost,
           self);
-    } else {
+    } else if (guard.isFounded()) {
       LOG.warn(
           "{} is waiting to hear from ledger members {} before it votes. Start them; if one is lost"
               + " for good and the others cannot replace it, restart this node with it declared"

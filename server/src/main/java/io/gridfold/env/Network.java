@@ -5,10 +5,16 @@ package io.gridfold.env;
  * altered. Any thread may send, and sending never blocks.
  */
 public interface Network {
+  /** Stands for any process of a release that does not give its processes ids. */
+  long UNKNOWN_PROCESS = 0;
+
   /** Takes the messages that arrive, on the node's main loop. */
   interface Receiver {
-    void receive(NodeId from, Message message);
+    void receive(NodeId from, long process, Message message);
   }
+
+  /** A random number that tells this process from every other of its name, earlier or running. */
+  long process();
 
   /** Starts delivery. Called once. */
   void listen(Receiver receiver);
@@ -19,10 +25,16 @@ public interface Network {
    */
   void send(NodeId to, Message message);
 
+  /** As above, but no other process of that name gets it. */
+  void send(NodeId to, long process, Message message);
+
+  /** Says which process of a name gets what is sent to that name, while it can be reached. */
+  void prefer(NodeId node, long process);
+
   /**
-   * Offers a peer's {@code host:port}. An address from the configuration, or one that the peer gave
-   * when it connected, wins over this one. An unknown name that is itself a {@code host:port} is
-   * dialled as such, which is how a seed is reached.
+   * Offers a peer's {@code host:port}, or withdraws the offer if that is empty. An address from the
+   * configuration, or one that the peer gave when it connected, wins over this one. An unknown name
+   * that is itself a {@code host:port} is dialled as such, which is how a seed is reached.
    */
   void learn(NodeId node, String address);
 }

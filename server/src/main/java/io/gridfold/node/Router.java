@@ -22,7 +22,7 @@ record Router(
     Context context, Consensus consensus, Sequencer sequencer, StatusDesk statusDesk, Roles roles)
     implements Network.Receiver {
   @Override
-  public void receive(NodeId from, Message message) {
+  public void receive(NodeId from, long process, Message message) {
     context.peers().heard(from);
 
     boolean amongMembers = context.view().isRegistered() && context.map().node(from) != null;

@@ -3,11 +3,7 @@ package io.gridfold.runtime;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
-import io.gridfold.env.Message;
 import io.gridfold.env.Meters;
-import io.gridfold.env.Network;
-import io.gridfold.env.NodeId;
-import io.gridfold.env.Wire;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Queue;
@@ -43,7 +39,7 @@ public final class ScratchEnv implements AutoCloseable {
     var random = new SplittableRandom();
     var clock = InstantSource.system();
     return new Env(
-        loop, loop, loop, loop, loop, loop, new Echo(), disk, random, clock, Meters.NONE);
+        loop, loop, loop, loop, loop, loop, new Echo(loop), disk, random, clock, Meters.NONE);
   }
 
   /** It lets the tasks that are due end, since an interrupt would look like a failed disk. */
@@ -69,24 +65,5 @@ public final class ScratchEnv implements AutoCloseable {
     public void schedule(long delayNanos, Runnable task) {
       var _ = thread.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
     }
-  }
-
-  /** Hands the node its own messages, by way of the bytes that a peer would get. */
-  private final class Echo implements Network {
-    private volatile Receiver receiver = (_, _) -> {};
-
-    @Override
-    public void listen(Receiver listener) {
-      receiver = listener;
-    }
-
-    @Override
-    public void send(NodeId to, Message message) {
-      byte[] bytes = Wire.encode(message);
-      loop.execute(() -> receiver.receive(to, Wire.decode(bytes, message.getClass())));
-    }
-
-    @Override
-    public void learn(NodeId node, String address) {}
   }
 }

@@ -79,7 +79,7 @@ class PeerNetworkTest {
               64 << 20,
               null);
       network = new PeerNetwork(settings, new PeerThreads(main, bulk, Runnable::run), meters);
-      network.listen((from, message) ->
+      network.listen((from, _, message) ->
           arrivals.add(new Arrival(from, message, Thread.currentThread().getName())));
     }
 
@@ -127,6 +127,32 @@ class PeerNetworkTest {
   @AfterEach
   void stop() {
     peers.forEach(Peer::stop);
+  }
+
+  @Test
+  void aProcessThatConnectsUnderAUsedNameGetsOnlyWhatIsMeantForIt() throws Exception {
+    var hub = new Peer("hub");
+    var first = new Peer("twin");
+    var second = new Peer("twin");
+    first.network.learn(hub.id, hub.address);
+    second.network.learn(hub.id, hub.address);
+    first.network.send(hub.id, new Note(0));
+    hub.next();
+    hub.network.prefer(first.id, first.network.process());
+    second.network.send(hub.id, new Note(0));
+    hub.next();
+
+    hub.network.send(first.id, new Note(1));
+    hub.network.send(first.id, second.network.process(), new Note(2));
+    hub.network.send(first.id, first.network.process() + 2, new Note(3));
+    assertEquals(new Note(1), first.next().message());
+    assertEquals(new Note(2), second.next().message());
+
+    hub.network.prefer(first.id, second.network.process());
+    hub.network.send(first.id, first.network.process(), new Note(4));
+    assertEquals(new Note(4), first.next().message());
+    hub.network.send(first.id, new Note(5));
+    assertEquals(new Note(5), second.next().message());
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.gridfold.runtime.transport;
 import io.gridfold.env.NodeId;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -22,7 +21,7 @@ final class AddressBook {
     return node.name().contains(":");
   }
 
-  /** Notes the address that a peer gave when it connected. */
+  /** Notes the address that a peer gave when it connected. An empty one withdraws the last. */
   void told(NodeId node, String address) {
     told.put(node, address);
   }
@@ -40,7 +39,7 @@ final class AddressBook {
     }
     return Stream.of(told, settings.configured(), learned)
         .map(source -> source.get(node))
-        .filter(Objects::nonNull)
+        .filter(address -> address != null && !address.isEmpty())
         .distinct()
         .toList();
   }

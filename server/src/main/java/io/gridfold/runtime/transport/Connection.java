@@ -2,14 +2,12 @@ package io.gridfold.runtime.transport;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Wire;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +29,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private final List<Link> links = new ArrayList<>(1);
 
   private @Nullable NodeId peer;
+  private long process;
   private @Nullable String problem;
 
   private Connection(Channel channel, Lane lane, @Nullable Link dialler) {
@@ -69,9 +68,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void greet(NodeId to) {
-    var hello = Frame.of(new Hello(settings.cluster(), settings.self(), settings.advertised(), to));
-    var _ =
-        channel.writeAndFlush(Unpooled.wrappedBuffer(hello.head(), ByteBuffer.wrap(hello.body())));
+    Frame.of(
+            new Hello(
+                settings.cluster(),
+                settings.self(),
+                settings.advertised(),
+                lane.network().process(),
+                to))
+        .writeTo(channel);
   }
 
   @Override
@@ -81,7 +85,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       return;
     }
     if (peer != null) {
-      lane.network().deliver(peer, frame);
+      lane.network().deliver(peer, process, frame);
       return;
     }
     Hello hello = Wire.decode(frame.body(), Hello.class);
@@ -91,14 +95,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     }
     check(hello);
     peer = hello.from();
+    process = hello.process();
     decoder.trust();
     lane.network().strangers().remove(channel);
-    lane.network().addresses().told(hello.from(), hello.address());
     links.add(lane.link(hello.from()));
     if (dialler != null && AddressBook.isSeed(dialler.peer())) {
       links.add(dialler);
     }
-    links.forEach(link -> link.connected(channel, dialler != null));
+    links.forEach(link -> link.connected(channel, hello, dialler != null));
     if (dialler != null) {
       dialler.dialSucceeded();
     }

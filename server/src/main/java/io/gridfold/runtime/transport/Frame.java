@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.gridfold.env.Wire;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -35,6 +37,11 @@ record Frame(String tag, byte[] body) {
         .put((byte) tag.length())
         .put(tag.getBytes(US_ASCII))
         .flip();
+  }
+
+  /** Sends it by itself, on a connection where no other frame is partly sent. */
+  void writeTo(Channel channel) {
+    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(head(), ByteBuffer.wrap(body)));
   }
 
   int checksum() {

@@ -1,7 +1,9 @@
 package io.gridfold.runtime.transport;
 
 import io.gridfold.env.Message;
+import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
+import io.gridfold.runtime.transport.OpenConnections.Open;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -29,7 +31,12 @@ final class Link {
   private final Outbox outbox;
   private final AtomicBoolean awake = new AtomicBoolean();
 
+  private final OpenConnections connections = new OpenConnections();
+
   private @Nullable Channel channel;
+
+  /** The process at the channel's other end. */
+  private volatile long process;
 
   /** The connection that has yet to take the last step. */
   private @Nullable Channel writingTo;
@@ -51,10 +58,40 @@ final class Link {
     return peer;
   }
 
-  boolean send(Message message) {
-    boolean queued = outbox.offer(message);
+  boolean send(long toProcess, Message message) {
+    if (toProcess == process || toProcess == Network.UNKNOWN_PROCESS) {
+      return queue(toProcess, message);
+    }
+    lane.tasks().execute(() -> sendAside(toProcess, message));
+    return true;
+  }
+
+  private boolean queue(long toProcess, Message message) {
+    boolean queued = outbox.offer(toProcess, message);
     wake();
     return queued;
+  }
+
+  /** The outbox serves only the chosen connection. */
+  private void sendAside(long toProcess, Message message) {
+    Open other = connections.to(toProcess);
+    if (other == null || other.channel().equals(channel)) {
+      queue(toProcess, message);
+    } else if (other.channel().isWritable()) {
+      Frame.of(message).writeTo(other.channel());
+    }
+  }
+
+  /** Any thread may call. */
+  void prefer(long itsProcess) {
+    // Until the loop has chosen, each message for one process takes the way through the loop.
+    process = Network.UNKNOWN_PROCESS;
+    lane.tasks()
+        .execute(() -> {
+          connections.prefer(itsProcess);
+          noteAddress("");
+          choose();
+        });
   }
 
   /** Writes after the loop's waiting tasks, so that all that they send shares one system call. */
@@ -73,7 +110,7 @@ final class Link {
     if (open == null) {
       dial();
     } else if (!open.equals(writingTo)) {
-      ByteBuf step = outbox.take(open.alloc(), lane.stepBytes());
+      ByteBuf step = outbox.take(open.alloc(), lane.stepBytes(), process);
       int bytes = step.readableBytes();
       lane.network().traffic().wrote(bytes);
       lane.countUnwritten(bytes);
@@ -149,30 +186,46 @@ final class Link {
   }
 
   /**
-   * Offers a connection. One that the peer dialled is always taken, since the peer has given up the
-   * one before. When both dial at once, both end on the one from the lower name.
+   * Offers a connection. One that a process dialled replaces its last, which it has given up. When
+   * both dial at once, both end on the one from the lower name.
    */
-  void connected(Channel fresh, boolean dialled) {
+  void connected(Channel fresh, Hello hello, boolean dialled) {
     failures = 0;
+    connections.add(
+        new Open(fresh, hello.process(), hello.address()),
+        dialled,
+        !dialled || lane.network().settings().self().compareTo(peer) < 0);
+    choose();
     lane.network().addresses().candidates(peer).forEach(lane.network().hostNames()::prepare);
     if (!loggedProblem.isEmpty()) {
       loggedProblem = "";
       LOG.info("Reached {}.", peer);
     }
-    if (channel == null || !dialled || lane.network().settings().self().compareTo(peer) < 0) {
-      if (channel != null && outbox.abandonFrame()) {
-        var _ = channel.close();
-      }
-      channel = fresh;
-      wake();
-    }
   }
 
   void disconnected(Channel gone) {
-    if (gone.equals(channel)) {
-      channel = null;
-      outbox.abandonFrame();
-      wake();
+    connections.remove(gone);
+    choose();
+  }
+
+  private void choose() {
+    Open chosen = connections.chosen();
+    Channel next = chosen == null ? null : chosen.channel();
+    if (chosen != null) {
+      process = chosen.process();
+      noteAddress(chosen.address());
+    }
+    if (channel != null && !channel.equals(next) && outbox.abandonFrame()) {
+      var _ = channel.close();
+    }
+    channel = next;
+    wake();
+  }
+
+  /** Only one lane does, or the other could put an earlier process's address back. */
+  private void noteAddress(String itsAddress) {
+    if (!lane.isBulk()) {
+      lane.network().addresses().told(peer, itsAddress);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.gridfold.runtime.transport;
 
 import io.gridfold.env.Message;
+import io.gridfold.env.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ final class Outbox {
   /** What a message costs beyond its payload. */
   private static final int OVERHEAD_BYTES = 128;
 
-  private record Waiting(long bytes, Supplier<Frame> frame) {}
+  private record Waiting(long process, long bytes, Supplier<Frame> frame) {}
 
   private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
@@ -41,17 +42,19 @@ final class Outbox {
    * Queues a message, unless too much waits already. One peer may hold a quarter of the lane's
    * limit, and peers that are stuck never shut out one that keeps up.
    */
-  boolean offer(Message message) {
+  boolean offer(long process, Message message) {
     long queued = bytes.get();
     if (queued > (laneBytes.get() < laneLimitBytes ? laneLimitBytes / 4 : SHORT_QUEUE_BYTES)) {
       return false;
     }
     Waiting entry;
     if (message.bulkBytes() > 0) {
-      entry = new Waiting((long) message.bulkBytes() + OVERHEAD_BYTES, () -> Frame.of(message));
+      entry =
+          new Waiting(
+              process, (long) message.bulkBytes() + OVERHEAD_BYTES, () -> Frame.of(message));
     } else {
       Frame frame = Frame.of(message);
-      entry = new Waiting((long) frame.body().length + OVERHEAD_BYTES, () -> frame);
+      entry = new Waiting(process, (long) frame.body().length + OVERHEAD_BYTES, () -> frame);
     }
     count(entry.bytes());
     return waiting.add(entry);
@@ -61,8 +64,8 @@ final class Outbox {
     return unsent.isEmpty() && waiting.isEmpty();
   }
 
-  /** Takes the next bytes to write. */
-  ByteBuf take(ByteBufAllocator allocator, int mostBytes) {
+  /** Takes the next bytes to write to a process, and drops what is meant for another. */
+  ByteBuf take(ByteBufAllocator allocator, int mostBytes, long process) {
     long expected = bytes.get();
     for (ByteBuffer part : unsent) {
       expected += part.remaining();
@@ -70,7 +73,11 @@ final class Outbox {
     ByteBuf step = allocator.ioBuffer((int) Math.min(mostBytes, expected));
     while (step.readableBytes() < mostBytes && !isEmpty()) {
       if (unsent.isEmpty()) {
-        Frame frame = next().frame().get();
+        Waiting entry = next();
+        if (entry.process() != process && entry.process() != Network.UNKNOWN_PROCESS) {
+          continue;
+        }
+        Frame frame = entry.frame().get();
         unsent.add(frame.head());
         unsent.add(ByteBuffer.wrap(frame.body()));
       }

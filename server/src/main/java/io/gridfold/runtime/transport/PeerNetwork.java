@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,7 @@ public final class PeerNetwork implements Network {
   private final Lane small;
   private final Lane bulk;
   private final Channel port;
+  private final long process = new SecureRandom().nextLong() | 1;
 
   /** Bytes that have arrived and wait for the main loop. */
   private final AtomicLong undeliveredBytes = new AtomicLong();
@@ -82,6 +84,11 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
+  public long process() {
+    return process;
+  }
+
+  @Override
   public void listen(Receiver receiver) {
     this.receiver = receiver;
     port.config().setAutoRead(true);
@@ -89,13 +96,24 @@ public final class PeerNetwork implements Network {
 
   @Override
   public void send(NodeId to, Message message) {
+    send(to, UNKNOWN_PROCESS, message);
+  }
+
+  @Override
+  public void send(NodeId to, long toProcess, Message message) {
     if (to.equals(settings.self())) {
-      main.execute(() -> receive(to, message));
-    } else if (lane(message.bulkBytes() > 0).link(to).send(message)) {
+      main.execute(() -> receive(to, process, message));
+    } else if (lane(message.bulkBytes() > 0).link(to).send(toProcess, message)) {
       traffic.sent.accept(1);
     } else {
       traffic.dropped.accept(1);
     }
+  }
+
+  @Override
+  public void prefer(NodeId node, long itsProcess) {
+    small.link(node).prefer(itsProcess);
+    bulk.link(node).prefer(itsProcess);
   }
 
   @Override
@@ -104,7 +122,7 @@ public final class PeerNetwork implements Network {
   }
 
   /** Decodes a frame on the lane's loop, and hands it to the main loop. */
-  void deliver(NodeId from, Frame frame) {
+  void deliver(NodeId from, long fromProcess, Frame frame) {
     Class<? extends Message> type = types.get(frame.tag());
     int bytes = frame.body().length;
     if (type == null) {
@@ -119,14 +137,14 @@ public final class PeerNetwork implements Network {
     undeliveredBytes.addAndGet(bytes);
     main.execute(() -> {
       undeliveredBytes.addAndGet(-bytes);
-      receive(from, message);
+      receive(from, fromProcess, message);
     });
   }
 
-  private void receive(NodeId from, Message message) {
+  private void receive(NodeId from, long fromProcess, Message message) {
     Receiver listening = receiver;
     if (listening != null) {
-      listening.receive(from, message);
+      listening.receive(from, fromProcess, message);
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   final World world;
   final int index;
+  private final String label;
   private final NodeId id;
   private final SimDisk disk;
   private final Traffic traffic = new Traffic();
@@ -19,17 +20,18 @@ public final class Host {
   private long pauses;
 
   @Nullable SimProcess process;
-  @Nullable List<NodeId> configuredPeers;
+  @Nullable List<String> configuredPeers;
   long wallSkewMillis;
   double clockRate = 1;
   double stallChance;
   long stallNanos = 1;
 
-  Host(World world, int index, String name) {
+  Host(World world, int index, String label, NodeId id) {
     this.world = world;
     this.index = index;
-    this.id = new NodeId(name);
-    this.disk = new SimDisk(world, name);
+    this.label = label;
+    this.id = id;
+    this.disk = new SimDisk(world, label);
   }
 
   public NodeId id() {
@@ -38,7 +40,7 @@ public final class Host {
 
   /** The {@code host:port} that reaches this host. */
   public String address() {
-    return id + ":7000";
+    return label + ":7000";
   }
 
   public SimDisk disk() {
@@ -51,7 +53,7 @@ public final class Host {
 
   /** From the next start, only these peers' addresses are known at first. By default all are. */
   public void configurePeers(Collection<NodeId> peers) {
-    configuredPeers = List.copyOf(peers);
+    configuredPeers = peers.stream().map(peer -> peer + ":7000").toList();
   }
 
   /** Starts a process, and runs its {@code main} at once, on none of its executors. */
@@ -59,7 +61,7 @@ public final class Host {
     if (process != null) {
       throw new IllegalStateException(id + " is already running");
     }
-    world.trace(() -> "START " + id);
+    world.trace(() -> "START " + label);
     starts++;
     var started = new SimProcess(this);
     process = started;
@@ -105,7 +107,7 @@ public final class Host {
   /** Like kill -9: the process ends, and unsynced writes stay in the page cache. */
   public void crash() {
     if (process != null) {
-      world.trace(() -> "CRASH " + id);
+      world.trace(() -> "CRASH " + label);
       process = null;
       world.after(0, onStop);
     }
@@ -149,7 +151,7 @@ public final class Host {
   /** Like SIGSTOP: tasks, timers and messages wait, and the clocks go on. */
   public void pause() {
     if (process != null) {
-      world.trace(() -> "PAUSE " + id);
+      world.trace(() -> "PAUSE " + label);
       pauses++;
       process.pause();
     }
@@ -157,14 +159,14 @@ public final class Host {
 
   public void resume() {
     if (process != null && process.isPaused()) {
-      world.trace(() -> "RESUME " + id);
+      world.trace(() -> "RESUME " + label);
       process.resume();
     }
   }
 
   /** Makes the wall clock jump to this far ahead of the true time. */
   public void skewWallClock(long millis) {
-    world.trace(() -> "SKEW " + id + " by " + millis + " ms");
+    world.trace(() -> "SKEW " + label + " by " + millis + " ms");
     wallSkewMillis = millis;
     world.largestSkewMillis = Math.max(world.largestSkewMillis, millis);
   }
@@ -198,6 +200,6 @@ public final class Host {
 
   @Override
   public String toString() {
-    return id.name();
+    return label;
   }
 }

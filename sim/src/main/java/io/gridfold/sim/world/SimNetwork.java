@@ -41,7 +41,7 @@ public final class SimNetwork {
   }
 
   private final World world;
-  private final Map<String, Host> byName = new HashMap<>();
+  private final Map<NodeId, List<Host>> byName = new HashMap<>();
   private final Map<String, Host> byAddress = new HashMap<>();
   private final List<BitSet> blocked = new ArrayList<>();
   private Spy spy = (_, _, _) -> {};
@@ -58,7 +58,7 @@ public final class SimNetwork {
   }
 
   void attach(Host host) {
-    byName.put(host.id().name(), host);
+    byName.computeIfAbsent(host.id(), _ -> new ArrayList<>()).add(host);
     byAddress.put(host.address(), host);
     blocked.add(new BitSet());
     openings++;
@@ -135,7 +135,7 @@ public final class SimNetwork {
     return others > 0 && !deaf.get(host.index) && deaf.cardinality() == others;
   }
 
-  private void carry(SimProcess sender, Host to, Message message) {
+  private void carry(SimProcess sender, Host to, long toProcess, Message message) {
     Host from = sender.host;
     from.traffic().countSent(to);
     spy.sees(from, to, message);
@@ -150,34 +150,43 @@ public final class SimNetwork {
       long most = world.chance(weather.late) ? weather.lateNanos : weather.delayNanos;
       long delayNanos = most / 10 + world.random().nextLong(most - most / 10);
       // A message in flight can reach a process that starts after it was sent.
-      world.after(heldNanos + delayNanos, () -> arrive(from, to, copy));
+      world.after(heldNanos + delayNanos, () -> arrive(sender, to, toProcess, copy));
     } while (world.chance(weather.repeat));
     if (echoNanos > 0) {
-      world.after(heldNanos + echoNanos, () -> arrive(from, to, copy));
+      world.after(heldNanos + echoNanos, () -> arrive(sender, to, toProcess, copy));
     }
   }
 
-  private static void arrive(Host from, Host to, Message message) {
+  private static void arrive(SimProcess sender, Host to, long toProcess, Message message) {
+    Host from = sender.host;
     SimProcess process = to.process;
-    if (process != null) {
+    if (process != null && (toProcess == Network.UNKNOWN_PROCESS || toProcess == process.port.id)) {
       to.traffic().countReceived(from);
-      process.port.known.set(from.index);
-      process.loop.execute(() -> process.port.receive(from, message));
+      process.port.heard.set(from.index);
+      process.loop.execute(() -> process.port.receive(sender, message));
     }
   }
 
   /** One process's end of the network. */
   final class Port implements Network {
     private final SimProcess process;
-    private final BitSet known = new BitSet();
+    private final long id;
+
+    /** The hosts that have spoken to it. */
+    private final BitSet heard = new BitSet();
+
+    private final Map<NodeId, String> learned = new HashMap<>();
+    private final Map<NodeId, Long> preferred = new HashMap<>();
     private @Nullable Receiver receiver;
 
     Port(SimProcess process) {
       this.process = process;
-      List<NodeId> configured = process.host.configuredPeers;
-      if (configured != null) {
-        configured.forEach(peer -> learn(peer, peer + ":7000"));
-      }
+      id = (((long) process.host.index << 32) + process.host.starts()) * 0x9E3779B97F4A7C15L;
+    }
+
+    @Override
+    public long process() {
+      return id;
     }
 
     @Override
@@ -187,32 +196,58 @@ public final class SimNetwork {
 
     @Override
     public void send(NodeId to, Message message) {
+      send(to, UNKNOWN_PROCESS, message);
+    }
+
+    @Override
+    public void send(NodeId to, long toProcess, Message message) {
       process.step(SimProcess.Step.ANY);
-      Host self = process.host;
-      Host named = byName.get(to.name());
-      Host target = named == null ? byAddress.get(to.name()) : named;
-      if (self.equals(target)) {
-        process.loop.execute(() -> receive(self, message));
-      } else if (target != null
-          && (named == null || self.configuredPeers == null || known.get(target.index))) {
-        carry(process, target, message);
+      if (to.equals(process.host.id())) {
+        process.loop.execute(() -> receive(process, message));
+      } else if (find(to, toProcess) instanceof Host target) {
+        carry(process, target, toProcess, message);
       } else {
         world.trace(() -> "no address for " + to + ", dropped " + message);
       }
     }
 
-    @Override
-    public void learn(NodeId node, String address) {
-      Host host = byAddress.get(address);
-      if (host != null && host.id().equals(node)) {
-        known.set(host.index);
+    /** Of the hosts with the name that it can dial: the wanted process's, or else one that runs. */
+    private @Nullable Host find(NodeId to, long toProcess) {
+      long wanted = toProcess == UNKNOWN_PROCESS ? preferred.getOrDefault(to, 0L) : toProcess;
+      Host found = byAddress.get(to.name());
+      for (Host host : byName.getOrDefault(to, List.of())) {
+        if (canDial(host)) {
+          if (host.process != null && host.process.port.id == wanted) {
+            return host;
+          }
+          found = found == null || !found.isUp() ? host : found;
+        }
       }
+      return found;
     }
 
-    private void receive(Host from, Message message) {
+    private boolean canDial(Host host) {
+      List<String> configured = process.host.configuredPeers;
+      return configured == null
+          || heard.get(host.index)
+          || configured.contains(host.address())
+          || host.address().equals(learned.get(host.id()));
+    }
+
+    @Override
+    public void prefer(NodeId node, long itsProcess) {
+      preferred.put(node, itsProcess);
+    }
+
+    @Override
+    public void learn(NodeId node, String address) {
+      learned.put(node, address);
+    }
+
+    private void receive(SimProcess sender, Message message) {
       if (receiver != null) {
-        world.trace(() -> "<- " + from + " " + message);
-        receiver.receive(from.id(), wrapper.apply(process.host, message));
+        world.trace(() -> "<- " + sender.host + " " + message);
+        receiver.receive(sender.host.id(), sender.port.id, wrapper.apply(process.host, message));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.gridfold.sim.world;
 
+import io.gridfold.env.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,7 +70,12 @@ public final class World {
 
   /** Adds a host with an empty disk and no process. */
   public Host addHost(String name) {
-    var host = new Host(this, hosts.size(), name);
+    return addHost(name, new NodeId(name));
+  }
+
+  /** Adds a host, at an address made from its label, whose node may have another's name. */
+  public Host addHost(String label, NodeId node) {
+    var host = new Host(this, hosts.size(), label, node);
     hosts.add(host);
     network.attach(host);
     return host;

@@ -76,9 +76,12 @@ final class Cluster {
     List<NodeId> given = founders.contains(host.id()) ? founders : List.of();
     var options = new Consensus.Options(host.id(), given, ELECTION_NANOS, snapshotEvery, absent);
     host.start(env -> {
-      tape.consensus = Consensus.start(env, options, tape);
+      tape.consensus = Consensus.start(env, options, tape, env.network()::send);
+      if (history.size() == 0) {
+        tape.consensus.found();
+      }
       env.network()
-          .listen((from, message) -> tape.consensus.receive(from, (ConsensusMessage) message));
+          .listen((from, _, message) -> tape.consensus.receive(from, (ConsensusMessage) message));
     });
   }
 

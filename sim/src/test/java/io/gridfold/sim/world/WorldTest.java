@@ -90,7 +90,7 @@ class WorldTest {
       hosts
           .get(i)
           .start(env -> {
-            env.network().listen((from, _) -> heard.add(from.name()));
+            env.network().listen((from, _, _) -> heard.add(from.name()));
             env.loop().schedule(MILLIS, () -> env.network().send(other.id(), new Hello()));
           });
     }
