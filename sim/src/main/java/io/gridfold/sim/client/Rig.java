@@ -14,6 +14,7 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A cluster with its operator, its client and their record: what every kind of run starts from. */
 public record Rig(
@@ -24,8 +25,17 @@ public record Rig(
   private static final long MOST_AUDITED_FILE_BYTES = 1 << 20;
 
   public static Rig start(World world, Settings settings, int nodes, int machines) {
+    return start(world, settings, nodes, machines, _ -> "");
+  }
+
+  public static Rig start(
+      World world,
+      Settings settings,
+      int nodes,
+      int machines,
+      UnaryOperator<String> zoneOfMachine) {
     world.trace(() -> nodes + " nodes on " + machines + " machines, " + settings);
-    var cluster = new Cluster(world, settings, nodes, machines);
+    var cluster = new Cluster(world, settings, nodes, machines, zoneOfMachine);
     var history = new History();
     var health = new Health(cluster, nodes < 100 ? 200 * MILLIS : SECONDS);
     var audit = new Audit(cluster, health);

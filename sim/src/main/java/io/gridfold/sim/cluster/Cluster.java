@@ -2,7 +2,9 @@ package io.gridfold.sim.cluster;
 
 import static io.gridfold.env.Tuning.MILLIS;
 
+import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.LedgerView;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.check.Copies;
 import io.gridfold.sim.world.Host;
@@ -12,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -27,11 +30,18 @@ public final class Cluster {
   private final List<Member> members = new ArrayList<>();
   private final Set<Member> heldDown = new HashSet<>();
   private final Copies copies = new Copies();
+  private final UnaryOperator<String> zoneOfMachine;
   private Member.Watcher watcher = Member.Watcher.NONE;
 
   /** Starts the nodes within a moment of each other. The first three found the ledger. */
-  public Cluster(World world, Settings settings, int nodes, int machines) {
+  public Cluster(
+      World world,
+      Settings settings,
+      int nodes,
+      int machines,
+      UnaryOperator<String> zoneOfMachine) {
     this.world = world;
+    this.zoneOfMachine = zoneOfMachine;
     this.settings = settings;
     founders =
         IntStream.range(0, Math.min(REPLICAS, nodes)).mapToObj(i -> new NodeId("n" + i)).toList();
@@ -51,7 +61,7 @@ public final class Cluster {
             host.address(),
             "http://" + host.id() + ":8400",
             machine,
-            "",
+            zoneOfMachine.apply(machine),
             2,
             founds ? founders : List.of(),
             founds ? List.of() : seeds.stream().map(seed -> new NodeId(seed + ":7000")).toList(),
@@ -74,9 +84,23 @@ public final class Cluster {
         });
   }
 
-  /** Sets the watcher of every start from now on. */
-  public void watch(Member.Watcher newWatcher) {
-    watcher = newWatcher;
+  /** Adds a watcher of every start from now on. */
+  public void watch(Member.Watcher another) {
+    Member.Watcher earlier = watcher;
+    watcher =
+        new Member.Watcher() {
+          @Override
+          public void onStart(Member member, Env env) {
+            earlier.onStart(member, env);
+            another.onStart(member, env);
+          }
+
+          @Override
+          public void onLedger(LedgerView view) {
+            earlier.onLedger(view);
+            another.onLedger(view);
+          }
+        };
   }
 
   /** Keeps a node from starting until it is released. */
@@ -95,6 +119,12 @@ public final class Cluster {
     world.trace(() -> "REMOVE " + member);
     members.remove(member);
     member.host().crash();
+  }
+
+  /** Starts a removed node again, on the disk that it had. */
+  public void bringBack(Member member) {
+    members.add(member);
+    startSoon(member);
   }
 
   public World world() {
