@@ -21,7 +21,7 @@ export function showBackdrop(map) {
   drawGraticule(map, graticule);
 
   const loading = new AbortController();
-  void keepFresh(0, loading.signal, async () => {
+  void keepFresh("backdrop", 0, loading.signal, async () => {
     const settings = /** @type {{base_map_url: string | null}} */ (
       await get("v1/page-settings", {}, loading.signal)
     );

@@ -38,11 +38,11 @@ export function showBoxPanel() {
     const seconds = LIVE_SECONDS.get(range());
     if (seconds) {
       const stepSeconds = Math.min(Math.ceil(seconds / 600), 15);
-      void keepFresh(1000 * stepSeconds, signal, (fresh) =>
+      void keepFresh("box", 1000 * stepSeconds, signal, (fresh) =>
         showLive(seconds, stepSeconds, fresh, signal),
       );
     } else {
-      void keepFresh(FIXED_PERIOD_MILLIS, signal, (fresh) => showFixed(fresh, signal));
+      void keepFresh("box", FIXED_PERIOD_MILLIS, signal, (fresh) => showFixed(fresh, signal));
     }
   });
 }
@@ -93,17 +93,21 @@ async function showLive(seconds, stepSeconds, fresh, signal) {
   }
 }
 
+/** @type {(fresh: Fresh, signal: AbortSignal) => Promise<void>} */
+async function showFixed(fresh, signal) {
+  const whole = await aggregate(state.dataset, { ...timeBounds(), bbox: state.box }, signal);
+  const [total] = whole.windows;
+  showFigures(total);
+  if (total) await chartFixed(total, signal);
+  fresh(whole.cut);
+}
+
 /**
  * Charts the part of a fixed range that has readings, which takes a few series to narrow down.
- * @type {(fresh: Fresh, signal: AbortSignal) => Promise<void>}
+ * @type {(total: Window, signal: AbortSignal) => Promise<void>}
  */
-async function showFixed(fresh, signal) {
+async function chartFixed(total, signal) {
   const bbox = state.box;
-  const whole = await aggregate(state.dataset, { ...timeBounds(), bbox }, signal);
-  const [total] = whole.windows;
-  if (!total) return;
-  fresh(whole.cut);
-  showFigures(total);
   let from = Date.parse(total.from);
   let to = total.to ? endOf(total) : Math.max(from, Date.now() + DAY_MILLIS);
   for (;;) {
@@ -120,7 +124,10 @@ async function showFixed(fresh, signal) {
     );
     const filled = windows.filter((window) => window.count > 0);
     const [first, last] = [filled[0], filled.at(-1)];
-    if (!first || !last) return showChart([]);
+    if (!first || !last) {
+      element("box-note").textContent = "";
+      return showChart([]);
+    }
     const narrower = endOf(last) - Date.parse(first.from) < (to - from) / 2;
     [from, to] = [Date.parse(first.from), endOf(last)];
     if (!narrower || step === 1000) {

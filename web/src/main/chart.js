@@ -27,6 +27,17 @@ function range(_, low, high) {
 }
 
 /**
+ * A point between two gaps is on no line, so it gets a dot even where the others get none.
+ * @type {(self: uPlot, series: number, showAll: boolean) => number[] | null}
+ */
+function lonePoints(self, series, showAll) {
+  const filled = Array.from(self.data[series] ?? [], (value) => typeof value === "number");
+  return showAll
+    ? null
+    : [...filled.keys()].filter((i) => filled[i] && !filled[i - 1] && !filled[i + 1]);
+}
+
+/**
  * Each line has its own scale, the first on the left and the second on the right, since a maximum
  * would otherwise flatten the average.
  * @param {HTMLElement} parent
@@ -54,6 +65,7 @@ export function chart(parent, lines) {
           stroke,
           scale: label,
           width: 2,
+          points: { fill: stroke, filter: lonePoints },
           value: pointedOrLast(figure),
         })),
       ],

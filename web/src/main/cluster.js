@@ -17,6 +17,7 @@ import { follow, state } from "./state.js";
  */
 
 const LAG_POINTS = 300;
+const LAG_GAP_SECONDS = 5;
 const SHOWN_TILES = 200;
 const MOODS = new Map([
   ["up", "good"],
@@ -26,25 +27,30 @@ const MOODS = new Map([
 
 export function showCluster() {
   const plot = chart(element("lag-chart"), { "slowest node": "#45c8d8" });
-  /** @type {number[][]} */
+  /** @type {[number, number | null][]} */
   let lags = [];
   follow(["view"], (signal) => {
     if (state.view !== "cluster") return;
-    void keepFresh(1000, signal, async (fresh) => {
+    void keepFresh("cluster", 1000, signal, async (fresh) => {
       const status = /** @type {Status} */ (await get("v1/status", {}, signal));
       showSummary(status);
       showNodes(status);
       showTiles(status);
-      if (!status.fresh)
-        throw new Error(
-          `${status.node} cannot reach the ledger's leader, so this is only what it last knew`,
-        );
+      if (!status.fresh) throw new Error(`${status.node} cannot reach the ledger's leader`);
       fresh(status.cut);
-      lags = [...lags.slice(-LAG_POINTS), [Date.now() / 1000, status.merge_lag_ms]];
+      const now = Date.now() / 1000;
+      if (now - (lags.at(-1)?.[0] ?? now) > LAG_GAP_SECONDS) lags.push([now - 1, null]);
+      lags = [...lags.slice(-LAG_POINTS), [now, status.merge_lag_ms]];
       plot(lags);
     });
   });
 }
+
+/**
+ * Only the leader hears from the nodes, so without it their figures are not known.
+ * @type {(status: Status, text: string) => string}
+ */
+const known = (status, text) => (status.fresh ? text : "unknown");
 
 /** @param {Tile} tile */
 const missing = (tile) => tile.replicas.filter((name) => !tile.healthy.includes(name)).length;
@@ -56,7 +62,12 @@ function showSummary(status) {
   const short = status.tiles.filter(missing).length;
   /** @type {(title: string, value: string, mood?: string) => HTMLElement} */
   const card = (title, value, mood = "") =>
-    make("div", "card", make("dt", "", title), make("dd", mood, value));
+    make(
+      "div",
+      "card",
+      make("dt", "", title),
+      make("dd", status.fresh ? mood : "", known(status, value)),
+    );
   element("summary").replaceChildren(
     card("Nodes up", `${up} of ${members.length}`, up === members.length ? "good" : "bad"),
     card("Tiles short of a replica", figure(short), short === 0 ? "good" : "bad"),
@@ -76,14 +87,16 @@ function showSummary(status) {
 function showNodes(status) {
   fillTable("nodes", status.nodes, {
     Node: (node) => (node.name === status.node ? `${node.name} (this one)` : node.name),
-    Health: (node) =>
-      make("span", `chip ${MOODS.get(node.health) ?? "warn"}`, node.health.replace("_", " ")),
-    Ledger: (node) => (node.ledger === "none" ? "" : node.ledger),
-    "Merge lag": (node) => `${figure(node.merge_lag_ms)} ms`,
-    Tiles: (node) => figure(node.tiles),
-    Readings: (node) => figure(node.tile_rows),
-    Sealed: (node) => bytes(node.sealed_bytes),
-    "Free disk": (node) => bytes(node.free_bytes),
+    Health: (node) => {
+      const health = known(status, node.health);
+      return make("span", `chip ${MOODS.get(health) ?? "warn"}`, health.replace("_", " "));
+    },
+    Ledger: (node) => (node.ledger === "none" ? "" : status.fresh ? node.ledger : "member"),
+    "Merge lag": (node) => known(status, `${figure(node.merge_lag_ms)} ms`),
+    Tiles: (node) => known(status, figure(node.tiles)),
+    Readings: (node) => known(status, figure(node.tile_rows)),
+    Sealed: (node) => known(status, bytes(node.sealed_bytes)),
+    "Free disk": (node) => known(status, bytes(node.free_bytes)),
     Machine: (node) => (node.zone ? `${node.machine} in ${node.zone}` : node.machine),
     Address: (node) => node.url,
   });
@@ -98,6 +111,13 @@ function showTiles(status) {
     tiles.length < status.tile_count
       ? `${tiles.length} of ${figure(status.tile_count)} tiles: the weakest, then the newest`
       : "Tiles";
+  /** @type {(tile: Tile, name: string) => HTMLElement} */
+  const replica = (tile, name) => {
+    if (!status.fresh) return make("span", "chip", name);
+    return tile.healthy.includes(name)
+      ? make("span", "chip good", name)
+      : make("span", "chip bad", `${name} missing`);
+  };
   fillTable("tiles", tiles, {
     Tile: (tile) => String(tile.id),
     Dataset: (tile) => tile.dataset,
@@ -105,14 +125,10 @@ function showTiles(status) {
       make(
         "span",
         "",
-        ...tile.replicas.map((name) =>
-          tile.healthy.includes(name)
-            ? make("span", "chip good", name)
-            : make("span", "chip bad", `${name} missing`),
-        ),
+        ...tile.replicas.map((name) => replica(tile, name)),
         ...tile.incoming.map((name) => make("span", "chip warn", `${name} copying`)),
       ),
-    Readings: (tile) => figure(tile.rows),
+    Readings: (tile) => known(status, figure(tile.rows)),
     "West, south, east, north": (tile) => tile.bbox.map((edge) => edge.toFixed(3)).join(", "),
     From: (tile) => (tile.from_ms > 0 ? moment(tile.from_ms) : "the start"),
     To: (tile) => (tile.to_ms === null ? "open" : moment(tile.to_ms)),

@@ -1,6 +1,6 @@
 // Colours the heat map's cells, and explains them in the legend.
 import { element } from "./dom.js";
-import { figure } from "./format.js";
+import { rangeEnd } from "./format.js";
 
 /** Low values are hot, since a jam is what a dispatcher looks for. No step is red against green. */
 const VALUES = [
@@ -39,8 +39,8 @@ export function colourScale(cells, measure, dataset) {
   element("legend-title").textContent = `${TITLES[measure]} ${dataset}`;
   element("legend-ramp").style.background =
     `linear-gradient(to right, ${ramp.map((stop) => `rgb(${stop.join()})`).join()})`;
-  element("legend-low").textContent = figure(Number(low.toPrecision(3)));
-  element("legend-high").textContent = figure(Number(high.toPrecision(3)));
+  element("legend-low").textContent = rangeEnd(low, high - low);
+  element("legend-high").textContent = rangeEnd(high, high - low);
 
   return (cell) => {
     const share =

@@ -33,7 +33,8 @@ export function showControls() {
     }
   });
   follow(["view", "dataset"], (signal) => {
-    if (state.view === "map") void keepFresh(3000, signal, (fresh) => listDatasets(fresh, signal));
+    if (state.view === "map")
+      void keepFresh("datasets", 3000, signal, (fresh) => listDatasets(fresh, signal));
   });
 }
 

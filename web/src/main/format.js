@@ -2,11 +2,21 @@
 
 const FIGURE = new Intl.NumberFormat(undefined, { maximumFractionDigits: 2 });
 const SMALL = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 3 });
+const VALUE_DECIMALS = 6;
 
 /** @param {number | null} value */
 export function figure(value) {
   if (value === null) return "–";
   return (Math.abs(value) < 1 ? SMALL : FIGURE).format(value);
+}
+
+/**
+ * Writes an end of a range, with enough decimals for three digits of its width.
+ * @type {(value: number, width: number) => string}
+ */
+export function rangeEnd(value, width) {
+  const decimals = Math.min(Math.max(2 - Math.floor(Math.log10(width)), 0), VALUE_DECIMALS);
+  return value.toLocaleString(undefined, { maximumFractionDigits: decimals });
 }
 
 /** @param {number} count */

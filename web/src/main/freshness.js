@@ -6,59 +6,82 @@ import { figure } from "./format.js";
 const GRACE_MILLIS = 4000;
 const RETRY_MILLIS = 1000;
 
-/** @type {Set<{freshAt: number, dueAt: number, failure: string}>} */
+/**
+ * A question that is being repeated.
+ * @typedef {object} Source
+ * @property {string} part the part of the page that shows its answers
+ * @property {boolean} answered
+ * @property {number} dueAt
+ * @property {string} failure
+ */
+
+/** @type {Set<Source>} */
 const sources = new Set();
-let newestCut = -1;
+/** @type {Map<string, {at: number, dueAt: number}>} The last answer in each part of the page. */
+const shown = new Map();
+let newestCut = 0;
+/** What the red bar says, if it shows. */
+let trouble = "";
 
 /**
- * Runs a task again and again until the signal ends it. A slow task gets longer rests.
+ * Runs a task again and again until the signal ends it. Trouble that the page is in lasts until the
+ * task has an answer.
+ * @param {string} part
  * @param {number} periodMillis
  * @param {AbortSignal} signal
- * @param {(fresh: (cut: number) => void) => Promise<void>} task reports each fresh answer
+ * @param {(fresh: (cut?: number) => void) => Promise<void>} task reports each fresh answer
  */
-export async function keepFresh(periodMillis, signal, task) {
-  const source = { freshAt: 0, dueAt: Date.now(), failure: "" };
+export async function keepFresh(part, periodMillis, signal, task) {
+  const source = { part, answered: false, dueAt: Date.now(), failure: trouble };
   sources.add(source);
   signal.addEventListener("abort", () => sources.delete(source));
+  show();
   while (!signal.aborted) {
-    const start = Date.now();
-    let restMillis = RETRY_MILLIS;
+    let restMillis = periodMillis;
     try {
-      await task((cut) => {
+      await task((cut = newestCut) => {
         newestCut = cut;
-        Object.assign(source, {
-          freshAt: Date.now(),
-          dueAt: Date.now() + periodMillis,
-          failure: "",
-        });
+        Object.assign(source, { answered: true, dueAt: Date.now() + periodMillis, failure: "" });
+        shown.set(part, { at: Date.now(), dueAt: source.dueAt });
         show();
       });
-      restMillis = Math.max(periodMillis, 4 * (Date.now() - start));
-      source.dueAt = Date.now() + restMillis;
     } catch (error) {
       source.failure = error instanceof Error ? error.message : String(error);
+      restMillis = RETRY_MILLIS;
       show();
     }
     await new Promise((resolve) => setTimeout(resolve, restMillis));
   }
 }
 
+/** @param {{dueAt: number} | undefined} answer */
+const isLate = (answer) => answer !== undefined && Date.now() > answer.dueAt + GRACE_MILLIS;
+
 function show() {
-  const late = [...sources].filter(
-    (source) => source.failure || Date.now() > source.dueAt + GRACE_MILLIS,
-  );
-  const worst = late.find((source) => source.failure) ?? late[0];
-  document.body.className = worst ? "stale" : newestCut < 0 ? "" : "fresh";
+  const all = [...sources];
+  const worst = all.find((source) => source.failure) ?? all.find(isLate);
+  const live = !worst && all.length > 0 && all.every((source) => source.answered);
+  const old = all.some((source) => isLate(shown.get(source.part)));
+  trouble = worst ? worst.failure || "the answer is late" : "";
+  document.body.className = worst ? "stale" : live ? "fresh" : old ? "old" : "";
   element("stale").hidden = !worst;
   if (worst) {
-    const since = worst.freshAt ? ` since ${new Date(worst.freshAt).toLocaleTimeString()}` : "";
-    const text = `Not fresh${since}: ${worst.failure || "the answer is late"}. Trying again.`;
-    // Screen readers repeat an alert whenever its text is set.
-    if (element("stale").textContent !== text) element("stale").textContent = text;
-    element("freshness").textContent = "Not fresh";
-  } else if (newestCut >= 0) {
-    element("freshness").textContent = `Live · cut ${figure(newestCut)}`;
+    const at = shown.get(worst.part)?.at;
+    const since = at ? ` since ${new Date(at).toLocaleTimeString()}` : "";
+    announce("stale", `Not fresh${since}: ${trouble}. Trying again.`);
   }
+  announce(
+    "freshness",
+    worst ? "Not fresh" : live ? `Live · cut ${figure(newestCut)}` : "Updating",
+  );
+}
+
+/**
+ * Screen readers repeat an alert whenever its text is set.
+ * @type {(id: string, text: string) => void}
+ */
+function announce(id, text) {
+  if (element(id).textContent !== text) element(id).textContent = text;
 }
 
 setInterval(show, 500);

@@ -25,11 +25,13 @@ export function showHeat(map) {
 
   follow(["dataset", "range", "from", "to"], () => {
     layer.clearLayers();
+    element("legend").hidden = true;
+    if (state.dataset) element("notice").hidden = true;
     cellAt = () => undefined;
   });
   follow(["view", "dataset", "range", "from", "to", "colour", "map"], (signal) => {
     if (state.view !== "map" || !state.dataset) return;
-    void keepFresh(PERIOD_MILLIS, signal, async (fresh) => {
+    void keepFresh("heat", PERIOD_MILLIS, signal, async (fresh) => {
       const lattice = latticeOf(map);
       const { west, south, east, north, cols, rows } = lattice;
       const query = { ...timeBounds(), bbox: [west, south, east, north].join(), cols, rows };

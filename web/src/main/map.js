@@ -27,20 +27,26 @@ export function showMap() {
     if (zoom !== undefined && state.map !== position())
       map.setView([lat, lon], zoom, { animate: false });
   });
-  map.on("moveend", () => update({ map: position() }));
+  let resizing = false;
+  map.on("moveend", () => {
+    // Only a move that somebody made may stop the search for the data.
+    if (state.map || !resizing) update({ map: position() });
+  });
   new ResizeObserver(() => {
     if (state.view !== "map") return;
-    // Only a move that somebody made may stop the search for the data.
-    const placed = state.map;
+    resizing = true;
     map.invalidateSize({ animate: false });
-    if (!placed) update({ map: "" });
+    resizing = false;
   }).observe(element("map"));
 
   element("find").addEventListener("click", () => update({ map: "" }));
   element("dataset").addEventListener("change", () => update({ map: "" }));
   follow(["view", "map", "dataset", "range", "from", "to"], (signal) => {
     if (state.view === "map" && state.dataset && !state.map) {
-      void keepFresh(3000, signal, () => goToData(map, signal));
+      void keepFresh("search", 3000, signal, async (fresh) => {
+        await goToData(map, signal);
+        fresh();
+      });
     }
   });
   showBackdrop(map);

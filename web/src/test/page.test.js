@@ -137,6 +137,75 @@ test("it fits a phone", async () => {
   }
 });
 
+test("a view is not live before its own answer, and its old figures are grey", async () => {
+  const page = await visit(`${url}/#view=cluster`);
+  await page.clock.install();
+  await shows(page, "#freshness", "Live");
+  await page.click("#tab-map");
+  await shows(page, "#legend", "Average speed");
+  await page.route("**/v1/status", () => {});
+  await page.clock.fastForward(60_000);
+  await shows(page, "#freshness", "Live");
+  const seen = await page.evaluate(`
+    document.getElementById("tab-cluster").click();
+    [document.getElementById("freshness").textContent, getComputedStyle(document.getElementById("summary")).filter]`);
+  assert.deepEqual(seen, ["Updating", "grayscale(1)"]);
+});
+
+test("a slow answer does not put off the next question", async () => {
+  const page = await visit("about:blank");
+  await page.clock.install();
+  const grid = /speed\/grid/;
+  /** @type {import("playwright-core").Route[]} */
+  const held = [];
+  await page.route(grid, (route) => void held.push(route));
+  await page.goto(`${url}/#dataset=speed&map=11,52.5,13.4`);
+  await eventually("the grid is asked for", () => held.length > 0);
+  await page.clock.pauseAt(Number(await page.evaluate("Date.now()")) + 3500);
+  await Promise.all(held.splice(0).map((route) => route.continue()));
+  await shows(page, "#legend", "Average speed");
+  await page.clock.runFor(2000);
+  await eventually("the grid is asked for again", () => held.length > 0);
+});
+
+test("a chart shows lone points, and a legend tells close values apart", async () => {
+  const at = Date.parse("2021-06-01T10:00:00Z");
+  const rows = [0, 1, 2, 3, 4].map(
+    (i) => `buoy,${at + i * 900_000},${54 + i / 100},8,${997.2 + i / 20}\n`,
+  );
+  await write("pressure", rows.join(""));
+  const page = await visit(`${url}/#dataset=pressure&range=all&map=10,54.02,8&box=7,53,9,55`);
+  await shows(page, "#legend-low", /^997\.2$/);
+  await shows(page, "#legend-high", /^997\.4$/);
+  await shows(page, "#box-note", "2021");
+  await page.waitForFunction(`{
+    const canvas = document.querySelector("#box-chart canvas");
+    const area = document.querySelector("#box-chart .u-over");
+    const { data, width } = canvas.getContext("2d").getImageData(area.offsetLeft - 3, 0, area.offsetWidth + 6, canvas.height);
+    const columns = new Set();
+    for (let i = 0; i < data.length; i += 4) if (data[i] > 200 && data[i + 2] < 120) columns.add((i / 4) % width);
+    [...columns].filter((x) => !columns.has(x - 1)).length === 5;
+  }`);
+});
+
+for (const [link, cause] of /** @type {const} */ ([
+  ["dataset=absent", "absent"],
+  ["dataset=speed&range=between&from=2024-02-02T00:00:00Z&to=2024-02-01T00:00:00Z", "from"],
+])) {
+  test(`a refused view stays red, and asks once a second: ${link}`, async () => {
+    const page = await visit(`${url}/#${link}`);
+    await shows(page, "#stale", cause);
+    await page.evaluate(`
+      window.turnedLive = false;
+      new MutationObserver(() => (turnedLive ||= document.body.className !== "stale"))
+        .observe(document.body, { attributes: true })`);
+    const start = Date.now();
+    for (let asks = 0; asks < 10; asks++) await page.waitForRequest(/\/grid/);
+    assert.ok(Date.now() - start > 2000);
+    assert.equal(await page.evaluate("turnedLive"), false);
+  });
+}
+
 test("text in a link stays text", async () => {
   const page = await visit(`${url}/#box=1,2,3,4&dataset=${encodeURIComponent("<b id=x>bold")}`);
   await shows(page, "#stale", "name must match");
@@ -226,6 +295,13 @@ test("it shows a node that is away, and says so when it is cut off itself", asyn
   process.kill(second, "SIGSTOP");
   await shows(map, "#stale", "Not fresh since");
   await shows(cluster, "#stale", "Not fresh");
+  await shows(cluster, "#summary", "Nodes upunknown");
+  assert.doesNotMatch(await cluster.innerText("#nodes"), /catching up|leader|0 B/);
+  assert.equal(await cluster.locator("#tiles .bad").count(), 0);
+  for (const view of ["cluster", "map"]) {
+    await map.click(`#tab-${view}`);
+    assert.equal(await map.textContent("#freshness"), "Not fresh");
+  }
   resume();
   await shows(map, "#freshness", "Live");
 });
