@@ -52,7 +52,7 @@ final class Controller {
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats),
             new Trimmer(context, heartbeats),
-            new Retention(context, heartbeats));
+            new Retention(context, heartbeats, () -> ticks * TICK_NANOS));
     due.add(membership);
   }
 

@@ -1,62 +1,94 @@
 package io.gridfold.control;
 
-import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
-import io.gridfold.ledger.Seats;
-import io.gridfold.ledger.Shape;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.function.LongSupplier;
 
-/** Moves datasets' horizons forward, and removes the tiles that lie wholly before them. */
+/**
+ * Makes the datasets' horizons follow the clocks, in steps. A horizon rises at most twice as fast
+ * as this leader has been running, so clocks that all jump ahead drop next to nothing. It falls
+ * when it is ahead of its retention, as after the clocks have come back.
+ */
 final class Retention implements Policy {
+  private static final int MOST_SPEED = 2;
+
+  /** While it catches up, a horizon moves as soon as it may go this far, or a whole step. */
+  private static final long CATCH_UP_MILLIS = 10_000;
+
+  /** How far heartbeats and this policy's turns may leave a horizon behind its step. */
+  private static final long SLACK_MILLIS = 5_000;
+
+  private record Unchanged(Dataset dataset, long sinceNanos) {}
+
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final LongSupplier runningNanos;
+  private final Map<Integer, Unchanged> unchanged = new HashMap<>();
 
-  Retention(Context context, LastHeartbeats heartbeats) {
+  /** {@code runningNanos} stands still while this node does. */
+  Retention(Context context, LastHeartbeats heartbeats, LongSupplier runningNanos) {
     this.context = context;
     this.heartbeats = heartbeats;
+    this.runningNanos = runningNanos;
   }
 
-  /**
-   * The earliest time that any seat's clock shows, so that one clock that jumps ahead drops
-   * nothing. It is 0 until a majority has been heard.
-   */
-  static long nowMillis(Context context, LastHeartbeats heartbeats) {
-    List<NodeId> seats = context.map().header().seats().current();
-    long[] clocks =
-        seats.stream()
-            .filter(context.map()::isUp)
-            .map(heartbeats::last)
-            .filter(Objects::nonNull)
-            .mapToLong(Heartbeat::wallMillis)
-            .sorted()
-            .toArray();
-    return clocks.length < Seats.majority(seats.size()) ? 0 : clocks[0];
-  }
-
-  static void set(Draft draft, Dataset dataset, long retentionMillis, long nowMillis) {
-    long horizon =
-        retentionMillis == 0
-            ? dataset.horizonMillis()
-            : Math.max(dataset.horizonMillis(), nowMillis - retentionMillis);
-    draft.datasets.add(new Dataset(dataset.id(), dataset.name(), retentionMillis, horizon));
-    for (Shape shape : draft.map.tiling(dataset.id()).shapes()) {
-      if (shape.box().untilMillis() <= horizon) {
-        draft.removedTiles.add(shape.tile());
+  /** A sentence for each horizon that lags. */
+  static List<String> warnings(ClusterMap map, LastHeartbeats heartbeats) {
+    var warnings = new ArrayList<String>();
+    if (Clocks.read(map, heartbeats) instanceof Clocks clocks) {
+      for (Dataset dataset : map.datasets()) {
+        long lagMillis = clocks.highestHorizon(dataset.retentionMillis()) - dataset.horizonMillis();
+        if (lagMillis > stepMillis(dataset) + SLACK_MILLIS) {
+          warnings.add(
+              "The retention horizon of "
+                  + dataset.name()
+                  + " lags the clocks by "
+                  + lagMillis / 1_000
+                  + " seconds, and is catching up. If the clocks are right, set the retention again to move it at once.");
+        }
       }
     }
+    return warnings;
+  }
+
+  private static long stepMillis(Dataset dataset) {
+    return Math.clamp(dataset.retentionMillis() / 100, 1_000, 600_000);
   }
 
   @Override
   public void plan(Draft draft) {
-    long nowMillis = nowMillis(context, heartbeats);
-    for (Dataset dataset : draft.map.datasets()) {
-      long stepMillis = Math.clamp(dataset.retentionMillis() / 100, 1_000, 600_000);
-      if (dataset.retentionMillis() > 0
-          && nowMillis - dataset.retentionMillis() - dataset.horizonMillis() >= stepMillis) {
-        set(draft, dataset, dataset.retentionMillis(), nowMillis);
+    unchanged.values().removeIf(one -> !one.dataset.equals(draft.map.dataset(one.dataset.id())));
+    if (Clocks.read(draft.map, heartbeats) instanceof Clocks clocks) {
+      var moves = new HorizonMoves(context, heartbeats, draft);
+      for (Dataset dataset : draft.map.datasets()) {
+        long retentionMillis = dataset.retentionMillis();
+        long aheadMillis = dataset.horizonMillis() - clocks.highestHorizon(retentionMillis);
+        if (aheadMillis <= Math.min(retentionMillis, stepMillis(dataset))) {
+          follow(dataset, clocks, moves);
+        }
       }
+    }
+  }
+
+  private void follow(Dataset dataset, Clocks clocks, HorizonMoves moves) {
+    long now = runningNanos.getAsLong();
+    long sinceNanos =
+        unchanged.computeIfAbsent(dataset.id(), _ -> new Unchanged(dataset, now)).sinceNanos;
+    long allowedMillis = MOST_SPEED * (now - sinceNanos) / Tuning.MILLIS;
+    long lagMillis = clocks.lowestHorizon(dataset.retentionMillis()) - dataset.horizonMillis();
+    long stepMillis = stepMillis(dataset);
+    if (lagMillis >= stepMillis && allowedMillis >= Math.min(stepMillis, CATCH_UP_MILLIS)) {
+      long horizonMillis = dataset.horizonMillis() + Math.min(lagMillis, allowedMillis);
+      moves.raise(dataset, dataset.retentionMillis(), horizonMillis);
+      unchanged.put(
+          dataset.id(),
+          new Unchanged(dataset.raised(dataset.retentionMillis(), horizonMillis), now));
     }
   }
 }

@@ -103,8 +103,10 @@ public final class Sequencer {
       return;
     }
     List<ChunkRef> waiting = controller.backpressure.isOverrun() ? List.of() : reports.nextChunks();
-    List<ChunkRef> chunks = pace.take(waiting, context.nowNanos());
     Change change = controller.plan();
+    // Chunks apply before the change, so these would miss the times that their cut makes writable.
+    boolean alone = change != null && HorizonMoves.lowers(change, context.map());
+    List<ChunkRef> chunks = alone ? List.of() : pace.take(waiting, context.nowNanos());
     if (chunks.isEmpty() && change == null && context.self().equals(context.view().leader())) {
       if (!waiting.isEmpty()) {
         wake();

@@ -180,6 +180,7 @@ final class StatusBuilder {
           "Some replicas share a zone, so losing that zone is more than one fault. They spread out"
               + " once three zones have nodes that are up.");
     }
+    warnings.addAll(Retention.warnings(map, heartbeats));
     return warnings;
   }
 

@@ -39,6 +39,9 @@ final class WishGranter implements Policy {
         .removeIf(command ->
             command.seenCut() < draft.commandCut
                 || AdminCommands.obstacle(command, draft.map) != null);
+    Clocks clocks = Clocks.read(draft.map, heartbeats);
+    // Its sender repeats it, by when a new leader will have heard the clocks.
+    commands.values().removeIf(command -> clocks == null && command.kind() == Wish.Kind.RETAIN);
     if (commands.isEmpty()) {
       return;
     }
@@ -55,11 +58,11 @@ final class WishGranter implements Policy {
           }
         }
         case RETAIN ->
-            Retention.set(
-                draft,
-                Objects.requireNonNull(dataset),
-                command.retentionMillis(),
-                Retention.nowMillis(context, heartbeats));
+            new HorizonMoves(context, heartbeats, draft)
+                .set(
+                    Objects.requireNonNull(dataset),
+                    command.retentionMillis(),
+                    Objects.requireNonNull(clocks));
         case DELETE -> {
           int id = Objects.requireNonNull(dataset).id();
           draft.removedDatasets.add(id);

@@ -1,21 +1,81 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A dataset. Its id is never used again, so rows on their way to a deleted one go nowhere.
  *
  * @param retentionMillis 0 keeps everything
- * @param horizonMillis earlier readings do not count; it never goes back
+ * @param horizonMillis earlier readings do not count
+ * @param drops what stays dropped although the horizon has since fallen below it
  */
 public record Dataset(
     @JsonProperty("id") int id,
     @JsonProperty("name") String name,
     @JsonProperty("retentionMillis") long retentionMillis,
-    @JsonProperty("horizonMillis") long horizonMillis) {
+    @JsonProperty("horizonMillis") long horizonMillis,
+    @JsonProperty("drops")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Drop> drops) {
   public static final int MAX_COUNT = 1_000;
+
+  /**
+   * A horizon that has since fallen. In the tiles and streams with ids below these, which are those
+   * that existed then, earlier readings never count again.
+   */
+  public record Drop(
+      @JsonProperty("horizonMillis") long horizonMillis,
+      @JsonProperty("nextTile") int nextTile,
+      @JsonProperty("nextStream") int nextStream) {}
+
+  public Dataset(int id, String name, long retentionMillis, long horizonMillis) {
+    this(id, name, retentionMillis, horizonMillis, List.of());
+  }
+
+  public Dataset raised(long newRetentionMillis, long newHorizonMillis) {
+    return new Dataset(
+        id,
+        name,
+        newRetentionMillis,
+        newHorizonMillis,
+        drops.stream().filter(drop -> drop.horizonMillis > newHorizonMillis).toList());
+  }
+
+  public Dataset lowered(long newRetentionMillis, long newHorizonMillis, Change.NextIds next) {
+    var drop = new Drop(horizonMillis, next.tile(), next.stream());
+    return new Dataset(
+        id,
+        name,
+        newRetentionMillis,
+        newHorizonMillis,
+        Stream.concat(drops.stream(), Stream.of(drop)).toList());
+  }
+
+  /** The earliest time that counts in a tile's files. */
+  public long horizonOfTile(int tile) {
+    return horizonAfter(drop -> tile < drop.nextTile);
+  }
+
+  /** The earliest time that counts in a stream's chunks. */
+  public long horizonOfStream(int stream) {
+    return horizonAfter(drop -> stream < drop.nextStream);
+  }
+
+  private long horizonAfter(Predicate<Drop> applies) {
+    return drops.stream()
+        .filter(applies)
+        .mapToLong(Drop::horizonMillis)
+        .reduce(horizonMillis, Math::max);
+  }
 
   public Service.DatasetInfo info() {
     return new Service.DatasetInfo(name, retentionMillis, horizonMillis);

@@ -9,7 +9,10 @@ public enum Feature {
   LEDGER_SWAPS(1),
 
   /** A drain can be cancelled, and a draining node takes copies when nobody else can. */
-  REVERSIBLE_DRAINS(1);
+  REVERSIBLE_DRAINS(1),
+
+  /** A horizon can fall, and its dataset records what stays dropped. */
+  FALLING_HORIZONS(1);
 
   /** The highest level that this release understands. */
   public static final int LEVEL = 1;

@@ -1,0 +1,46 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Seats;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the clocks of the ledger's members show. A horizon rises by the earliest and falls by the
+ * middle one, so one wrong clock moves it neither way.
+ *
+ * @param middleMillis the later one, if only two are up
+ */
+record Clocks(long earliestMillis, long middleMillis) {
+  /** Null until a majority has been heard. */
+  static @Nullable Clocks read(ClusterMap map, LastHeartbeats heartbeats) {
+    List<NodeId> voters = map.header().seats().current();
+    long[] clocks =
+        voters.stream()
+            .filter(map::isUp)
+            .map(heartbeats::last)
+            .filter(Objects::nonNull)
+            .mapToLong(Heartbeat::wallMillis)
+            .sorted()
+            .toArray();
+    return clocks.length < Seats.majority(voters.size())
+        ? null
+        : new Clocks(clocks[0], clocks[clocks.length / 2]);
+  }
+
+  /** A horizon below this keeps more than the retention asks. */
+  long lowestHorizon(long retentionMillis) {
+    return horizon(earliestMillis, retentionMillis);
+  }
+
+  /** A horizon above this refuses rows that the retention would keep. */
+  long highestHorizon(long retentionMillis) {
+    return horizon(middleMillis, retentionMillis);
+  }
+
+  private static long horizon(long nowMillis, long retentionMillis) {
+    return retentionMillis == 0 ? 0 : Math.max(0, nowMillis - retentionMillis);
+  }
+}

@@ -1,0 +1,163 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Service;
+import io.gridfold.api.Service.Written;
+import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a retention drops, refuses and lets in again, also when the clocks are wrong. */
+class RetentionTest {
+  private static final long DAY = 86_400_000;
+
+  private final World world = new World(1);
+  private final Rig rig = Rig.start(world, Settings.standard(256 << 20), 3, 3);
+  private final long start = world.nowMillis();
+  private Member gateway;
+
+  @BeforeEach
+  void createADataset() {
+    rig.health().await();
+    gateway = rig.health().inLedger("member").getFirst();
+    call(node -> node.create("noise"));
+  }
+
+  @Test
+  void rowsPastTheRetentionAreCountedAsExpiredAndNeverAppear() {
+    retain(7 * DAY);
+    assertEquals(2, write(30, 8, 6).expired());
+    assertEquals(1, count());
+    retain(0);
+    assertEquals(1, count());
+  }
+
+  @Test
+  void aStrayCopyOfABatchDoesNotBringItsRowsBack() {
+    world.network().setDelay((_, _, message) -> message instanceof Append ? 3 * SECONDS : 0);
+    var written = gateway.service().orElseThrow().write("noise", daysOld(10));
+    world.runFor(20 * MILLIS);
+    world.network().setDelay((_, _, _) -> 0);
+    world.runUntil(written::isDone, 2 * SECONDS);
+    assertTrue(written.isDone());
+    retain(DAY);
+    retain(0);
+    world.runFor(5 * SECONDS);
+    assertEquals(0, count());
+  }
+
+  @Test
+  void aJumpOfAllClocksDropsNothingThatHadDaysLeft() {
+    write(29, 1);
+    retain(30 * DAY);
+    skewAllClocks(365 * DAY);
+    world.runFor(20 * SECONDS);
+    assertTrue(horizon() <= start - 30 * DAY + 2 * (world.nowMillis() - start));
+    assertTrue(lags());
+    skewAllClocks(0);
+    world.runFor(2 * SECONDS);
+    assertFalse(lags());
+    assertEquals(0, write(2).expired());
+    assertEquals(3, count());
+  }
+
+  @Test
+  void oneWrongClockMovesNoHorizon() {
+    retain(60_000);
+    for (long skew : new long[] {DAY, -DAY}) {
+      long before = horizon();
+      gateway.host().skewWallClock(skew);
+      world.runFor(10 * SECONDS);
+      assertTrue(horizon() >= before && horizon() <= world.nowMillis() - 60_000);
+    }
+  }
+
+  @Test
+  void afterAnOutageTheHorizonLagsAndCatchesUp() {
+    retain(60_000);
+    long before = horizon();
+    outage(100 * SECONDS);
+    assertTrue(horizon() - before < 50_000);
+    assertTrue(lags());
+    world.runFor(120 * SECONDS);
+    assertFalse(lags());
+    assertTrue(Math.abs(world.nowMillis() - 60_000 - horizon()) <= 2_000);
+  }
+
+  @Test
+  void settingTheSameRetentionEndsALagAtOnce() {
+    retain(60_000);
+    outage(100 * SECONDS);
+    retain(60_000);
+    assertTrue(Math.abs(world.nowMillis() - 60_000 - horizon()) <= 1_000);
+  }
+
+  private void outage(long nanos) {
+    List<Member> members = rig.cluster().members();
+    members.forEach(rig.cluster()::holdDown);
+    members.forEach(member -> member.host().crash());
+    world.runFor(nanos);
+    members.forEach(rig.cluster()::release);
+    world.runFor(SECONDS);
+    rig.health().await();
+  }
+
+  private void skewAllClocks(long millis) {
+    rig.cluster().members().forEach(member -> member.host().skewWallClock(millis));
+  }
+
+  private boolean lags() {
+    return call(Service::status).warnings().stream()
+        .anyMatch(warning -> warning.contains("horizon of noise lags"));
+  }
+
+  private long horizon() {
+    return call(Service::datasets).datasets().getFirst().horizonMillis();
+  }
+
+  private void retain(long millis) {
+    call(node -> node.setRetention("noise", millis));
+  }
+
+  private Written write(int... days) {
+    return call(node -> node.write("noise", daysOld(days)));
+  }
+
+  private Rows daysOld(int... days) {
+    var rows = new RowsBuilder(days.length);
+    for (int age : days) {
+      rows.add("mic", start - age * DAY, 1, 2, 3);
+    }
+    return rows.build();
+  }
+
+  private long count() {
+    return call(node -> node.aggregate("noise", List.of(Buckets.of(Box.ALL))))
+        .totals()
+        .getFirst()
+        .count(0);
+  }
+
+  private <T> T call(Function<Service, CompletableFuture<T>> request) {
+    CompletableFuture<T> done = request.apply(gateway.service().orElseThrow());
+    world.runUntil(done::isDone, 6 * SECONDS);
+    assertTrue(done.isDone());
+    return done.join();
+  }
+}
