@@ -9,6 +9,10 @@
   <artifactId>gridfold-bench</artifactId>
   <dependencies>
     <dependency>
+      <groupId>io.gridfold</groupId>
+      <artifactId>gridfold-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

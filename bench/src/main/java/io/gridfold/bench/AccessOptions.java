@@ -1,13 +1,16 @@
 package io.gridfold.bench;
 
 import io.gridfold.bench.http.Access;
+import io.gridfold.client.Gridfold;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,6 +44,21 @@ final class AccessOptions {
   Access access(List<URI> nodes, String dataset) throws IOException, GeneralSecurityException {
     String token =
         tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : Files.readString(tokenFile);
-    return new Access(nodes, dataset, token, caFile);
+    var headers = new HashMap<String, String>();
+    if (token != null) {
+      headers.put("Authorization", "Bearer " + token.strip());
+    }
+    if (!urls.isEmpty()) {
+      clusterId().ifPresent(id -> headers.put("Gridfold-Cluster", id));
+    }
+    return new Access(nodes, dataset, headers, caFile);
+  }
+
+  /** Refuses the URLs of two clusters. */
+  private Optional<String> clusterId() throws IOException {
+    var client =
+        Gridfold.at(urls.stream().map(URI::toString).toList())
+            .onRetry(failure -> System.err.println("waiting: " + failure.getMessage()));
+    return (caFile == null ? client : client.caFile(caFile)).build().clusterId();
   }
 }

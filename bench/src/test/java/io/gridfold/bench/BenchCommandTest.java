@@ -112,6 +112,17 @@ class BenchCommandTest {
   }
 
   @Test
+  void theFeedRefusesTheUrlsOfTwoClusters() throws IOException {
+    try (var one = new ListStore(Flaw.NONE);
+        var other = new ListStore(Flaw.NONE)) {
+      Outcome refused = run(new FeedCommand(), one, "--duration 1s --url " + other.url());
+      assertEquals(1, refused.exitCode());
+      assertTrue(refused.output().contains("URLs of one cluster"), refused.output());
+      assertEquals(0, one.lines().size() + other.lines().size());
+    }
+  }
+
+  @Test
   void theFeedSendsEveryCarWithItsToken() throws IOException {
     try (var store = new ListStore(Flaw.WANTS_TOKEN)) {
       String options = "--scale 0.0001 --preload 30s --preload-rows 100 --rows 10 --duration 2s";

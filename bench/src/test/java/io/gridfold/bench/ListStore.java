@@ -45,6 +45,14 @@ final class ListStore implements AutoCloseable {
     this.flaw = flaw;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 512);
     server.createContext("/v1/datasets/", this::serve);
+    server.createContext(
+        "/readyz",
+        exchange -> {
+          try (exchange) {
+            exchange.getResponseHeaders().add("Gridfold-Cluster", url());
+            reply(exchange, 200, "{}");
+          }
+        });
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }
@@ -63,6 +71,8 @@ final class ListStore implements AutoCloseable {
       String token = exchange.getRequestHeaders().getFirst("Authorization");
       if (flaw == Flaw.WANTS_TOKEN && !"Bearer sesame".equals(token)) {
         reply(exchange, 401, "{\"error\": {\"message\": \"a token is needed\"}}");
+      } else if (!url().equals(exchange.getRequestHeaders().getFirst("Gridfold-Cluster"))) {
+        reply(exchange, 400, "{\"error\": {\"message\": \"not this cluster\"}}");
       } else if (exchange.getRequestMethod().equals("POST")) {
         List<String> sent = body.lines().skip(1).toList();
         long added = write(sent);

@@ -15,14 +15,14 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** How to reach a dataset: the nodes, the certificates to trust and the token to show. */
+/** How to reach a dataset: the nodes, the certificates to trust and the headers to send. */
 public final class Access {
   private final List<URI> urls;
   private final String dataset;
   private final Map<String, String> headers;
   private final SSLContext tls;
 
-  public Access(List<URI> urls, String dataset, @Nullable String token, @Nullable Path caFile)
+  public Access(List<URI> urls, String dataset, Map<String, String> headers, @Nullable Path caFile)
       throws IOException, GeneralSecurityException {
     for (URI url : urls) {
       if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
@@ -31,7 +31,7 @@ public final class Access {
     }
     this.urls = List.copyOf(urls);
     this.dataset = dataset;
-    this.headers = token == null ? Map.of() : Map.of("Authorization", "Bearer " + token.strip());
+    this.headers = Map.copyOf(headers);
     this.tls = caFile == null ? SSLContext.getDefault() : trusting(caFile);
   }
 

@@ -1,8 +1,8 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.input.CsvExport;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 
 /**
  * Passes an export on so that it looks unfinished until it is finished, even if this process is
@@ -11,9 +11,6 @@ import java.nio.charset.StandardCharsets;
  */
 final class UnfinishedOutput extends OutputStream {
   private static final int PIPE_ATOMIC_BYTES = 4096;
-
-  /** No reader of CSV or JSON gets past a quote that is never closed. */
-  private static final byte[] BROKEN = "\"the export broke off,".getBytes(StandardCharsets.UTF_8);
 
   private final OutputStream out;
   private final byte[] held = new byte[PIPE_ATOMIC_BYTES];
@@ -32,10 +29,7 @@ final class UnfinishedOutput extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     for (int done = 0; done < length; ) {
       if (size == held.length) {
-        int end = size;
-        while (end > 0 && held[end - 1] != ',') {
-          end--;
-        }
+        int end = lastHeld(',') + 1;
         pass(end == 0 ? size : end);
       }
       int taken = Math.min(length - done, held.length - size);
@@ -49,10 +43,19 @@ final class UnfinishedOutput extends OutputStream {
     pass(size);
   }
 
-  /** Drops what is held, and says in the output itself that it is a part. */
+  /** Drops the unfinished row, and says in the output itself that it is a part. */
   void breakOff() throws IOException {
-    out.write(BROKEN);
+    out.write(held, 0, Math.max(0, lastHeld('\n')));
+    out.write(CsvExport.brokenEnd());
     out.flush();
+  }
+
+  private int lastHeld(char wanted) {
+    int at = size - 1;
+    while (at >= 0 && held[at] != wanted) {
+      at--;
+    }
+    return at;
   }
 
   private void pass(int length) throws IOException {
