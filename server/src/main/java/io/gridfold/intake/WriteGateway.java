@@ -92,7 +92,7 @@ public final class WriteGateway {
   }
 
   private void refuse(Write write, String why) {
-    write.done().completeExceptionally(Refusals.unlessCutOff(context, Reason.OVERLOADED, why));
+    write.done().completeExceptionally(Refusals.unlessStalled(context, Reason.OVERLOADED, why));
   }
 
   /** Whether a write would be refused as overload. Any thread may ask. */
@@ -196,7 +196,7 @@ public final class WriteGateway {
   }
 
   private void noteRoom() {
-    full = window.isFull() && context.freshness().isInTouch();
+    full = window.isFull() && context.freshness().canCommit();
   }
 
   private void sweep() {
@@ -204,7 +204,7 @@ public final class WriteGateway {
       write
           .done()
           .completeExceptionally(
-              Refusals.unlessCutOff(
+              Refusals.unlessStalled(
                   context,
                   Reason.UNAVAILABLE,
                   "the write was not confirmed in time; send it again"));

@@ -100,7 +100,14 @@ public final class AdminCommands {
   private void whenFresh(CompletableFuture<Long> done, Runnable then) {
     context
         .loop()
-        .schedule(Tuning.REQUEST_NANOS, () -> done.completeExceptionally(Refusals.noMajority()));
+        .schedule(
+            Tuning.REQUEST_NANOS,
+            () ->
+                done.completeExceptionally(
+                    Refusals.unlessStalled(
+                        context,
+                        Refusal.Reason.UNAVAILABLE,
+                        "the change was not confirmed in time; send it again")));
     context.freshness().fresh(_ -> then.run());
   }
 

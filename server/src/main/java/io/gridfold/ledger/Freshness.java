@@ -39,6 +39,7 @@ public final class Freshness {
   private final EntryFeed feed;
   private final Relays relays;
   private final Probation probation;
+  private final LeaderWatch leaderWatch;
   private final Pacer starter;
   private final Pacer widener;
   private final LongConsumer roundTimer;
@@ -64,6 +65,7 @@ public final class Freshness {
     this.feed = feed;
     this.relays = relays;
     probation = new Probation(loop, peers, view, absent, this::check);
+    leaderWatch = new LeaderWatch(loop);
     starter = new Pacer(loop, this::gapNanos, this::begin);
     widener = new Pacer(loop, this::lookGapNanos, this::widen);
     roundTimer =
@@ -115,6 +117,15 @@ public final class Freshness {
     return confirmedCut > 0 && loop.nanoTime() - confirmedAtNanos < IN_TOUCH_NANOS;
   }
 
+  /** Whether this node is in touch with a ledger that has a leader. */
+  public boolean canCommit() {
+    return isInTouch() && leaderWatch.isLed();
+  }
+
+  public LeaderWatch leaderWatch() {
+    return leaderWatch;
+  }
+
   /** Whether this node, if it is a seat, counts in rounds. */
   public boolean counts() {
     return probation.isOver();
@@ -128,15 +139,24 @@ public final class Freshness {
         () -> {
           if (ask.relay()) {
             relayedCounter.accept(1);
-            enqueue(true, cut -> peers.send(from, new TellCut(ask.round(), cut, true, false)));
+            enqueue(
+                true,
+                cut ->
+                    peers.send(
+                        from, new TellCut(ask.round(), cut, true, false, !leaderWatch.isLed())));
           } else {
-            peers.send(from, new TellCut(ask.round(), view.cut(), false, !counts()));
+            peers.send(
+                from,
+                new TellCut(ask.round(), view.cut(), false, !counts(), !leaderWatch.follows()));
           }
         });
   }
 
   public void onTell(NodeId from, TellCut tell) {
     probation.onTell(from, tell);
+    if (!tell.leaderless()) {
+      leaderWatch.onHeardOfLeader();
+    }
     Round current = round;
     if (current == null || current.id != tell.round() || tell.early()) {
       return;

@@ -34,6 +34,8 @@ public sealed interface LedgerMessage extends Message {
    * Answers {@link AskCut}.
    *
    * @param early the sender is on {@link Probation}, so this counts in no round
+   * @param leaderless the sender knows of no leader, as {@link LeaderWatch} has it
    */
-  record TellCut(long round, long cut, boolean relay, boolean early) implements LedgerMessage {}
+  record TellCut(long round, long cut, boolean relay, boolean early, boolean leaderless)
+      implements LedgerMessage {}
 }

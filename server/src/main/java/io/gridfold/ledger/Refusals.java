@@ -27,4 +27,14 @@ public final class Refusals {
   public static Refusal unlessCutOff(Context context, Reason reason, String why) {
     return context.freshness().isInTouch() ? new Refusal(reason, why) : noMajority();
   }
+
+  /** For a change: the given refusal, unless the ledger cannot commit, which is the truer cause. */
+  public static Refusal unlessStalled(Context context, Reason reason, String why) {
+    return context.freshness().canCommit()
+        ? new Refusal(reason, why)
+        : unlessCutOff(
+            context,
+            Reason.UNAVAILABLE,
+            "the ledger has no leader, so nothing can be stored; check that its members are running, reach each other and have room on their disks");
+  }
 }

@@ -114,7 +114,7 @@ final class RunningNode {
   }
 
   boolean isReady() {
-    return serving && roles.heart.hasCaughtUp() && context.freshness().isInTouch();
+    return serving && roles.heart.hasCaughtUp() && context.freshness().canCommit();
   }
 
   boolean isEmpty() {
@@ -134,6 +134,7 @@ final class RunningNode {
   }
 
   private void onGroup(@Nullable NodeId leader, List<NodeId> voters) {
+    context.freshness().leaderWatch().onGroup(leader != null);
     sequencer.onGroup(leader, voters);
   }
 
