@@ -78,16 +78,17 @@ final class RecordSink {
     }
     Parsed parsed = reader.read(record.value(), nowMillis);
     packer.add(dataset, parsed.rows());
-    if (parsed.rejected() == 0) {
+    boolean mostlyBad = parsed.rejected() > parsed.rows().size();
+    if (!mostlyBad && parsed.rows().size() > 0) {
       badShare.good();
+    }
+    if (parsed.rejected() == 0) {
       return;
     }
     String cause = ReadOptions.withFlags(parsed.errors().getFirst().message());
     deadLetters.add(record, cause);
-    if (parsed.rejected() > parsed.rows().size()) {
+    if (mostlyBad) {
       badShare.bad(cause);
-    } else {
-      badShare.good();
     }
     if (++badRecords - badRecordsAtReport <= BAD_RECORDS_PER_REPORT) {
       Progress.say(
