@@ -1,10 +1,16 @@
 package io.gridfold.control;
 
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Shape;
+import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * Writes a horizon's move into a draft. Replicas shed dropped rows whenever it suits them, so a
@@ -27,7 +33,11 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
             dataset.horizonMillis(),
             clocks.lowestHorizon(retentionMillis),
             clocks.highestHorizon(retentionMillis));
-    raise(dataset, retentionMillis, Math.max(horizonMillis, dataset.horizonMillis()));
+    if (horizonMillis < dataset.horizonMillis() && draft.map.has(Feature.FALLING_HORIZONS)) {
+      lower(dataset, retentionMillis, horizonMillis);
+    } else {
+      raise(dataset, retentionMillis, Math.max(horizonMillis, dataset.horizonMillis()));
+    }
   }
 
   void raise(Dataset dataset, long retentionMillis, long horizonMillis) {
@@ -37,5 +47,36 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
         draft.removedTiles.add(shape.tile());
       }
     }
+  }
+
+  private void lower(Dataset dataset, long retentionMillis, long horizonMillis) {
+    draft.datasets.add(
+        dataset.lowered(retentionMillis, horizonMillis, draft.map.header().nextIds()));
+    for (Shape shape : draft.map.tiling(dataset.id()).shapes()) {
+      Tile tile = Objects.requireNonNull(draft.map.tile(shape.tile()));
+      Box kept = dataset.retained(tile.box());
+      if (kept.isEmpty()) {
+        draft.removedTiles.add(tile.id());
+      } else if (!kept.equals(tile.box())) {
+        draft.reshape(tile, tile.stage(), kept);
+      }
+    }
+    List<NodeId> replicas =
+        Placement.withTiles(context, heartbeats).fill(List.of(), Placement.Measure.HEAT);
+    Box uncovered = Box.ALL.during(horizonMillis, dataset.horizonMillis());
+    draft.addLayer(dataset.id(), Tile.Stage.FIRST, List.of(uncovered), () -> replicas);
+    renewStreams();
+  }
+
+  /** A second copy of a batch that is still on its way would bring its dropped rows back. */
+  private void renewStreams() {
+    draft
+        .map
+        .openStreams()
+        .filter(stream -> !draft.streams.containsKey(stream.id()))
+        .forEach(stream -> {
+          draft.close(stream);
+          draft.openStream(stream.replicas());
+        });
   }
 }

@@ -4,6 +4,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.Feature;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +72,8 @@ final class Retention implements Policy {
         long aheadMillis = dataset.horizonMillis() - clocks.highestHorizon(retentionMillis);
         if (aheadMillis <= Math.min(retentionMillis, stepMillis(dataset))) {
           follow(dataset, clocks, moves);
+        } else if (draft.map.has(Feature.FALLING_HORIZONS)) {
+          moves.set(dataset, retentionMillis, clocks);
         }
       }
     }

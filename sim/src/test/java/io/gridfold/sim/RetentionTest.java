@@ -49,6 +49,22 @@ class RetentionTest {
   }
 
   @Test
+  void aLongerRetentionLetsOlderRowsInButBringsNoneBack() {
+    write(40, 20, 10, 1);
+    retain(5 * DAY);
+    retain(30 * DAY);
+    assertEquals(1, count());
+    assertEquals(1, write(40, 20, 1).expired());
+    assertEquals(2, count());
+    retain(0);
+    assertEquals(0, write(50).expired());
+    world.runFor(20 * SECONDS);
+    rig.cluster().members().forEach(member -> member.host().losePower());
+    rig.health().await();
+    assertEquals(3, count());
+  }
+
+  @Test
   void aStrayCopyOfABatchDoesNotBringItsRowsBack() {
     world.network().setDelay((_, _, message) -> message instanceof Append ? 3 * SECONDS : 0);
     var written = gateway.service().orElseThrow().write("noise", daysOld(10));
@@ -86,6 +102,17 @@ class RetentionTest {
       world.runFor(10 * SECONDS);
       assertTrue(horizon() >= before && horizon() <= world.nowMillis() - 60_000);
     }
+  }
+
+  @Test
+  void aHorizonThatWasSetByWrongClocksFallsWhenTheyComeBack() {
+    skewAllClocks(365 * DAY);
+    world.runFor(SECONDS);
+    retain(DAY);
+    skewAllClocks(0);
+    world.runFor(2 * SECONDS);
+    assertEquals(1, write(2, 0).expired());
+    assertEquals(1, count());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.gridfold.sim.check;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 
@@ -47,6 +48,27 @@ public final class Batch {
   public Attempt send(long floorCut) {
     attempts.add(new Attempt(floorCut));
     return attempts.getLast();
+  }
+
+  /** Checks a reply's count of expired rows. */
+  public void checkExpired(long cut, int expired) {
+    long horizon = dataset.horizons().at(cut);
+    long before =
+        Arrays.stream(readings)
+            .filter(row -> dataset.readings.get(row).timeMillis() < horizon)
+            .count();
+    if (horizon == Horizons.DELETED || expired != before) {
+      throw Invariant.RETENTION_IS_KEPT.broken(
+          this
+              + " has "
+              + before
+              + " rows before "
+              + horizon
+              + ", but "
+              + expired
+              + " were called expired at cut "
+              + cut);
+    }
   }
 
   public String name() {

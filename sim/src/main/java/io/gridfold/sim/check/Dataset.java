@@ -3,8 +3,10 @@ package io.gridfold.sim.check;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Everything that clients have sent to one dataset and learnt of it. The world owns it. */
@@ -13,7 +15,8 @@ public final class Dataset {
   final List<Batch> batches = new ArrayList<>();
   final List<Attempt> deletions = new ArrayList<>();
   final List<Observation> observations = new ArrayList<>();
-  final Horizons horizons = new Horizons(this);
+  private final Horizons horizons = new Horizons();
+  private final Set<Long> retentionsAsked = new HashSet<>(Set.of(0L));
   private final Map<Reading, Integer> positions = new HashMap<>();
   private final int index;
   private final String name;
@@ -62,7 +65,36 @@ public final class Dataset {
 
   /** Records that a retention is being sent. */
   public void retain(long retentionMillis) {
-    horizons.allow(retentionMillis);
+    retentionsAsked.add(retentionMillis);
+  }
+
+  public boolean wasAskedToRetain(long retentionMillis) {
+    return retentionsAsked.contains(retentionMillis);
+  }
+
+  public Horizons horizons() {
+    return horizons;
+  }
+
+  public List<Batch> batches() {
+    return Collections.unmodifiableList(batches);
+  }
+
+  /** Checks that the ledger deleted this dataset when clients asked it to, and only then. */
+  void checkDeletions() {
+    for (Attempt deletion : deletions) {
+      if (deletion.isAcknowledged() && horizons.at(deletion.cut) != Horizons.DELETED) {
+        throw Invariant.DELETED_STAYS_DELETED.broken(name + " outlived a deletion " + deletion);
+      }
+    }
+    horizons
+        .deletionCuts()
+        .forEach(cut -> {
+          if (!mayBeDeletedIn(cut - 1, cut)) {
+            throw Invariant.P1_NOTHING_LOST.broken(
+                name + " was deleted at cut " + cut + " by none of " + deletions);
+          }
+        });
   }
 
   public void observe(Observation observation) {

@@ -42,13 +42,14 @@ public final class History {
   }
 
   /** Records a dataset's entry in a catalog, or the lack of one. */
-  public void seeCatalog(String source, Catalog catalog, Dataset dataset, long latestClockMillis) {
+  public void seeCatalog(String source, Catalog catalog, Dataset dataset) {
     Optional<DatasetInfo> info =
         catalog.datasets().stream().filter(each -> each.name().equals(dataset.name())).findAny();
-    if (info.isPresent()) {
-      dataset.horizons.see(catalog.cut(), info.get().horizonMillis(), latestClockMillis);
-    } else {
+    if (info.isEmpty()) {
       seeMissing(source, dataset, catalog.cut(), catalog.cut());
+    } else if (info.get().horizonMillis() != dataset.horizons().at(catalog.cut())) {
+      throw Invariant.EQUAL_CUTS_EQUAL_ANSWERS.broken(
+          source + " shows " + info.get() + " at cut " + catalog.cut() + "; " + dataset.horizons());
     }
   }
 
@@ -68,6 +69,7 @@ public final class History {
     int answers = 0;
     int exact = 0;
     for (Dataset dataset : datasets.values()) {
+      dataset.checkDeletions();
       answers += dataset.observations.size();
       exact += new Oracle(dataset).check();
     }

@@ -30,11 +30,15 @@ public enum Invariant {
   CUTS_NEVER_GO_BACK,
   /** All answers at one cut show the same requests and the same horizon. */
   EQUAL_CUTS_EQUAL_ANSWERS,
+  /** A write is in no answer below its cut, or below the earliest cut that its reply gave. */
+  COUNTS_FROM_ITS_CUT,
   /** A write that was refused as overloaded or invalid is in no answer. */
   REFUSED_STORES_NOTHING,
   /** A deletion removes all that was acknowledged before it. */
   DELETED_STAYS_DELETED,
-  /** A horizon only advances, and never past what a retention allows. */
+  /**
+   * A horizon moves only as its retention allows, and drops or refuses exactly the earlier rows.
+   */
   RETENTION_IS_KEPT,
   /** Every request on a running node ends within 5 seconds, with an answer or a refusal. */
   ENDS_IN_TIME,

@@ -1,27 +1,35 @@
 package io.gridfold.sim.check;
 
+import static io.gridfold.sim.check.Horizons.DELETED;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks one dataset's answers once a run is over. For each, it works out which batches must be at
- * the cut and which may be, and looks for a choice among the latter, and a horizon, whose scan
- * equals the answer. An answer with a witness leaves no choice of batches.
+ * Checks one dataset's answers once a run is over. At any cut, a batch counts from some time on:
+ * the highest horizon since the last cut that stored it. An acknowledgement names such a cut, and a
+ * write in doubt leaves a choice. The oracle looks for choices whose scan equals the answer.
  */
 final class Oracle {
   /** An answer with more open choices than this is checked only for the batches that it shows. */
   private static final int MAX_CHOICES = 4096;
 
+  /** The times from which a batch may count in an answer. */
+  private record Choice(Batch batch, long[] fromMillis) {}
+
   private final Dataset dataset;
+  private final Horizons horizons;
   private final List<Observation> byCut;
 
   Oracle(Dataset dataset) {
     this.dataset = dataset;
+    horizons = dataset.horizons();
     byCut =
         dataset.observations.stream().sorted(Comparator.comparingLong(Observation::cut)).toList();
   }
@@ -43,53 +51,73 @@ final class Oracle {
       throw Invariant.P3_EXACT.broken(seen + " shows batch " + id + ", which does not exist");
     }
     Batch batch = dataset.batches.get(id);
-    Invariant broken = forbids(batch, seen.cut());
-    if (broken != null) {
-      throw broken.broken(seen + " shows " + batch + "; deletions " + dataset.deletions);
-    }
-    if (batch.marker.timeMillis() < dataset.horizons.lowest(seen.cut())) {
-      throw Invariant.RETENTION_IS_KEPT.broken(seen + " shows the expired " + batch);
+    long[] starts = starts(batch, seen.cut());
+    if (starts[0] > batch.marker.timeMillis()) {
+      throw whyAbsent(batch, seen.cut(), starts[0])
+          .broken(seen + " shows " + batch + "; " + horizons);
     }
     return batch;
   }
 
-  /** The invariant that this batch would break by being at this cut, if any. */
-  private @Nullable Invariant forbids(Batch batch, long cut) {
-    Invariant reason = Invariant.REFUSED_STORES_NOTHING;
-    for (Attempt write : batch.attempts) {
-      if (write.mayLieIn(-1, cut)) {
-        if (dataset.deletions.stream().noneMatch(gone -> write.cut < gone.cut && gone.cut <= cut)) {
-          return null;
-        }
-        reason = Invariant.DELETED_STAYS_DELETED;
-      } else if (!write.refused && reason == Invariant.REFUSED_STORES_NOTHING) {
-        reason = Invariant.EQUAL_CUTS_EQUAL_ANSWERS;
-      }
+  private Invariant whyAbsent(Batch batch, long cut, long fromMillis) {
+    List<Attempt> writes = batch.attempts.stream().filter(write -> !write.refused).toList();
+    if (writes.isEmpty()) {
+      return Invariant.REFUSED_STORES_NOTHING;
     }
-    return reason;
+    if (writes.stream().allMatch(write -> write.earliestCut > cut)) {
+      return Invariant.COUNTS_FROM_ITS_CUT;
+    }
+    return fromMillis == DELETED ? Invariant.DELETED_STAYS_DELETED : Invariant.RETENTION_IS_KEPT;
   }
 
-  /** The invariant that this batch would break by not being at this cut, expiry aside, if any. */
-  private @Nullable Invariant requires(Batch batch, long cut) {
+  /** The time from which the acknowledgements make this batch count at a cut. */
+  private long promisedFrom(Batch batch, long cut) {
+    long from = DELETED;
     for (Attempt write : batch.attempts) {
-      if (write.cut <= cut && !dataset.mayBeDeletedIn(write.cut, cut)) {
-        return Invariant.P2_READS_SEE_WRITES;
+      if (write.cut <= cut) {
+        from = Math.min(from, horizons.keptSince(write.cut, cut));
       }
     }
+    return from;
+  }
+
+  /** Every time from which this batch may count at a cut, the earliest first. */
+  private long[] starts(Batch batch, long cut) {
+    long promised = promisedFrom(batch, cut);
+    var starts = new ArrayList<>(List.of(promised));
+    for (Attempt write : batch.attempts) {
+      if (!write.refused && cut < write.cut) {
+        horizons
+            .turningPoints(write.earliestCut, cut)
+            .map(storedAt -> horizons.keptSince(storedAt, cut))
+            .filter(from -> from < promised)
+            .forEach(starts::add);
+      }
+    }
+    return starts.size() == 1
+        ? new long[] {promised}
+        : starts.stream().mapToLong(from -> from).sorted().toArray();
+  }
+
+  /** The invariant that this batch's marker would break by not being at this cut, if any. */
+  private @Nullable Invariant requires(Batch batch, long cut) {
+    if (promisedFrom(batch, cut) <= batch.marker.timeMillis()) {
+      return Invariant.P2_READS_SEE_WRITES;
+    }
     Long shown = batch.shownAt.floor(cut);
-    if (shown == null || dataset.mayBeDeletedIn(shown, cut)) {
+    if (shown == null || horizons.keptSince(shown, cut) > batch.marker.timeMillis()) {
       return null;
     }
     return shown == cut ? Invariant.EQUAL_CUTS_EQUAL_ANSWERS : Invariant.P1_NOTHING_LOST;
   }
 
-  /** Whether the next answer that witnesses this batch proves that it had not arrived yet. */
-  private boolean arrivesLater(Batch batch, int position) {
+  /** Whether the next answer that witnesses this batch proves that its marker was not there. */
+  private boolean isAbsent(Batch batch, int position) {
+    long cut = byCut.get(position).cut();
     for (Observation later : byCut.subList(position, byCut.size())) {
       if (batch.id < later.witnessed()) {
         return !later.shown().get(batch.id)
-            && !dataset.mayBeDeletedIn(byCut.get(position).cut(), later.cut())
-            && batch.marker.timeMillis() >= dataset.horizons.highest(later.cut());
+            && horizons.keptSince(cut, later.cut()) <= batch.marker.timeMillis();
       }
     }
     return false;
@@ -97,68 +125,77 @@ final class Oracle {
 
   private boolean checkAgainstScan(int position) {
     Observation seen = byCut.get(position);
-    long cut = seen.cut();
-    long leastHorizon = 0;
-    long mostHorizon = dataset.horizons.highest(cut);
     var certain = new BitSet();
-    var doubtful = new ArrayList<Batch>();
+    var open = new ArrayList<Choice>();
+    double combinations = 1;
     for (Batch batch : dataset.batches) {
-      Invariant required = requires(batch, cut);
-      if (batch.id < seen.witnessed() && !seen.shown().get(batch.id)) {
-        if (required != null && batch.marker.timeMillis() >= mostHorizon) {
-          throw required.broken(seen + " lacks " + batch + ", shown at cuts " + batch.shownAt);
-        } else if (required != null) {
-          leastHorizon = Math.max(leastHorizon, batch.marker.timeMillis() + 1);
-        }
-      } else if (required != null) {
-        include(batch, certain);
-      } else if (forbids(batch, cut) == null
-          && !arrivesLater(batch, position)
-          && matters(batch, seen)) {
-        doubtful.add(batch);
+      long[] starts = startsIn(batch, position);
+      include(batch, starts[starts.length - 1], certain);
+      if (starts.length > 1) {
+        open.add(new Choice(batch, starts));
+        combinations *= starts.length;
       }
     }
-    long[] horizons = dataset.horizons.candidates(cut);
-    if (Math.scalb((double) horizons.length, doubtful.size()) > MAX_CHOICES) {
+    if (combinations > MAX_CHOICES) {
       return false;
     }
-    search(seen, certain, doubtful, horizons, leastHorizon);
+    Optional<AssertionError> difference = search(seen, certain, open);
+    if (difference.isPresent()) {
+      throw difference.get();
+    }
     return true;
   }
 
-  private void search(
-      Observation seen, BitSet certain, List<Batch> doubtful, long[] horizons, long leastHorizon) {
-    AssertionError first = null;
-    for (int choice = 0; choice < 1 << doubtful.size(); choice++) {
-      var chosen = (BitSet) certain.clone();
-      BitSet.valueOf(new long[] {choice}).stream().forEach(i -> include(doubtful.get(i), chosen));
-      for (long horizon : horizons) {
-        if (horizon >= leastHorizon) {
-          Stream<Reading> readings = chosen.stream().mapToObj(dataset.readings::get);
-          Optional<AssertionError> difference =
-              seen.differenceFrom(readings.filter(reading -> reading.timeMillis() >= horizon));
-          if (difference.isEmpty()) {
-            return;
-          }
-          first = first == null ? difference.get() : first;
-        }
+  /** The starts that agree with the markers, one for each way in which they fill this answer. */
+  private long[] startsIn(Batch batch, int position) {
+    Observation seen = byCut.get(position);
+    Invariant required = requires(batch, seen.cut());
+    if (required != null && batch.id < seen.witnessed() && !seen.shown().get(batch.id)) {
+      throw required.broken(
+          seen + " lacks " + batch + ", shown at cuts " + batch.shownAt + "; " + horizons);
+    }
+    long[] starts = starts(batch, seen.cut());
+    if (starts.length == 1) {
+      return starts;
+    }
+    boolean absent = required == null && isAbsent(batch, position);
+    var byRowsLeftOut = new TreeMap<Long, Long>();
+    for (long from : starts) {
+      if (from <= batch.marker.timeMillis() ? !absent : required == null) {
+        long leftOut =
+            Arrays.stream(batch.readings)
+                .mapToObj(dataset.readings::get)
+                .filter(reading -> reading.timeMillis() < from && seen.covers(reading))
+                .count();
+        byRowsLeftOut.putIfAbsent(leftOut, from);
       }
     }
-    throw first == null ? Invariant.RETENTION_IS_KEPT.broken(seen + " fits no horizon") : first;
+    return byRowsLeftOut.values().stream().mapToLong(from -> from).toArray();
   }
 
-  private boolean matters(Batch batch, Observation seen) {
-    for (int position : batch.readings) {
-      if (seen.covers(dataset.readings.get(position))) {
-        return true;
-      }
+  /** How the answer differs from the fullest choice, unless it equals some choice. */
+  private Optional<AssertionError> search(Observation seen, BitSet readings, List<Choice> open) {
+    if (open.isEmpty()) {
+      return seen.differenceFrom(readings.stream().mapToObj(dataset.readings::get));
     }
-    return false;
+    Optional<AssertionError> first = Optional.empty();
+    for (long from : open.getFirst().fromMillis) {
+      var chosen = (BitSet) readings.clone();
+      include(open.getFirst().batch, from, chosen);
+      Optional<AssertionError> difference = search(seen, chosen, open.subList(1, open.size()));
+      if (difference.isEmpty()) {
+        return difference;
+      }
+      first = first.or(() -> difference);
+    }
+    return first;
   }
 
-  private static void include(Batch batch, BitSet readings) {
+  private void include(Batch batch, long fromMillis, BitSet readings) {
     for (int position : batch.readings) {
-      readings.set(position);
+      if (dataset.readings.get(position).timeMillis() >= fromMillis) {
+        readings.set(position);
+      }
     }
   }
 }

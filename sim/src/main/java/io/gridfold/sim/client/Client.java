@@ -64,7 +64,8 @@ public final class Client {
             service -> service.write(batch.dataset().name(), batch.rows()),
             Written::cut,
             written -> {
-              attempt.acknowledge(written.cut());
+              attempt.acknowledge(written.cut(), written.earliestCut());
+              batch.checkExpired(written.cut(), written.expired());
               cluster.copies().check(batch, cluster.replicas() / 2 + 1);
               outcome.ended(true);
             },

@@ -102,7 +102,7 @@ final class Request {
   }
 
   void seeCatalog(Service.Catalog catalog, Collection<Dataset> datasets) {
-    datasets.forEach(each -> history.seeCatalog(name, catalog, each, world.latestClockMillis()));
+    datasets.forEach(each -> history.seeCatalog(name, catalog, each));
   }
 
   void read(Export export, Collection<Dataset> datasets, List<Box> boxes) {

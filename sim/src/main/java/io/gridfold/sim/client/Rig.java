@@ -4,6 +4,7 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.sim.audit.Audit;
+import io.gridfold.sim.audit.HorizonAudit;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.client.Client.Outcome;
@@ -38,6 +39,7 @@ public record Rig(
     var cluster = new Cluster(world, settings, nodes, machines, zoneOfMachine);
     var history = new History();
     var health = new Health(cluster, nodes < 100 ? 200 * MILLIS : SECONDS);
+    cluster.watch(new HorizonAudit(world, history));
     var audit = new Audit(cluster, health);
     if (settings.tuning().logFileBytes() <= MOST_AUDITED_FILE_BYTES) {
       audit.start();

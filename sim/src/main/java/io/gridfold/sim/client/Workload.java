@@ -17,9 +17,13 @@ import java.util.List;
 
 /**
  * A random mix of every request, through random nodes. One dataset only grows, one gets retentions,
- * and one is also deleted. The world owns it.
+ * and one is also deleted. In some runs the retentions change often, and old batches are sent
+ * again. The world owns it.
  */
 public final class Workload {
+  private static final List<Long> RETENTIONS_MILLIS =
+      List.of(0L, 0L, 100L, 1_000L, 3_000L, 10_000L, 86_400_000L);
+
   private final Cluster cluster;
   private final World world;
   private final Client client;
@@ -44,6 +48,9 @@ public final class Workload {
     oneDataset = world.chance(0.4);
     gapNanos = world.pick(List.of(60L, 100L, 200L)) * MILLIS;
     tick();
+    if (!oneDataset && world.chance(0.5)) {
+      every(world.pick(List.of(150L, 400L, 900L)) * MILLIS, this::changeARetention);
+    }
   }
 
   public void stop() {
@@ -93,8 +100,16 @@ public final class Workload {
     } else if (draw < 96 && dataset.equals(deleted)) {
       client.delete(node, dataset);
     } else {
-      client.setRetention(node, dataset, world.pick(List.of(0L, 1_000L, 3_000L, 86_400_000L)));
+      client.setRetention(node, dataset, world.pick(RETENTIONS_MILLIS));
     }
+  }
+
+  /** Writes race with the change, so that their rows are dropped, refused and let in again. */
+  private void changeARetention() {
+    client.setRetention(anyNode(), expiring, world.pick(RETENTIONS_MILLIS));
+    write(anyNode(), newBatch(expiring), 2);
+    write(anyNode(), world.pick(expiring.batches()), 1);
+    world.after(world.random().nextLong(100 * MILLIS), () -> ask(anyNode(), expiring));
   }
 
   private Batch newBatch(Dataset dataset) {

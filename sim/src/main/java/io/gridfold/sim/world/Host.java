@@ -168,12 +168,14 @@ public final class Host {
   public void skewWallClock(long millis) {
     world.trace(() -> "SKEW " + label + " by " + millis + " ms");
     wallSkewMillis = millis;
+    world.hadWrongClocks = true;
     world.largestSkewMillis = Math.max(world.largestSkewMillis, millis);
   }
 
   /** From the next start, the monotonic clock runs at this multiple of the true rate. */
   public void setClockRate(double rate) {
     clockRate = rate;
+    world.hadWrongClocks = true;
   }
 
   /** Holds each task back, with this chance, by up to this long; on loops by a tenth of it. */

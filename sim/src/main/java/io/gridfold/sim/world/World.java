@@ -56,6 +56,7 @@ public final class World {
   @Nullable Host active;
 
   long largestSkewMillis;
+  boolean hadWrongClocks;
 
   public World(long seed) {
     this.seed = seed;
@@ -121,6 +122,10 @@ public final class World {
   /** No host's wall clock has shown a later time than this. */
   public long latestClockMillis() {
     return nowMillis() + largestSkewMillis;
+  }
+
+  public boolean hadWrongClocks() {
+    return hadWrongClocks;
   }
 
   /** Runs an action outside any host. */

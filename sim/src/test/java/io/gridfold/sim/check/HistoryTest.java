@@ -84,6 +84,8 @@ class HistoryTest {
   void aDeletedWriteMustNotReturn() {
     batch.send(1).acknowledge(2);
     dataset.delete(2).acknowledge(3);
+    dataset.horizons().move(3, Horizons.DELETED);
+    dataset.horizons().move(4, 0);
     see(4, true, 5, 7);
     assertBreaks(Invariant.DELETED_STAYS_DELETED, history::check);
   }
@@ -91,13 +93,66 @@ class HistoryTest {
   @Test
   void readingsBeforeTheHorizonMustNotCount() {
     batch.send(1).acknowledge(2);
-    dataset.retain(10);
-    history.seeCatalog(
-        "list", new Catalog(3, List.of(new DatasetInfo("d", 10, 150))), dataset, 160);
+    dataset.horizons().move(3, 150);
     see(3, true, 7);
     assertEquals(1, history.check().exact());
     see(4, true, 5, 7);
     assertBreaks(Invariant.P3_EXACT, history::check);
+  }
+
+  @Test
+  void aDroppedReadingReturnsOnlyIfItIsSentAgain() {
+    batch.send(1).acknowledge(2);
+    dataset.horizons().move(3, 150);
+    dataset.horizons().move(4, 0);
+    batch.send(5).acknowledge(6);
+    see(5, true, 7);
+    see(6, true, 5, 7);
+    assertEquals(2, history.check().exact());
+    see(4, true, 5, 7);
+    assertBreaks(Invariant.P3_EXACT, history::check);
+  }
+
+  @Test
+  void aReadingThatWasSentAgainMustStay() {
+    dataset.horizons().move(1, 150);
+    batch.send(1).acknowledge(2);
+    dataset.horizons().move(3, 0);
+    batch.send(3).acknowledge(4);
+    see(5, true, 7);
+    assertBreaks(Invariant.P3_EXACT, history::check);
+  }
+
+  @Test
+  void expiredRowsAreCountedAtTheWritesCut() {
+    dataset.horizons().move(3, 150);
+    batch.checkExpired(2, 0);
+    batch.checkExpired(3, 1);
+    assertBreaks(Invariant.RETENTION_IS_KEPT, () -> batch.checkExpired(2, 1));
+    assertBreaks(Invariant.RETENTION_IS_KEPT, () -> batch.checkExpired(3, 0));
+  }
+
+  @Test
+  void aCatalogMustShowTheHorizonOfItsCut() {
+    dataset.horizons().move(3, 150);
+    var stale = new Catalog(3, List.of(new DatasetInfo("d", 10, 0)));
+    assertBreaks(
+        Invariant.EQUAL_CUTS_EQUAL_ANSWERS, () -> history.seeCatalog("list", stale, dataset));
+  }
+
+  @Test
+  void aWriteCountsEarlyOnlyAsFarAsItsReplySaid() {
+    batch.send(1).acknowledge(6, 4);
+    see(4, true, 5, 7);
+    assertEquals(1, history.check().exact());
+    see(3, true, 5, 7);
+    assertBreaks(Invariant.COUNTS_FROM_ITS_CUT, history::check);
+  }
+
+  @Test
+  void aDatasetMustNotGoUnasked() {
+    dataset.horizons().move(3, Horizons.DELETED);
+    assertBreaks(Invariant.P1_NOTHING_LOST, history::check);
   }
 
   @Test
