@@ -19,6 +19,7 @@ public final class LedgerView {
   private final List<Runnable> listeners = new ArrayList<>();
   private final ArrayDeque<byte[]> recent = new ArrayDeque<>();
   private long recentBytes;
+  private boolean distrusted;
   private @Nullable Change change;
   private LedgerState state = new LedgerState();
 
@@ -64,7 +65,12 @@ public final class LedgerView {
    */
   public long incarnation() {
     NodeInfo node = state.map.node(self);
-    return node != null && node.bootNonce() == bootNonce ? node.incarnation() : 0;
+    return node != null && node.bootNonce() == bootNonce && !distrusted ? node.incarnation() : 0;
+  }
+
+  /** Makes this start count as unregistered for good, so that it answers nothing. */
+  public void distrust() {
+    distrusted = true;
   }
 
   public boolean isRegistered() {

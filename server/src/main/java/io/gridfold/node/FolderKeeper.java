@@ -27,7 +27,6 @@ final class FolderKeeper {
   private final Disk disk;
   private final DamageReports reports;
   private final Pacer writer;
-  private boolean condemned;
   private boolean busy;
   private @Nullable Identity written;
   private long writtenCatalogCut = -1;
@@ -50,12 +49,9 @@ final class FolderKeeper {
    * returns false and the node soon stops.
    */
   boolean start(Inventory found) {
-    if (condemned) {
-      return false;
-    }
     Optional<String> unknown = found.beyond(context.view());
-    condemned = unknown.isPresent();
-    if (condemned) {
+    if (unknown.isPresent()) {
+      context.view().distrust();
       context
           .env()
           .io()

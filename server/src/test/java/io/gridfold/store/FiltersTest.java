@@ -13,7 +13,7 @@ class FiltersTest {
     for (int round = 0; round < 40; round++) {
       var readings = new ArrayList<Reading>();
       for (int i = 0; i < 90; i++) {
-        readings.add(new Reading("s" + i, rig.random.nextLong(1L << 40), round, i, 1));
+        readings.add(new Reading("s" + i, rig.random.nextLong(1L << 40), i, i, 1));
       }
       rig.add(readings);
       rig.checkpoint();

@@ -14,6 +14,7 @@ import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.fault.Faults;
+import io.gridfold.sim.fault.OnlyDisk;
 import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.world.World;
 import java.util.List;
@@ -74,6 +75,10 @@ public final class Simulation {
         loseAMachine(workload);
         counts.put("fault machine lost for good, after healing", 1L);
       }
+      if (cluster.members().size() == 1 && cluster.replicas() == 1) {
+        harmTheOnlyDisk(workload);
+        counts.put("fault only disk harmed, after healing", 1L);
+      }
     } catch (AssertionError failure) {
       // A wrong answer is often the cause of what failed later, so it is reported first.
       rig.history().check();
@@ -94,6 +99,13 @@ public final class Simulation {
     } else {
       checkServes(workload);
     }
+  }
+
+  private void harmTheOnlyDisk(Workload workload) {
+    checkServes(workload);
+    var disk = new OnlyDisk(rig, rig.anyNode());
+    disk.strike();
+    disk.await();
   }
 
   private void checkServes(Workload workload) {

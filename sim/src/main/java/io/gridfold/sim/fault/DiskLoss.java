@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskLoss {
   private static final int ROT = 5;
+  private static final long SCRUB_ROUND_NANOS = 20 * SECONDS;
 
   private final Cluster cluster;
   private final World world;
@@ -126,7 +127,11 @@ final class DiskLoss {
         disk.loseFile(world.pick(disk.paths()));
       }
     }
-    // A node may never read what is damaged, so only a restart makes sure that it has met it.
+    if (world.chance(0.3)) {
+      // Left running, the node must find the harm by itself.
+      struckNanos = Math.max(struckNanos, world.nowNanos() + SCRUB_ROUND_NANOS);
+      return;
+    }
     long runsOnNanos = how != ROT && world.chance(0.5) ? 0 : world.random().nextLong(2 * SECONDS);
     struckNanos = Math.max(struckNanos, world.nowNanos() + runsOnNanos);
     toRestart.add(member);

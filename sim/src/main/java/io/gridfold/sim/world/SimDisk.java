@@ -1,5 +1,6 @@
 package io.gridfold.sim.world;
 
+import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +29,7 @@ public final class SimDisk {
   private boolean failsNextSync;
   private long failedSyncs;
   private long harms;
+  private @Nullable Consumer<String> onStop;
   private @Nullable Consumer<byte[]> onSync;
 
   SimDisk(World world, String host) {
@@ -53,6 +55,20 @@ public final class SimDisk {
   /** How many times the disk has been emptied, rolled back or damaged. */
   public long harms() {
     return harms;
+  }
+
+  /** From now on a process may stop because this disk has lost data. Each is told of here. */
+  public void allowStops(Consumer<String> reasons) {
+    onStop = reasons;
+  }
+
+  /** Whether what ended a task is such a stop, and allowed. */
+  boolean takeStop(@Nullable Throwable thrown) {
+    if (thrown instanceof DataLossException && onStop != null) {
+      onStop.accept(String.valueOf(thrown.getMessage()));
+      return true;
+    }
+    return thrown != null && takeStop(thrown.getCause());
   }
 
   public Image snapshot() {
@@ -93,6 +109,16 @@ public final class SimDisk {
       world.trace(() -> "FLIP a bit of " + path + " on " + host);
       harms++;
       file.flipBit(world.random());
+    }
+  }
+
+  /** Puts one file of an old image back. Do it while no process runs. */
+  public void rollBack(String path, Image image) {
+    loseFile(path);
+    if (image.files.get(path) instanceof SimFile old) {
+      Image now = snapshot();
+      now.files.put(path, old);
+      names.reset(now.files);
     }
   }
 

@@ -119,7 +119,7 @@ final class SimProcess {
     try {
       task.run();
     } catch (RuntimeException | Error thrown) {
-      if (isAlive() && SimDisk.isInjected(thrown)) {
+      if (isAlive() && (SimDisk.isInjected(thrown) || host.disk().takeStop(thrown))) {
         host.crash();
       } else if (isAlive()) {
         world.fail(new AssertionError("a task on " + host + " threw " + thrown, thrown));

@@ -1,0 +1,95 @@
+package io.gridfold.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.gridfold.env.DamageReports;
+import io.gridfold.env.DataLossException;
+import io.gridfold.env.Meters;
+import io.gridfold.env.NodeId;
+import io.gridfold.runtime.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A sole voter tells a torn end of its log from damage, wherever that is. */
+class LoneLogTest {
+  private static final NodeId SELF = new NodeId("a");
+  private static final int ENTRIES = 3;
+
+  @TempDir Path folder;
+  private Path file;
+  private byte[] sound;
+  private int lastRecordBytes;
+
+  private Log open(NodeId... founders) {
+    var log = new Log(new FileDisk(folder), List.of(founders));
+    log.account(SELF, new DamageReports(Meters.NONE));
+    return log;
+  }
+
+  private void write(NodeId... founders) throws IOException {
+    file = folder.resolve("ledger/log");
+    Log log = open(founders);
+    log.sync();
+    for (int index = 1; index <= ENTRIES; index++) {
+      long before = Files.size(file);
+      log.append(new Entry(1, index, new byte[] {7}, null));
+      log.sync();
+      lastRecordBytes = (int) (Files.size(file) - before);
+    }
+    log.close();
+    sound = Files.readAllBytes(file);
+  }
+
+  private void flip(int bit) throws IOException {
+    byte[] damaged = sound.clone();
+    damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+    Files.write(file, damaged);
+  }
+
+  @Test
+  void everyFlippedBitAndEveryCutStopsIt() throws IOException {
+    write(SELF);
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      flip(bit);
+      assertThrows(DataLossException.class, () -> open(SELF), "bit " + bit);
+      Files.write(file, Arrays.copyOf(sound, bit / 8));
+      assertThrows(DataLossException.class, () -> open(SELF), "cut at " + bit / 8);
+    }
+  }
+
+  @Test
+  void aFolderThatHasOnlyTheLogShowsDamageBeforeItsLastRecord() throws IOException {
+    write(SELF);
+    Files.delete(folder.resolve("ledger/reach"));
+    for (int bit = 0; bit < 8 * (sound.length - lastRecordBytes); bit++) {
+      flip(bit);
+      assertThrows(DataLossException.class, () -> open(SELF), "bit " + bit);
+    }
+  }
+
+  @Test
+  void aRecordThatWasNeverFinishedIsDropped() throws IOException {
+    write(SELF);
+    for (int bytes = 1; bytes < lastRecordBytes; bytes++) {
+      int last = sound.length - lastRecordBytes;
+      Files.write(file, sound);
+      Files.write(file, Arrays.copyOfRange(sound, last, last + bytes), StandardOpenOption.APPEND);
+      assertEquals(ENTRIES, open(SELF).lastIndex());
+    }
+  }
+
+  @Test
+  void aMemberWithPeersKeepsWhatPrecedesTheDamage() throws IOException {
+    NodeId[] founders = {SELF, new NodeId("b"), new NodeId("c")};
+    write(founders);
+    flip(8 * (sound.length - lastRecordBytes) - 1);
+    assertEquals(ENTRIES - 2, open(founders).lastIndex());
+  }
+}
