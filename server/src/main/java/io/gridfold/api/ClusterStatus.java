@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code GET /v1/status}, where names are in snake case.
  *
  * @param node the node that answered
- * @param fresh whether the ledger's leader vouched for this just now
+ * @param fresh whether the ledger's leader vouched for this just now. If not, the nodes' and the
+ *     tiles' figures are 0
  * @param mergeLagMs the largest among the nodes that are up
  * @param tiles the newest 2,000 at most, of {@code tileCount}
  * @param warnings what an operator should look at, in sentences
@@ -25,7 +26,8 @@ public record ClusterStatus(
   /**
    * One node.
    *
-   * @param health up, catching_up, down, given_up, draining or drained
+   * @param health up, catching_up, down, given_up, draining or drained; or unknown, if the status
+   *     is not fresh
    * @param ledger leader, member or none
    * @param tileRows readings in this node's tile replicas
    * @param sealedRows those of them that are in files, which take {@code sealedBytes}

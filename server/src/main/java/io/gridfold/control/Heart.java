@@ -29,6 +29,7 @@ public final class Heart {
   private final Pacer beater;
   private final Pacer passer;
   private final LongConsumer freeGauge;
+  private List<String> warnings = List.of();
   private long sequence;
   private long loadsSentAtNanos;
   private long freeBytes = Long.MAX_VALUE;
@@ -71,6 +72,15 @@ public final class Heart {
     return caughtUp;
   }
 
+  /** Replaces what this node adds to the status's warnings. */
+  public void setWarnings(List<String> sentences) {
+    warnings = sentences;
+  }
+
+  public List<String> warnings() {
+    return warnings;
+  }
+
   public void onLeafBeats(List<Heartbeat> beats) {
     beats.forEach(beat ->
         toPassOn.merge(
@@ -111,7 +121,8 @@ public final class Heart {
             context.env().wallClock().millis(),
             loads,
             sampler.take(),
-            Feature.LEVEL);
+            Feature.LEVEL,
+            warnings);
     NodeId to = relays.isLeaf() ? relays.parent() : context.view().leader();
     if (to != null) {
       context.send(to, new Heartbeats(List.of(beat), relays.isLeaf()));

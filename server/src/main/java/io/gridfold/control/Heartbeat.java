@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cut the cut whose map the holdings refer to
  * @param loads sent about once a second, and null between
  * @param featureLevel the highest that its release understands
+ * @param warnings what only the node itself can know; null from a release that sends none
  */
 public record Heartbeat(
     NodeId node,
@@ -24,4 +25,5 @@ public record Heartbeat(
     long wallMillis,
     @Nullable List<Holdings.Load> loads,
     List<TrafficSampler.Sample> samples,
-    int featureLevel) {}
+    int featureLevel,
+    @Nullable List<String> warnings) {}

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the map and the heartbeats into words and figures for an operator. */
 final class StatusBuilder {
@@ -37,14 +38,39 @@ final class StatusBuilder {
     this.voters = voters;
   }
 
-  ClusterStatus build(NodeId asker, boolean fresh) {
+  ClusterStatus asLeader(NodeId asker) {
+    return build(asker, true, Stream.concat(warnings(serving()).stream(), nodesWarnings()));
+  }
+
+  ClusterStatus withoutLeader(List<String> ownWarnings) {
+    String caution =
+        "The ledger's leader did not answer, so node "
+            + context.self()
+            + " does not know how the nodes and the replicas are.";
+    return build(context.self(), false, Stream.concat(Stream.of(caution), ownWarnings.stream()));
+  }
+
+  private List<Tile> serving() {
+    return map.tiles().stream().filter(tile -> !tile.isPlanned()).toList();
+  }
+
+  private Stream<String> nodesWarnings() {
+    return map.nodes().stream()
+        .filter(node -> node.health() == NodeInfo.Health.UP)
+        .map(node -> heartbeats.last(node.id()))
+        .flatMap(beat ->
+            beat == null || beat.warnings() == null ? Stream.empty() : beat.warnings().stream())
+        .sorted();
+  }
+
+  private ClusterStatus build(NodeId asker, boolean fresh, Stream<String> warnings) {
     Set<NodeId> onDuty = Membership.onDuty(map, voters);
     var nodes =
         map.nodes().stream()
             .sorted(Comparator.comparing(NodeInfo::id))
-            .map(node -> node(node, onDuty.contains(node.id())))
+            .map(node -> node(node, onDuty.contains(node.id()), fresh))
             .toList();
-    var serving = map.tiles().stream().filter(tile -> !tile.isPlanned()).toList();
+    List<Tile> serving = serving();
     var tiles =
         serving.subList(Math.max(0, serving.size() - MAX_TILES), serving.size()).stream()
             .map(this::tile)
@@ -64,15 +90,10 @@ final class StatusBuilder {
         nodes,
         serving.size(),
         tiles,
-        fresh
-            ? warnings(serving)
-            : List.of(
-                "The ledger's leader did not answer, so this is only what node "
-                    + asker
-                    + " last knew."));
+        warnings.toList());
   }
 
-  private NodeStatus node(NodeInfo node, boolean onDuty) {
+  private NodeStatus node(NodeInfo node, boolean onDuty, boolean fresh) {
     Heartbeat beat = heartbeats.last(node.id());
     String health =
         node.draining() && !onDuty
@@ -80,13 +101,10 @@ final class StatusBuilder {
             : switch (node.health()) {
               case GIVEN_UP -> "given_up";
               case DOWN -> "down";
-              case UP ->
-                  node.draining()
-                      ? "draining"
-                      : beat != null && beat.ready() ? "up" : "catching_up";
+              case UP -> fresh ? whileUp(node, beat) : "unknown";
             };
     String ledger =
-        node.id().equals(context.view().leader())
+        fresh && node.id().equals(context.view().leader())
             ? "leader"
             : map.header().seats().contains(node.id()) ? "member" : "none";
     var loads = heartbeats.activity(node.id()).stream().map(LastHeartbeats.Activity::load).toList();
@@ -104,6 +122,10 @@ final class StatusBuilder {
         loads.stream().mapToLong(Holdings.Load::sealedRows).sum(),
         loads.stream().mapToLong(Holdings.Load::sealedBytes).sum(),
         beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes());
+  }
+
+  private static String whileUp(NodeInfo node, @Nullable Heartbeat beat) {
+    return node.draining() ? "draining" : beat != null && beat.ready() ? "up" : "catching_up";
   }
 
   private TileStatus tile(Tile tile) {

@@ -7,6 +7,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -21,8 +22,8 @@ public final class StatusDesk {
     this.sequencer = sequencer;
   }
 
-  /** Gives the leader's account of the cluster, or failing that, this node's map alone. */
-  public void status(Consumer<ClusterStatus> then) {
+  /** Gives the leader's account of the cluster, or failing that, this node's map and warnings. */
+  public void status(List<String> ownWarnings, Consumer<ClusterStatus> then) {
     NodeId leader = context.view().leader();
     context
         .peers()
@@ -36,12 +37,12 @@ public final class StatusDesk {
                 then.accept(
                     reply != null
                         ? reply.status()
-                        : builder(new LastHeartbeats(context)).build(context.self(), false)));
+                        : builder(new LastHeartbeats(context)).withoutLeader(ownWarnings)));
   }
 
   public void onAsk(NodeId from, AskStatus ask) {
     if (sequencer.controller() instanceof Controller leading) {
-      context.send(from, new TellStatus(ask.call(), builder(leading.heartbeats).build(from, true)));
+      context.send(from, new TellStatus(ask.call(), builder(leading.heartbeats).asLeader(from)));
     }
   }
 

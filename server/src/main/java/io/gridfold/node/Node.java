@@ -17,6 +17,7 @@ import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.Warmth;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,6 +78,11 @@ public final class Node {
           running.start();
           service.open(running);
         });
+  }
+
+  /** Replaces what this node adds to the status's warnings. It must have been started. */
+  public void setWarnings(List<String> sentences) {
+    env.loop().execute(() -> Objects.requireNonNull(running).roles.heart.setWarnings(sentences));
   }
 
   /** Runs the task once the cluster is large and this node shares its machine with others. */

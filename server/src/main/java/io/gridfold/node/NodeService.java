@@ -100,7 +100,8 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return onLoop((node, done) -> node.statusDesk.status(done::complete));
+    return onLoop(
+        (node, done) -> node.statusDesk.status(node.roles.heart.warnings(), done::complete));
   }
 
   @Override

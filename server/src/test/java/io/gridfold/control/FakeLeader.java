@@ -57,7 +57,8 @@ final class FakeLeader implements Loop {
             0,
             loads,
             List.of(),
-            featureLevel));
+            featureLevel,
+            null));
   }
 
   void commit(Consumer<Draft> policy) {

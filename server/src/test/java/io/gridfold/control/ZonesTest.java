@@ -66,6 +66,17 @@ class ZonesTest {
     assertTrue(status().warnings().getFirst().startsWith("Some replicas share a zone"));
   }
 
+  @Test
+  void aStatusWithoutTheLeaderDoesNotGuessAtHealth() {
+    ClusterStatus status =
+        new StatusBuilder(leader.context, leader.heartbeats, List.of())
+            .withoutLeader(List.of("Mine."));
+    assertEquals(
+        List.of("unknown"),
+        status.nodes().stream().map(ClusterStatus.NodeStatus::health).distinct().toList());
+    assertEquals("Mine.", status.warnings().getLast());
+  }
+
   /** Also requires that no change of a tile's holders hides its copies from the status. */
   private void runSpanning(int zones) {
     for (int step = 0; step < 60; step++) {
@@ -81,7 +92,7 @@ class ZonesTest {
 
   private ClusterStatus status() {
     return new StatusBuilder(leader.context, leader.heartbeats, List.of())
-        .build(new NodeId("b1"), true);
+        .asLeader(new NodeId("b1"));
   }
 
   private boolean holdsAny(String name) {

@@ -6,6 +6,7 @@ import io.gridfold.cli.data.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,12 +36,15 @@ final class StatusText {
             "lag ms",
             "url");
     var table = new Table(header, header.size());
-    status.nodes().forEach(node -> table.add(row(node)));
+    status.nodes().forEach(node -> table.add(row(node, status.fresh())));
     var lines = new ArrayList<String>();
     lines.add(
-        "Cut %d, %d tiles, %s in the buffer, merge lag %d ms."
+        "Cut %d, %d tiles, %s in the buffer, merge lag %s."
             .formatted(
-                status.cut(), status.tileCount(), size(status.bufferBytes()), status.mergeLagMs()));
+                status.cut(),
+                status.tileCount(),
+                size(status.bufferBytes()),
+                status.fresh() ? status.mergeLagMs() + " ms" : "unknown"));
     if (!status.fresh()) {
       lines.add("This may be stale: " + status.node() + " cannot reach the ledger's leader.");
     }
@@ -50,17 +54,18 @@ final class StatusText {
     return String.join("\n", lines.stream().map(line -> line.replaceAll("\\p{Cc}", " ")).toList());
   }
 
-  private static List<String> row(NodeStatus node) {
+  private static List<String> row(NodeStatus node, boolean fresh) {
+    UnaryOperator<String> known = figure -> fresh ? figure : "-";
     return List.of(
         node.name(),
         node.health(),
         node.ledger().equals("none") ? "-" : node.ledger(),
         node.zone().isEmpty() ? node.machine() : node.zone() + "/" + node.machine(),
-        "" + node.tiles(),
-        "" + node.tileRows(),
-        size(node.sealedBytes()),
-        size(node.freeBytes()),
-        "" + node.mergeLagMs(),
+        known.apply("" + node.tiles()),
+        known.apply("" + node.tileRows()),
+        known.apply(size(node.sealedBytes())),
+        known.apply(size(node.freeBytes())),
+        known.apply("" + node.mergeLagMs()),
         node.url());
   }
 

@@ -72,7 +72,7 @@ final class NodeProcess {
       announce();
       node.start();
       if (secrets != null) {
-        secrets.follow(http, _ -> {});
+        secrets.follow(http, node::setWarnings);
       }
       if (thresholds.tuning().isSmall()) {
         node.whenPacked(() ->
