@@ -57,11 +57,11 @@ final class CsvLines {
   }
 
   static boolean holdsTime(String line) {
-    return hasDigit(line) && TIME.matcher(line).find();
+    return TIME.matcher(line).find();
   }
 
   static long numbers(String line) {
-    return hasDigit(line) ? pieces(line).stream().filter(CsvLines::isNumber).count() : 0;
+    return pieces(line).stream().filter(CsvLines::isNumber).count();
   }
 
   /** Whether a line has what a reading needs, in whatever order. */

@@ -45,21 +45,14 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   }
 
   @Override
-  protected void addField(char[] text, int offset, int length, boolean quoted) {
-    int from = offset;
-    int until = offset + length;
-    // Each of several joined files may bring its own byte-order mark.
-    if (cells == 0 && !quoted && length > 0 && text[from] == BYTE_ORDER_MARK) {
-      from++;
-      if (until - from >= 2 && text[from] == '"' && text[until - 1] == '"') {
-        from++;
-        until--;
-      }
-    }
-    if (quoted && length > SHORTEST_ROW_CHARS) {
+  protected void addField(char[] text, int from, int length, boolean quoted) {
+    int until = from + length;
+    if (quoted) {
       refuseSwallowedRows(text, from, until);
+    } else if (cells == 0 && length > 0 && text[from] == BYTE_ORDER_MARK) {
+      addMarkedField(text, from + 1, length - 1);
+      return;
     }
-    laterHeader.addCell(text, from, until);
     int fields = cells < layout.fields().length ? layout.fields()[cells] : 0;
     cells++;
     chars += length + 1;
@@ -73,19 +66,36 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     }
     afterWholeNumber = (fields & NUMBERS) != 0 && !quoted && !hasPoint(text, from, until);
     if (layout.padded() && !quoted) {
-      from = first;
-      until = RowDraft.dropBlanks(text, from, until);
+      setFields(fields, text, first, RowDraft.dropBlanks(text, first, until));
+    } else {
+      setFields(fields, text, from, until);
     }
-    for (; fields != 0; fields &= fields - 1) {
-      Field field = Field.first(fields);
+    if (fields == 0 || draft.isFaulty()) {
+      laterHeader.keep(cells - 1, text, from, until);
+    }
+  }
+
+  private void setFields(int fields, char[] text, int from, int until) {
+    for (int mask = fields; mask != 0; mask &= mask - 1) {
+      Field field = Field.first(mask);
       boolean guarded = field == Field.SENSOR && SensorText.hasGuard(text, from, until);
       draft.set(field, text, guarded ? from + 1 : from, until);
     }
   }
 
+  /** Each of several joined files may bring a byte-order mark, which hides a quote after it. */
+  private void addMarkedField(char[] text, int from, int length) {
+    boolean quoted = length >= 2 && text[from] == '"' && text[from + length - 1] == '"';
+    String cell =
+        quoted
+            ? new String(text, from + 1, length - 2).replace("\"\"", "\"")
+            : new String(text, from, length).replace(String.valueOf(BYTE_ORDER_MARK), "");
+    addField(cell.toCharArray(), 0, cell.length(), quoted);
+  }
+
   /** Two stray quotes, such as ditto marks, make one valid cell of all the rows between them. */
   private void refuseSwallowedRows(char[] text, int from, int until) {
-    int at = from;
+    int at = until - from < SHORTEST_ROW_CHARS ? until : from;
     while (at < until && text[at] != '\n' && text[at] != '\r') {
       at++;
     }
@@ -105,7 +115,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   void endRow() {
     boolean wrongWidth =
         cells < layout.named() || (cells > layout.fields().length && !extraIsHarmless());
-    if (filledCells == 0 || ((wrongWidth || draft.isFaulty()) && laterHeader.repeatsHeader(line))) {
+    if (filledCells == 0
+        || ((wrongWidth || draft.isFaulty())
+            && laterHeader.repeatsHeader(line, cells, draft.sensor()))) {
       draft.discard();
     } else if (wrongWidth) {
       draft.reject(line, widthFault());

@@ -182,7 +182,7 @@ final class CsvTop {
                   + Input.LOST_LINE_ENDS)
           : null;
     }
-    if (!CsvLines.holdsTime(line) && CsvLines.numbers(line) < 2) {
+    if (!CsvLines.hasDigit(line) || (!CsvLines.holdsTime(line) && CsvLines.numbers(line) < 2)) {
       return null;
     }
     boolean header =

@@ -1,21 +1,25 @@
 package io.gridfold.input;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Tells a bad row from the header of a further file, which may order its columns differently. The
- * tokenizer reuses its buffer, so each row's words are copied as they pass. One thread uses it.
+ * tokenizer reuses its buffer, so the cells that the draft has not taken in are copied as they
+ * pass. One thread uses it.
  */
 final class LaterHeader {
-  /** Cannot be part of a name. */
-  private static final char CELL_END = '\n';
+  /** Stands for a cell that was read as a time or a number. */
+  private static final String DATA = "0";
 
   private final CsvLayout layout;
   private final InputOptions options;
-  private char[] words = new char[64];
+  private char[] kept = {};
   private int size;
+
+  /** For each kept cell, its column and where it ends. */
+  private final IntArrayList places = new IntArrayList();
 
   LaterHeader(CsvLayout layout, InputOptions options) {
     this.layout = layout;
@@ -24,36 +28,42 @@ final class LaterHeader {
 
   void beginRow() {
     size = 0;
+    places.clear();
   }
 
-  /** A cell that starts with a digit is taken for data, and only that digit is kept. */
-  void addCell(char[] text, int from, int until) {
-    int length = from < until && Times.isDigit(text[from]) ? 1 : until - from;
-    if (size + length >= words.length) {
-      words = Arrays.copyOf(words, 2 * (size + length));
+  void keep(int column, char[] text, int from, int until) {
+    int length = until - from;
+    if (size + length > kept.length) {
+      kept = Arrays.copyOf(kept, 2 * (size + length));
     }
-    if (length == 1) {
-      words[size] = text[from];
-    } else {
-      System.arraycopy(text, from, words, size, length);
-    }
+    System.arraycopy(text, from, kept, size, length);
     size += length;
-    words[size++] = CELL_END;
+    places.addInt(column);
+    places.addInt(size);
+  }
+
+  private List<String> cells(int count, String sensor) {
+    String[] cells = new String[count];
+    int sensorColumn = layout.column(Field.SENSOR);
+    Arrays.setAll(cells, column -> column == sensorColumn ? sensor : DATA);
+    for (int at = 0, start = 0; at < places.size(); start = places.getInt(at + 1), at += 2) {
+      cells[places.getInt(at)] = new String(kept, start, places.getInt(at + 1) - start);
+    }
+    return List.of(cells);
   }
 
   /**
    * Whether the row, which is no reading, repeats the header. Throws {@link BadInputException} if
    * it is a header that orders the columns differently, since the rows below would be misread.
    */
-  boolean repeatsHeader(long line) {
-    String row = new String(words, 0, size - 1);
-    List<String> pieces = CsvLines.pieces(row.replace(CELL_END, ','));
+  boolean repeatsHeader(long line, int cellCount, String sensor) {
+    List<String> cells = cells(cellCount, sensor);
+    String row = String.join(",", cells);
+    List<String> pieces = CsvLines.pieces(row);
     int names = Integer.bitCount(options.names.namedAmong(pieces));
     if (names < (pieces.size() < 4 || CsvLines.hasDigit(row) ? 2 : 1)) {
       return false;
     }
-    var cells = new ArrayList<>(List.of(row.split(String.valueOf(CELL_END), -1)));
-    cells.set(0, cells.getFirst().replace("\"", ""));
     CsvLayout later = CsvLayout.of(layout.separator(), cells, options);
     if (layout.readsLike(later)) {
       return true;

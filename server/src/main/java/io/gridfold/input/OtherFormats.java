@@ -2,7 +2,6 @@ package io.gridfold.input;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 
 /** Names the files that are sent by mistake, from their first bytes. */
 final class OtherFormats {
@@ -13,24 +12,23 @@ final class OtherFormats {
   private static final String CONVERT = "; save it as CSV or JSON first";
 
   /** Each holds a control character, a byte that is not UTF-8, or words that no row starts with. */
-  private static final List<Mark> MARKS =
-      List.of(
-          new Mark(0, "\037\213", "gzip data; unpack it, or send it with Content-Encoding: gzip"),
-          new Mark(
-              0, "PK\003\004", "a zip file or an Excel workbook; unpack it, or save it as CSV"),
-          new Mark(0, "(\265/\375", "Zstandard data" + UNPACK),
-          new Mark(4, "1AY&SY", "bzip2 data" + UNPACK),
-          new Mark(0, "\3757zXZ", "xz data" + UNPACK),
-          new Mark(0, "7z\274\257", "a 7z archive" + UNPACK),
-          new Mark(257, "ustar\0", "a tar archive" + UNPACK),
-          new Mark(257, "ustar  \0", "a tar archive" + UNPACK),
-          new Mark(0, "PAR1\025", "a Parquet file" + CONVERT),
-          new Mark(0, "ARROW1\0", "an Arrow file" + CONVERT),
-          new Mark(0, "Obj\001", "an Avro file" + CONVERT),
-          new Mark(0, "\320\317\021\340", "an Excel workbook" + CONVERT),
-          new Mark(0, "SQLite format 3\0", "an SQLite or GeoPackage file" + CONVERT),
-          new Mark(0, "<?xml ", "XML" + CONVERT),
-          new Mark(0, Backup.MAGIC, "a Gridfold backup; load it with `gridfold restore`"));
+  private static final Mark[] MARKS = {
+    new Mark(0, "\037\213", "gzip data; unpack it, or send it with Content-Encoding: gzip"),
+    new Mark(0, "PK\003\004", "a zip file or an Excel workbook; unpack it, or save it as CSV"),
+    new Mark(0, "(\265/\375", "Zstandard data" + UNPACK),
+    new Mark(4, "1AY&SY", "bzip2 data" + UNPACK),
+    new Mark(0, "\3757zXZ", "xz data" + UNPACK),
+    new Mark(0, "7z\274\257", "a 7z archive" + UNPACK),
+    new Mark(257, "ustar\0", "a tar archive" + UNPACK),
+    new Mark(257, "ustar  \0", "a tar archive" + UNPACK),
+    new Mark(0, "PAR1\025", "a Parquet file" + CONVERT),
+    new Mark(0, "ARROW1\0", "an Arrow file" + CONVERT),
+    new Mark(0, "Obj\001", "an Avro file" + CONVERT),
+    new Mark(0, "\320\317\021\340", "an Excel workbook" + CONVERT),
+    new Mark(0, "SQLite format 3\0", "an SQLite or GeoPackage file" + CONVERT),
+    new Mark(0, "<?xml ", "XML" + CONVERT),
+    new Mark(0, Backup.MAGIC, "a Gridfold backup; load it with `gridfold restore`")
+  };
 
   private static final class Mark {
     private final int offset;

@@ -1,6 +1,7 @@
 package io.gridfold.input;
 
 import io.gridfold.reading.Rows;
+import java.nio.charset.StandardCharsets;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,11 @@ final class RowDraft {
   void fail(Field field, String reason) {
     faultyFields |= field.bit();
     faults[field.index()] = reason;
+  }
+
+  /** The latest sensor that was valid. */
+  String sensor() {
+    return new String(sensor, 0, sensorLength, StandardCharsets.UTF_8);
   }
 
   boolean isFaulty() {
