@@ -14,6 +14,8 @@ public final class CsvExport {
 
   private static final byte BYTE_ORDER_MARK_START = (byte) 0xef;
 
+  static final String HEADER = "sensor,time,lat,lon,value";
+
   /** The last line of a failed export. Its open quote stops any strict reader of CSV or JSON. */
   static final String BROKEN_OFF = "\"THIS EXPORT BROKE OFF AND IS NOT WHOLE";
 
@@ -27,7 +29,7 @@ public final class CsvExport {
   }
 
   public static byte[] header() {
-    return "sensor,time,lat,lon,value\n".getBytes(StandardCharsets.UTF_8);
+    return (HEADER + "\n").getBytes(StandardCharsets.UTF_8);
   }
 
   public static byte[] page(Rows rows) {

@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -20,7 +21,7 @@ final class CsvLines {
 
   static List<String> cells(String line, char separator) {
     if (line.indexOf('"') < 0) {
-      return List.of(line.split(separator == '|' ? "\\|" : String.valueOf(separator), -1));
+      return Arrays.asList(line.split(separator == '|' ? "\\|" : String.valueOf(separator), -1));
     }
     try {
       return CsvReader.builder().fieldSeparator(separator).ofSingleCsvRecord(line).getFields();

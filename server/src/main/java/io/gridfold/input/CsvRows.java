@@ -46,30 +46,48 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   @Override
   protected void addField(char[] text, int from, int length, boolean quoted) {
-    int until = from + length;
-    if (quoted) {
-      refuseSwallowedRows(text, from, until);
-    } else if (cells == 0 && length > 0 && text[from] == BYTE_ORDER_MARK) {
-      addMarkedField(text, from + 1, length - 1);
-      return;
-    }
-    int fields = cells < layout.fields().length ? layout.fields()[cells] : 0;
-    cells++;
+    int column = cells++;
+    int fields = column < layout.fields().length ? layout.fields()[column] : 0;
     chars += length + 1;
     if (chars > Input.MAX_LINE_CHARS + 1) {
       throw new BadInputException(Input.LINE_TOO_LONG);
+    }
+    int until = from + length;
+    boolean plain = !quoted && length > 0 && isPlain(text[from]) && isPlain(text[until - 1]);
+    if (plain && Integer.bitCount(fields) == 1) {
+      filledCells = cells;
+      maybeSplitNumber |= afterWholeNumber && Times.isDigit(text[from]);
+      draft.setTrimmed(Field.first(fields), text, from, until);
+      endCell(fields, text, from, until, false);
+    } else if (column == 0 && !quoted && length > 0 && text[from] == BYTE_ORDER_MARK) {
+      addMarkedCell(fields, text, from + 1, length - 1);
+    } else {
+      addCell(fields, text, from, until, quoted);
+    }
+  }
+
+  /** Neither a blank, a guard nor a byte-order mark. */
+  private static boolean isPlain(char c) {
+    return c > '\'' && c < 0x80;
+  }
+
+  private void addCell(int fields, char[] text, int from, int until, boolean quoted) {
+    if (quoted) {
+      refuseSwallowedRows(text, from, until);
     }
     int first = RowDraft.skipBlanks(text, from, until);
     if (first < until) {
       filledCells = cells;
       maybeSplitNumber |= afterWholeNumber && Times.isDigit(text[from]);
     }
+    boolean trim = layout.padded() && !quoted;
+    setFields(
+        fields, text, trim ? first : from, trim ? RowDraft.dropBlanks(text, first, until) : until);
+    endCell(fields, text, from, until, quoted);
+  }
+
+  private void endCell(int fields, char[] text, int from, int until, boolean quoted) {
     afterWholeNumber = (fields & NUMBERS) != 0 && !quoted && !hasPoint(text, from, until);
-    if (layout.padded() && !quoted) {
-      setFields(fields, text, first, RowDraft.dropBlanks(text, first, until));
-    } else {
-      setFields(fields, text, from, until);
-    }
     if (fields == 0 || draft.isFaulty()) {
       laterHeader.keep(cells - 1, text, from, until);
     }
@@ -84,13 +102,11 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   }
 
   /** Each of several joined files may bring a byte-order mark, which hides a quote after it. */
-  private void addMarkedField(char[] text, int from, int length) {
-    boolean quoted = length >= 2 && text[from] == '"' && text[from + length - 1] == '"';
-    String cell =
-        quoted
-            ? new String(text, from + 1, length - 2).replace("\"\"", "\"")
-            : new String(text, from, length).replace(String.valueOf(BYTE_ORDER_MARK), "");
-    addField(cell.toCharArray(), 0, cell.length(), quoted);
+  private void addMarkedCell(int fields, char[] text, int from, int length) {
+    String cell = new String(text, from, length);
+    boolean quoted = length >= 2 && cell.startsWith("\"") && cell.endsWith("\"");
+    cell = quoted ? cell.substring(1, length - 1).replace("\"\"", "\"") : cell;
+    addCell(fields, cell.toCharArray(), 0, cell.length(), quoted);
   }
 
   /** Two stray quotes, such as ditto marks, make one valid cell of all the rows between them. */

@@ -16,6 +16,10 @@ final class CsvTop {
 
   private static final char[] SEPARATORS = CsvLines.SEPARATORS.toCharArray();
 
+  /** Working this out would be a third of the cost of a request with one row. */
+  private static final CsvLayout USUAL =
+      CsvLayout.of(',', cells(CsvExport.HEADER, ','), InputOptions.DEFAULTS);
+
   private record Miss(int missing, BadInputException fault) {}
 
   private final InputOptions options;
@@ -45,6 +49,11 @@ final class CsvTop {
 
   /** Takes the next line, and says whether the search is over. */
   boolean take(String line) {
+    if (passed.isEmpty() && options.expectsUsualHeader() && line.equals(CsvExport.HEADER)) {
+      layout = USUAL;
+      linesAboveRows = 1;
+      return true;
+    }
     if (line.startsWith(CsvExport.BROKEN_OFF)) {
       throw fatal(passed.size(), CsvExport.BROKEN_OFF_FAULT);
     }

@@ -11,6 +11,7 @@ enum Field {
   VALUE("value");
 
   static final List<Field> ALL = List.of(values());
+  private static final Field[] BY_INDEX = values();
 
   /** The field's usual column name, and the parameter that names another. */
   final String key;
@@ -34,6 +35,6 @@ enum Field {
 
   /** The first field of a mask that is not empty. */
   static Field first(int mask) {
-    return ALL.get(Integer.numberOfTrailingZeros(mask));
+    return BY_INDEX[Integer.numberOfTrailingZeros(mask)];
   }
 }

@@ -82,6 +82,10 @@ public final class InputOptions {
     return skipsBadRows;
   }
 
+  boolean expectsUsualHeader() {
+    return columns == null && constantE6 == null && names.equals(ColumnNames.USUAL);
+  }
+
   /** The fields that each row must supply. */
   int neededFields() {
     int all = (1 << Field.ALL.size()) - 1;

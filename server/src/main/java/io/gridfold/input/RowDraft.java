@@ -37,8 +37,13 @@ final class RowDraft {
     int until = field == Field.SENSOR ? end : dropBlanks(text, from, end);
     if (from == until) {
       fail(field, field.key + " is empty");
-      return;
+    } else {
+      setTrimmed(field, text, from, until);
     }
+  }
+
+  /** As {@link #set}, for text that is not empty and has no blanks around it. */
+  void setTrimmed(Field field, char[] text, int from, int until) {
     try {
       switch (field) {
         case SENSOR -> sensorLength = SensorText.encode(text, from, until, sensor);
