@@ -1,0 +1,111 @@
+package io.gridfold.sim.steps;
+
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.consensus.ConsensusMessage.RaftHandOver;
+import io.gridfold.consensus.Entry;
+import io.gridfold.consensus.Group;
+import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Tile;
+import io.gridfold.sim.cluster.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells of each step that a cluster takes, the moment that it first shows: a change of Raft's
+ * members as it is sent, a passing of the lead, and each cut that changes a node, the seats, or
+ * where a tile is. The world owns it.
+ */
+final class Steps implements Member.Watcher {
+  /** Hears of each change to a set of nodes that should span three machines. */
+  interface Sets {
+    void onChange(String what, List<NodeId> before, List<NodeId> after, ClusterMap map);
+  }
+
+  private final Consumer<String> onStep;
+  private final Sets sets;
+  private final Map<String, Object> facts = new HashMap<>();
+  private final Map<String, List<NodeId>> lastSets = new HashMap<>();
+  private @Nullable LedgerView newest;
+  private long seenCut;
+  private long groupIndex;
+
+  Steps(Consumer<String> onStep, Sets sets) {
+    this.onStep = onStep;
+    this.sets = sets;
+  }
+
+  /** The newest map that any node has. */
+  ClusterMap map() {
+    return Objects.requireNonNull(newest).map();
+  }
+
+  void onSent(Message message) {
+    if (message instanceof RaftHandOver handOver && isNew("lead", handOver.term())) {
+      onStep.accept("the lead is passed on");
+    } else if (message instanceof RaftAppend append) {
+      for (Entry entry : append.entries()) {
+        if (entry.group() instanceof Group group && group.index() > groupIndex) {
+          groupIndex = group.index();
+          seeSet("the voters", group.voters());
+          onStep.accept(group + " is sent");
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onLedger(LedgerView view) {
+    if (view.cut() <= seenCut) {
+      return;
+    }
+    newest = view;
+    boolean changed = view.map().changedAt() > seenCut;
+    seenCut = view.cut();
+    List<String> news = changed ? news(view.map()) : List.of();
+    if (!news.isEmpty()) {
+      onStep.accept(String.join(", ", news));
+    }
+  }
+
+  private List<String> news(ClusterMap map) {
+    var now = new ArrayList<Map.Entry<String, String>>();
+    for (NodeInfo node : map.nodes()) {
+      now.add(Map.entry(node.id().name(), node.health() + (node.draining() ? " draining" : "")));
+    }
+    Seats seats = map.header().seats();
+    now.add(Map.entry("seats", seats.groups().toString()));
+    seeSet("the seats", seats.current());
+    lastSets.putIfAbsent("the voters", seats.current());
+    for (Tile tile : map.tiles()) {
+      String name = "tile " + tile.id();
+      String where = tile.replicas() + " + " + tile.incoming();
+      facts.putIfAbsent(name, where);
+      now.add(Map.entry(name, where));
+      seeSet(name, tile.replicas());
+    }
+    return now.stream()
+        .filter(fact -> isNew(fact.getKey(), fact.getValue()))
+        .map(fact -> fact.getKey() + " " + fact.getValue())
+        .toList();
+  }
+
+  private boolean isNew(String name, Object value) {
+    return !value.equals(facts.put(name, value));
+  }
+
+  private void seeSet(String what, List<NodeId> now) {
+    if (lastSets.put(what, now) instanceof List<NodeId> before && !before.equals(now)) {
+      sets.onChange(what, before, now, map());
+    }
+  }
+}

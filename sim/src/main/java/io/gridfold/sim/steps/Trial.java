@@ -1,0 +1,237 @@
+package io.gridfold.sim.steps;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Tile;
+import io.gridfold.sim.client.Client.Outcome;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Cluster;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One world, in which a cluster does a task and may meet a fault at one of its steps. Up to that
+ * step it is the same as the world without the fault. The calling thread owns it.
+ */
+final class Trial {
+  /**
+   * The fault of a trial.
+   *
+   * @param step how many of the task's steps come before it
+   * @param victim the name of a node, or of a machine for all its nodes
+   */
+  record Fault(int step, String victim, Blow blow) {}
+
+  /** A step that the task took, and the nodes and machines that there were to strike. */
+  record Step(String what, List<String> victims) {}
+
+  private final World world;
+  private final Layout layout;
+  private final Task task;
+  private final @Nullable Fault fault;
+  private final Rig rig;
+  private final Cluster cluster;
+  private final Steps steps;
+  private final Spread spread;
+  private final Probes probes;
+  private final List<Step> taken = new ArrayList<>();
+  private final List<Member> victims = new ArrayList<>();
+
+  /** The node that joins, is drained or is lost. Null until the task begins. */
+  private @Nullable Member subject;
+
+  private boolean recording;
+  private boolean mayStopDrained = true;
+
+  Trial(World world, Layout layout, Task task, @Nullable Fault fault) {
+    this.world = world;
+    this.layout = layout;
+    this.task = task;
+    this.fault = fault;
+    Settings settings = Settings.tiny().with("tileRowsPerSecond", 8).with("tileMaxRows", 10_000L);
+    rig = Rig.start(world, settings, layout.nodes, layout.machines, layout::zone);
+    cluster = rig.cluster();
+    spread = new Spread(world, this::isAtFault);
+    steps = new Steps(this::onStep, spread);
+    cluster.watch(steps);
+    world
+        .network()
+        .setFilter((_, _, message) -> {
+          steps.onSent(message);
+          return true;
+        });
+    rig.health().await();
+    probes = new Probes(rig, member -> !isAtFault(member.host().id()) && isIn(member));
+  }
+
+  /**
+   * Gives the task's steps, or throws an {@link AssertionError} that names the broken invariant.
+   */
+  List<Step> run() {
+    world.runFor(3 * SECONDS);
+    rig.health().await();
+    recording = true;
+    begin();
+    if (fault != null) {
+      rig.health().await(() -> !victims.isEmpty(), "step " + fault.step + " never came");
+      world.runFor(Blow.AWAY_NANOS);
+    }
+    world.runFor(3 * SECONDS);
+    awaitCopies();
+    if (fault != null && fault.blow == Blow.LOST_FOR_GOOD) {
+      replaceVictims();
+    }
+    rig.health().await(this::isDone, "the drain does not end");
+    rig.health().await();
+    recording = false;
+    probes.stop();
+    probes.checkAllServe();
+    rig.history().check();
+    return taken;
+  }
+
+  long longestPauseNanos() {
+    return probes.longestPauseNanos();
+  }
+
+  private void begin() {
+    Member chosen =
+        switch (task) {
+          case JOIN -> join(layout.nodes > layout.machines ? "m1" : layout.machineLike("m1"));
+          case DRAIN, REPAIR -> fullest(rig.health().inLedger("none"));
+          case HAND_OVER, LEDGER_REPAIR -> fullest(rig.health().inLedger("member"));
+          case HAND_OVER_BY_THE_LEADER -> rig.health().inLedger("leader").getFirst();
+        };
+    subject = chosen;
+    if (task.isRepair()) {
+      chosen.host().pause();
+      removeOnceUnseated(chosen);
+    } else if (task != Task.JOIN) {
+      drain(chosen);
+    }
+  }
+
+  /** Until then it is only paused, so that it can return if a second seat is struck. */
+  private void removeOnceUnseated(Member lost) {
+    if (!isSeated(lost)) {
+      cluster.remove(lost);
+    } else if (lost.host().isPaused()) {
+      world.after(10 * MILLIS, () -> removeOnceUnseated(lost));
+    }
+  }
+
+  private Member fullest(List<Member> members) {
+    return members.stream()
+        .max(
+            Comparator.comparingLong(member ->
+                steps.map().tiles().stream().filter(t -> t.isHeldBy(member.host().id())).count()))
+        .orElseThrow();
+  }
+
+  private Member join(String machine) {
+    return cluster.join(machine, cluster.members().stream().map(m -> m.host().id()).toList());
+  }
+
+  private void drain(Member leaver) {
+    rig.client().drain(leaver, leaver, Outcome.IGNORE);
+    stopOnceDrained(leaver);
+  }
+
+  private void stopOnceDrained(Member leaver) {
+    if (mayStopDrained && rig.health().shows(leaver, "drained")) {
+      cluster.remove(leaver);
+    } else if (isIn(leaver)) {
+      world.after(100 * MILLIS, () -> stopOnceDrained(leaver));
+    }
+  }
+
+  private void onStep(String what) {
+    // A repair begins when the node is given up.
+    if (!recording || (task.isRepair() && taken.isEmpty() && !what.contains("GIVEN_UP"))) {
+      return;
+    }
+    world.trace(() -> "STEP " + taken.size() + ": " + what);
+    if (fault != null && fault.step == taken.size()) {
+      world.after(0, () -> strike(fault));
+    }
+    Stream<String> sharedMachines =
+        cluster.machines().stream().filter(machine -> cluster.on(machine).size() > 1);
+    taken.add(new Step(what, Stream.concat(sound().map(Member::name), sharedMachines).toList()));
+  }
+
+  private void strike(Fault due) {
+    sound()
+        .filter(member -> member.name().equals(due.victim) || member.machine().equals(due.victim))
+        .forEach(victims::add);
+    // The leaver may be needed again until the lost machine has a successor.
+    mayStopDrained = due.blow != Blow.LOST_FOR_GOOD;
+    Member lost = Objects.requireNonNull(subject);
+    if (task.isRepair() && isSeated(lost) && victims.stream().anyMatch(this::isSeated)) {
+      // Two of three seats are away. Nothing may be lost, and all must heal once one is back.
+      probes.excuse();
+      world.after(2 * Blow.AWAY_NANOS, lost.host()::resume);
+    }
+    victims.forEach(victim -> due.blow.strike(cluster, victim));
+  }
+
+  private boolean isSeated(Member member) {
+    return steps.map().header().seats().current().contains(member.host().id());
+  }
+
+  /** With no operator, the ledger and every tile must get back onto all the machines they can. */
+  private void awaitCopies() {
+    rig.health()
+        .await(
+            () -> {
+              ClusterMap map = steps.map();
+              return Stream.concat(
+                      Stream.of(map.header().seats().current()),
+                      map.tiles().stream().map(Tile::replicas))
+                  .allMatch(set -> runningMachines(set) >= Math.min(3, cluster.machines().size()));
+            },
+            "the copies do not return to all the machines that are left");
+  }
+
+  private long runningMachines(List<NodeId> set) {
+    return cluster.members().stream()
+        .filter(member -> member.isReady() && set.contains(member.host().id()))
+        .map(Member::machine)
+        .distinct()
+        .count();
+  }
+
+  private void replaceVictims() {
+    String machine = victims.getFirst().machine();
+    join(cluster.on(machine).isEmpty() ? layout.machineLike(machine) : machine);
+    rig.health().await(() -> cluster.members().getLast().isReady(), "the successor is not ready");
+    world.runFor(SECONDS);
+    mayStopDrained = true;
+  }
+
+  private boolean isDone() {
+    return task == Task.JOIN || task.isRepair() || !isIn(Objects.requireNonNull(subject));
+  }
+
+  private Stream<Member> sound() {
+    return cluster.members().stream().filter(member -> !isAtFault(member.host().id()));
+  }
+
+  private boolean isIn(Member member) {
+    return cluster.members().contains(member);
+  }
+
+  private boolean isAtFault(NodeId node) {
+    return Stream.concat(victims.stream(), Stream.ofNullable(task.isRepair() ? subject : null))
+        .anyMatch(member -> member.host().id().equals(node));
+  }
+}

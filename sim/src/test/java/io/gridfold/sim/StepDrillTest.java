@@ -1,0 +1,28 @@
+package io.gridfold.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.sim.check.Report;
+import io.gridfold.sim.steps.StepDrill;
+import io.gridfold.sim.world.World;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** A sample of {@code gridfold sim --drill STEPS}. */
+final class StepDrillTest {
+  private static final int ONE_IN = 101;
+
+  @Test
+  void noFaultAtAnyStepStopsTheClusterOrThinsItsCopies() {
+    var failures = new CopyOnWriteArrayList<String>();
+    Report report =
+        new StepDrill(1, World::new, name -> name.hashCode() % ONE_IN == 0, failures::add)
+            .run(Runtime.getRuntime().availableProcessors());
+    assertEquals(List.of(), failures);
+    for (String task : List.of("JOIN", "DRAIN", "HAND_OVER", "REPAIR", "LEDGER_REPAIR")) {
+      assertTrue(report.get("trials of " + task) > 0, task);
+    }
+  }
+}
