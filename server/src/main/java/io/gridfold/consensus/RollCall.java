@@ -116,6 +116,10 @@ final class RollCall {
     if (stored.known().index() != guard.known().index() || stored.blank() != guard.blank()) {
       log.know(guard.known(), guard.blank());
       log.sync();
+      if (!guard.settled() && guard.known().has(self)) {
+        // A pair waits for its newcomer to settle, so this cannot wait for the next heartbeat.
+        guard.awaited(latest()).forEach(this::ask);
+      }
     }
   }
 

@@ -16,11 +16,13 @@ import java.util.stream.Stream;
  */
 final class VoterChoice {
   /**
-   * Voters that are not given up come first, then those that are not draining, then machines, then
-   * zones. So a draining node takes or keeps a seat that nobody else can fill.
+   * Voters that are not given up come first, then three machines, then voters that are not
+   * draining, then two machines, then zones. So a draining node takes or keeps a seat that nobody
+   * else can fill.
    */
   private static final Comparator<List<NodeInfo>> BY_WORTH =
       Comparator.<List<NodeInfo>>comparingLong(set -> living(set).count())
+          .thenComparing(set -> span(set, NodeInfo::machine) == Placement.COPIES)
           .thenComparingLong(set -> living(set).filter(node -> !node.draining()).count())
           .thenComparingLong(set -> span(set, NodeInfo::machine))
           .thenComparingLong(set -> span(set, NodeInfo::zone));

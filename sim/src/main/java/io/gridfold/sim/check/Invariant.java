@@ -44,6 +44,10 @@ public enum Invariant {
   ENDS_IN_TIME,
   /** Under more load than a tile can take, its lag is bounded and a new layer takes over. */
   KEEPS_UP,
+  /** While one machine is at fault, the others answer every query and go on acknowledging. */
+  ONE_FAULT_STOPS_NOTHING,
+  /** No change leaves the voters, the seats or a tile's replicas on fewer machines or zones. */
+  COPIES_NEVER_THIN,
   /** Without faults, all nodes get ready, tiles get three replicas and the buffer is trimmed. */
   HEALS;
 

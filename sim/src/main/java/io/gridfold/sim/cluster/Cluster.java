@@ -121,12 +121,6 @@ public final class Cluster {
     member.host().crash();
   }
 
-  /** Starts a removed node again, on the disk that it had. */
-  public void bringBack(Member member) {
-    members.add(member);
-    startSoon(member);
-  }
-
   public World world() {
     return world;
   }
