@@ -7,6 +7,7 @@ import io.gridfold.sim.drill.HistoryDrill;
 import io.gridfold.sim.drill.MergeDrills;
 import io.gridfold.sim.drill.ScaleDrill;
 import io.gridfold.sim.drill.SlowTileDrill;
+import io.gridfold.sim.steps.StepDrill;
 import io.gridfold.sim.world.TraceLogs;
 import io.gridfold.sim.world.World;
 import java.util.concurrent.Callable;
@@ -34,6 +35,7 @@ public final class SimCommand implements Callable<Integer> {
     SLOW_NETWORK,
     FULL_WRITERS,
     SLOW_TILE,
+    STEPS,
     HISTORY
   }
 
@@ -62,6 +64,12 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--nodes", description = "For the scale drill (default: ${DEFAULT-VALUE}).")
   private int nodes = 1_000;
 
+  @Option(
+      names = "--trials",
+      paramLabel = "REGEX",
+      description = "For the steps drill: run only the trials whose name has a match.")
+  private Pattern trials = Pattern.compile("");
+
   @Override
   public Integer call() {
     TraceLogs.install();
@@ -85,15 +93,26 @@ public final class SimCommand implements Callable<Integer> {
       case SLOW_NETWORK -> CrowdDrills.slowNetwork(world);
       case FULL_WRITERS -> CrowdDrills.fullWriters(world);
       case SLOW_TILE -> SlowTileDrill.run(world, 60);
+      case STEPS -> runSteps(world.seed());
       case HISTORY -> HistoryDrill.run(world, 30);
     };
   }
 
-  private int replay(long oneSeed) {
+  private Report runSteps(long oneSeed) {
+    return new StepDrill(oneSeed, this::newWorld, trials.asPredicate(), System.out::println)
+        .run(trace ? 1 : threads);
+  }
+
+  private World newWorld(long oneSeed) {
     var world = new World(oneSeed);
     if (trace) {
       world.traceTo(System.out::println);
     }
+    return world;
+  }
+
+  private int replay(long oneSeed) {
+    World world = newWorld(oneSeed);
     try {
       System.out.println(drill == null ? Simulation.run(world) : runDrill(drill, world));
       System.out.printf("seed %d passed, fingerprint %016x%n", oneSeed, world.fingerprint());

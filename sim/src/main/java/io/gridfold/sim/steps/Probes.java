@@ -107,7 +107,7 @@ final class Probes {
 
   private void demand(boolean holds, String complaint) {
     if (demanding && !holds) {
-      world.fail(Invariant.HEALS.broken(complaint));
+      world.fail(Invariant.ONE_FAULT_STOPS_NOTHING.broken(complaint));
     }
   }
 }

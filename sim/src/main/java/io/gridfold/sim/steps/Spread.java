@@ -29,7 +29,8 @@ record Spread(World world, Predicate<NodeId> isAtFault) implements Steps.Sets {
     Stream<NodeInfo> calm = nodes(before, map).filter(node -> !troubledZones.contains(node.zone()));
     if (span(nodes(after, map), NodeInfo::machine) < span(sound, NodeInfo::machine)
         || span(nodes(after, map), NodeInfo::zone) < span(calm, NodeInfo::zone)) {
-      world.fail(Invariant.HEALS.broken(what + " went from " + before + " to " + after));
+      world.fail(
+          Invariant.COPIES_NEVER_THIN.broken(what + " went from " + before + " to " + after));
     }
   }
 

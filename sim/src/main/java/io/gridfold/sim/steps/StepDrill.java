@@ -45,7 +45,10 @@ public final class StepDrill {
     this.news = news;
   }
 
-  /** Gives how many trials each task had, how many failed, and the longest pause in the writes. */
+  /**
+   * Gives how many trials each task had, and the longest pause in the writes. Throws an {@link
+   * AssertionError} at the end if any failed.
+   */
   public Report run(int threads) {
     try (var pool = new ForkJoinPool(threads)) {
       for (Layout layout : Layout.values()) {
@@ -58,7 +61,9 @@ public final class StepDrill {
     var report = new Report();
     counts.forEach(report::put);
     report.put("longest pause in writes, ms", longestPauseNanos.get() / MILLIS);
-    report.put("failed", failures.get());
+    if (failures.get() > 0) {
+      throw new AssertionError(failures + " trials failed, of\n" + report);
+    }
     return report;
   }
 

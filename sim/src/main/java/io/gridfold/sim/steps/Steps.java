@@ -31,6 +31,8 @@ final class Steps implements Member.Watcher {
     void onChange(String what, List<NodeId> before, List<NodeId> after, ClusterMap map);
   }
 
+  private static final String VOTERS = "the voters";
+
   private final Consumer<String> onStep;
   private final Sets sets;
   private final Map<String, Object> facts = new HashMap<>();
@@ -49,6 +51,11 @@ final class Steps implements Member.Watcher {
     return Objects.requireNonNull(newest).map();
   }
 
+  /** The voters that a leader last sent. */
+  List<NodeId> voters() {
+    return Objects.requireNonNull(lastSets.get(VOTERS));
+  }
+
   void onSent(Message message) {
     if (message instanceof RaftHandOver handOver && isNew("lead", handOver.term())) {
       onStep.accept("the lead is passed on");
@@ -56,7 +63,7 @@ final class Steps implements Member.Watcher {
       for (Entry entry : append.entries()) {
         if (entry.group() instanceof Group group && group.index() > groupIndex) {
           groupIndex = group.index();
-          seeSet("the voters", group.voters());
+          seeSet(VOTERS, group.voters());
           onStep.accept(group + " is sent");
         }
       }
@@ -85,7 +92,7 @@ final class Steps implements Member.Watcher {
     Seats seats = map.header().seats();
     now.add(Map.entry("seats", seats.groups().toString()));
     seeSet("the seats", seats.current());
-    lastSets.putIfAbsent("the voters", seats.current());
+    lastSets.putIfAbsent(VOTERS, seats.current());
     for (Tile tile : map.tiles()) {
       String name = "tile " + tile.id();
       String where = tile.replicas() + " + " + tile.incoming();

@@ -50,6 +50,9 @@ final class Trial {
   /** The node that joins, is drained or is lost. Null until the task begins. */
   private @Nullable Member subject;
 
+  /** A second machine was lost for good just as the ledger had dropped the first. */
+  private boolean isPastSaving;
+
   private boolean recording;
   private boolean mayStopDrained = true;
 
@@ -87,6 +90,10 @@ final class Trial {
       world.runFor(Blow.AWAY_NANOS);
     }
     world.runFor(3 * SECONDS);
+    if (isPastSaving) {
+      rig.history().check();
+      return taken;
+    }
     awaitCopies();
     if (fault != null && fault.blow == Blow.LOST_FOR_GOOD) {
       replaceVictims();
@@ -179,6 +186,7 @@ final class Trial {
     if (task.isRepair() && isSeated(lost) && victims.stream().anyMatch(this::isSeated)) {
       // Two of three seats are away. Nothing may be lost, and all must heal once one is back.
       probes.excuse();
+      isPastSaving = due.blow == Blow.LOST_FOR_GOOD && steps.voters().size() < 3;
       world.after(2 * Blow.AWAY_NANOS, lost.host()::resume);
     }
     victims.forEach(victim -> due.blow.strike(cluster, victim));
