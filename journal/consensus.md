@@ -31,6 +31,7 @@ change committed, and would wait for a node that was removed.
 vote. A replacement therefore goes 3, 2, 3: the learner catches up, the old voter leaves, and the
 learner is promoted one commit later. If one of the two is lost for good in between, the cluster needs
 `gridfold recover`. A dead voter leaves without waiting for the learner to settle.
+[A joint step](swapping-a-voter.md) later replaced this for voters that answer.
 
 **Members keep their names.** MicroRaft refuses a founder as a learner, and ends any node that
 replays its own removal. A new id for each invitation would avoid both, but needs rules for two
@@ -116,4 +117,3 @@ The storms miss the last two, so the named tests matter.
 - A lone voter that is rolled back cannot tell, also if its group has grown since.
 - A disk from before a change of members relies on the members of that time. That was a hole, which
   is [closed for one disk at a time](groups-that-are-over.md).
-- Installing a snapshot loops once over every index skipped, so it slows as the ledger ages.
