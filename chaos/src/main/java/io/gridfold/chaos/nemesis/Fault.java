@@ -26,13 +26,14 @@ public enum Fault {
   FULL_DISKS,
   BRIMMING_DISK,
   JOIN,
+  HAND_OVER,
   DRAIN;
 
   boolean isPossibleOn(LocalCluster cluster) {
     return switch (this) {
       case FULL_DISKS, BRIMMING_DISK -> cluster.plan.diskSize() != null;
       case JOIN -> cluster.canJoin();
-      case DRAIN -> cluster.members.size() > 3;
+      case DRAIN, HAND_OVER -> cluster.members.size() > 3;
       default -> true;
     };
   }
@@ -51,6 +52,7 @@ public enum Fault {
       case SECOND_FAULT -> ProcessFaults.secondFault(stage);
       case JOIN -> ProcessFaults.join(stage);
       case DRAIN -> ProcessFaults.drain(stage);
+      case HAND_OVER -> ProcessFaults.handOver(stage);
       case ISOLATE -> NetworkFaults.cutOff(stage, true, true);
       case MUTE -> NetworkFaults.cutOff(stage, true, false);
       case DEAFEN -> NetworkFaults.cutOff(stage, false, true);

@@ -5,6 +5,8 @@ import io.gridfold.chaos.history.Promise;
 import io.gridfold.chaos.load.Pause;
 import io.gridfold.chaos.load.Target;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +20,7 @@ final class NodeProcess {
   final Target target;
   final Folder folder;
   private final ProcessBuilder builder;
+  private final Path log;
   private final History history;
   private volatile @Nullable Process process;
 
@@ -26,6 +29,7 @@ final class NodeProcess {
     this.index = index;
     this.target = target;
     this.folder = folder;
+    this.log = log;
     this.history = history;
     builder =
         new ProcessBuilder(command)
@@ -68,6 +72,13 @@ final class NodeProcess {
       }
       process = null;
       running.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** How many lines of its log, over all its starts, have this text. */
+  long logged(String text) throws IOException {
+    try (var lines = Files.lines(log, StandardCharsets.ISO_8859_1)) {
+      return lines.filter(line -> line.contains(text)).count();
     }
   }
 

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Nodes that die, freeze, arrive and leave. */
 final class ProcessFaults {
+  private static final String LEDGER_CHANGE = "changing the ledger to voters";
+
   private ProcessFaults() {}
 
   static NodeProcess killOne(Stage stage) {
@@ -108,18 +110,47 @@ final class ProcessFaults {
 
   static void drain(Stage stage) throws IOException {
     NodeProcess leaver = stage.victim();
-    String name = leaver.toString();
-    stage.oweService(stage.allBut(leaver));
-    stage.note("drain " + leaver);
-    stage.cluster.remove(leaver);
-    boolean begun =
-        Pause.until(
-            Stage.HEAL_LIMIT,
-            () -> stage.operator.drain(stage.cluster.members.getLast().target, name));
+    boolean begun = beginDrain(stage, leaver);
     if (stage.random.nextBoolean()) {
       stage.waitSeconds(0, 2);
       disturb(stage, stage.anyOf(stage.cluster.members));
     }
+    endDrain(stage, leaver, begun);
+  }
+
+  /** Drains a ledger member, and kills the leader as it logs one of the swap's four steps. */
+  static void handOver(Stage stage) throws IOException {
+    NodeProcess leader = stage.leader();
+    NodeProcess leaver =
+        stage.inLedger("member").stream().findFirst().orElse(stage.allBut(leader).getFirst());
+    int step = stage.random.nextInt(1, 5);
+    long awaited = leader.logged(LEDGER_CHANGE) + step;
+    boolean begun = beginDrain(stage, leaver);
+    stage.oweService(stage.allBut(leader));
+    // The steps are about a millisecond apart, so this does not sleep.
+    long endMicros = stage.history.nowMicros() + 5_000_000;
+    while (leader.logged(LEDGER_CHANGE) < awaited && stage.history.nowMicros() < endMicros) {
+      Thread.onSpinWait();
+    }
+    leader.kill();
+    stage.note(
+        "killed " + leader + " after step " + (leader.logged(LEDGER_CHANGE) - awaited + step));
+    stage.waitSeconds(6, 12);
+    leader.start();
+    endDrain(stage, leaver, begun);
+  }
+
+  private static boolean beginDrain(Stage stage, NodeProcess leaver) {
+    stage.oweService(stage.allBut(leaver));
+    stage.note("drain " + leaver);
+    stage.cluster.remove(leaver);
+    return Pause.until(
+        Stage.HEAL_LIMIT,
+        () -> stage.operator.drain(stage.cluster.members.getLast().target, leaver.toString()));
+  }
+
+  private static void endDrain(Stage stage, NodeProcess leaver, boolean begun) throws IOException {
+    String name = leaver.toString();
     if (!begun
         || !Pause.until(
             Stage.HEAL_LIMIT, () -> stage.status().named("health", "drained").contains(name))) {
