@@ -44,10 +44,12 @@ tests:
     input_series:
       - { series: 'gridfold_damaged_tiles_total{job="gridfold",instance="a"}', values: 2x90 }
       - { series: 'process_start_time_seconds{job="gridfold",instance="a"}', values: 0+0x90 }
+      - { series: 'gridfold_damaged_files_total{job="gridfold",instance="b"}', values: 1x90 }
+      - { series: 'process_start_time_seconds{job="gridfold",instance="b"}', values: 0+0x90 }
     promql_expr_test:
       - expr: &damaged count by (instance) (ALERTS{alertname="GridfoldFilesDamaged"})
         eval_time: 5m
-        exp_samples: [{ labels: '{instance="a"}', value: 1 }]
+        exp_samples: [{ labels: '{instance="a"}', value: 1 }, { labels: '{instance="b"}', value: 1 }]
       - { expr: *damaged, eval_time: 80m, exp_samples: [] }
 
   - name: a node is restarted too quickly to count as down

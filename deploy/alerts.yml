@@ -67,9 +67,11 @@ groups:
         expr: >-
           increase(gridfold_damaged_tiles_total[1h]) > 0
           or (gridfold_damaged_tiles_total > 0 and time() - process_start_time_seconds < 3600)
+          or increase(gridfold_damaged_files_total[1h]) > 0
+          or (gridfold_damaged_files_total > 0 and time() - process_start_time_seconds < 3600)
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found damaged files, and copies them from its peers. Check its disk."
+          summary: "{{ $labels.instance }} found damaged files, and is replacing them. Check its disk."
       - alert: GridfoldMemoryTight
         expr: sum by (instance) (rate(jvm_gc_collection_seconds_sum{job="gridfold"}[5m])) > 0.2
         for: 10m

@@ -7,6 +7,7 @@ import io.gridfold.env.Loss;
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.LogFile;
 import io.gridfold.intake.LogScan;
+import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -51,7 +53,7 @@ public final class Salvage {
         throw new IllegalArgumentException(name + " holds no data of a Gridfold node");
       }
       TileFolders.list(disk).forEach(tile -> include(tile.dataset()));
-      readBuffer(disk, part -> include(part.dataset()), _ -> {});
+      readBuffer(disk, (_, part) -> include(part.dataset()), _ -> {});
     });
   }
 
@@ -79,21 +81,28 @@ public final class Salvage {
       for (TileFolders.Found tile : TileFolders.list(disk)) {
         if (datasets.get(tile.dataset()) instanceof Dataset dataset) {
           new StoredTile(disk, tile.folder())
-              .salvage(rows -> pages.accept(page(dataset, rows)), named);
+              .salvage(
+                  rows -> pages.accept(page(dataset, dataset.horizonOfTile(tile.tile()), rows)),
+                  named);
         }
       }
       readBuffer(
           disk,
-          part -> {
+          (key, part) -> {
             if (datasets.get(part.dataset()) instanceof Dataset dataset) {
-              pages.accept(page(dataset, RowsCodec.decode(part.rows())));
+              pages.accept(
+                  page(
+                      dataset,
+                      dataset.horizonOfStream(key.stream()),
+                      RowsCodec.decode(part.rows())));
             }
           },
           named);
     });
   }
 
-  private static void readBuffer(Disk disk, Consumer<Chunk.Part> parts, Consumer<Loss> losses) {
+  private static void readBuffer(
+      Disk disk, BiConsumer<ChunkKey, Chunk.Part> parts, Consumer<Loss> losses) {
     for (String path : LogFile.list(disk)) {
       LogScan scan = LogScan.of(disk, path);
       for (LogScan.Gap gap : scan.gaps()) {
@@ -109,7 +118,7 @@ public final class Salvage {
       }
       for (LogFile.Place place : scan.places()) {
         if (LogFile.read(disk, place) instanceof Chunk chunk) {
-          chunk.parts().forEach(parts);
+          chunk.parts().forEach(part -> parts.accept(place.key(), part));
         } else {
           losses.accept(Loss.uncounted(path + " has a damaged record at byte " + place.offset()));
         }
@@ -117,10 +126,10 @@ public final class Salvage {
     }
   }
 
-  private static Export.Page page(Dataset dataset, Rows rows) {
+  private static Export.Page page(Dataset dataset, long horizonMillis, Rows rows) {
     var kept = new RowsBuilder(rows.size());
     for (int row = 0; row < rows.size(); row++) {
-      if (rows.timeMillis()[row] >= dataset.horizonMillis()) {
+      if (rows.timeMillis()[row] >= horizonMillis) {
         kept.add(rows, row);
       }
     }

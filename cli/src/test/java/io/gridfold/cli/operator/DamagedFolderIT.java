@@ -1,0 +1,88 @@
+package io.gridfold.cli.operator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.runtime.Fatal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A lone node stops on damage, and what `recover` saves and counts adds up to what was written. */
+class DamagedFolderIT {
+  private static final int ROWS = 20_000;
+
+  @TempDir Path dir;
+
+  private static void spoil(Path file, long offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) offset] ^= 0x11;
+    Files.write(file, bytes);
+  }
+
+  private static long number(String pattern, String text) {
+    var found = Pattern.compile(pattern).matcher(text);
+    assertTrue(found.find(), text);
+    return Long.parseLong(found.group(1));
+  }
+
+  private static void assertStops(TestCluster.Node node, String blamed) throws Exception {
+    var start = Gridfold.run(new ProcessBuilder(node.command()), "");
+    assertEquals(Fatal.STATUS, start.status(), start.err());
+    assertTrue(start.err().contains("This node stops: " + blamed), start.err());
+    assertTrue(start.err().contains("gridfold recover"), start.err());
+  }
+
+  @Test
+  void aLoneNodeStopsAndRecoverAccountsForEveryReading() throws Exception {
+    TestCluster.Node node;
+    try (var cluster = TestCluster.start(dir.resolve("old"), 1, "--set=checkpoint=1s")) {
+      node = cluster.node(0);
+      cluster.write(0, "speed", new Readings().next(ROWS));
+      Gridfold.await(
+          "the buffer's files to go",
+          () -> Path.of(node.dir(), "intake").toFile().list().length == 0);
+      cluster.kill(0);
+    }
+    Path segment = segments(node).getFirst();
+    spoil(segment, 100);
+    assertStops(node, Path.of(node.dir()).relativize(segment) + " is damaged");
+    Path log = Path.of(node.dir(), "ledger", "log");
+    spoil(log, Files.size(log) - 1);
+    assertStops(node, "ledger/log is damaged");
+
+    Path backup = dir.resolve("saved.backup");
+    var recovery = Gridfold.run("recover", node.dir(), "--output", backup, "--yes");
+    assertEquals(1, recovery.status(), recovery.err());
+    long leftOut = number("Left out: (\\d+) readings", recovery.out());
+    assertTrue(leftOut <= 1_024, recovery.out());
+    assertEquals(leftOut, number("left out (\\d+) counted readings", recovery.err()));
+    try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
+      Gridfold.run("restore", backup, "--url", cluster.urls()).succeeded();
+      assertEquals(ROWS - leftOut, cluster.totals(0, "speed").get("count").asLong());
+    }
+
+    spoil(segment, 100);
+    Files.delete(Path.of(node.dir(), "identity"));
+    Files.delete(Path.of(node.dir(), "lock"));
+    var nameless = Gridfold.run("recover", node.dir(), "--output", dir.resolve("other"), "--yes");
+    nameless.succeeded();
+    assertEquals(ROWS, number("unnamed-1: (\\d+) readings", nameless.out()));
+    assertFalse(Files.exists(Path.of(node.dir(), "lock")));
+  }
+
+  private static List<Path> segments(TestCluster.Node node) throws IOException {
+    try (var paths =
+        Files.find(
+            Path.of(node.dir(), "tiles"), 2, (file, _) -> file.toString().endsWith(".segment"))) {
+      return paths.toList();
+    }
+  }
+}
