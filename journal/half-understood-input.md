@@ -16,9 +16,9 @@ the cells must be copied before the row is known to be bad.
 
 | design | time against 0.3.1, for requests of 1,000, 16 and 1 rows |
 | --- | --- |
-| copy every cell | too noisy to state; slower in 10 runs of 12 |
-| copy only cells that are faulty or ignored | 1.03, 1.05, 1.15 |
-| that, and test for a whole number before seeking its point | 1.03, 1.05, 1.15 |
+| copy every cell | too noisy to state; slower in 9 timings of 12 |
+| copy only cells that are faulty or ignored | 1.04, 1.05, 1.14 |
+| that, and test for a whole number before seeking its point | 1.04, 1.05, 1.15 |
 | **that without the test, with a short path for plain cells and the usual header** | 0.98, 0.91, 0.57 |
 
 The last three are medians of six JVMs, each with both versions in two class loaders and 300 alternating
@@ -57,6 +57,7 @@ that is valid then. Accepting generic names too was wrong: Vienna's is `CET`, al
 - A byte-order mark in the middle of joined files became part of a sensor.
 - `1.79914E+12`, as a spreadsheet saves a time, was stored up to 83 minutes off.
 - `HH:MM` read the rows whose minute equals their month, and `ss.n` read `.25` as 25 ns.
+- A quoted `'Z'` in a pattern was read in the zone of `tz`.
 - `lat=lon` alone took both coordinates from one column.
 
 Of 123 variants of three small files, the only one that changed a result in silence put blanks around a

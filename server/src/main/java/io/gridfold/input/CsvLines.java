@@ -67,7 +67,14 @@ final class CsvLines {
 
   /** Whether a line has what a reading needs, in whatever order. */
   static boolean holdsReading(String line) {
-    return holdsTime(line) && numbers(line) >= 2 && pieces(line).size() >= 4;
+    return SEPARATORS
+        .chars()
+        .mapToObj(separator -> cells(line, (char) separator))
+        .anyMatch(cells ->
+            cells.size() >= 4
+                && cells.stream().filter(CsvLines::isNumber).count() >= 2
+                && cells.stream()
+                    .anyMatch(cell -> holdsTime(cell) && Times.isDigit(cell.charAt(0))));
   }
 
   static boolean isNumber(String cell) {

@@ -65,6 +65,11 @@ final class CsvTop {
       }
       faultIfAlone = ++filledLines == 1 ? gluedLines(line) : null;
     }
+    if (layout == null
+        && linesAboveRows == passed.size()
+        && (CsvLines.isEmpty(line) || CsvLines.isComment(line))) {
+      linesAboveRows++;
+    }
     passed.add(line);
     chars += line.length() + 2;
     if (layout != null && faultIfAlone == null) {
@@ -104,9 +109,6 @@ final class CsvTop {
       return;
     }
     boolean comment = CsvLines.isComment(line);
-    if (comment && linesAboveRows == passed.size()) {
-      linesAboveRows++;
-    }
     for (char separator : SEPARATORS) {
       if (separator == ',' || line.indexOf(separator) >= 0) {
         CsvLayout candidate = CsvLayout.of(separator, cells(line, separator), options);
@@ -136,14 +138,18 @@ final class CsvTop {
   }
 
   private void takeHeader(CsvLayout header, boolean comment) {
+    if (comment && commented != null) {
+      if (!commented.readsLike(header)) {
+        throw fatal(passed.size(), "two # lines name the columns in different orders; remove one");
+      }
+      return;
+    }
     refuseRowsAbove(header);
     linesAboveRows = passed.size() + 1;
-    if (!comment) {
-      layout = header;
-    } else if (commented == null || commented.readsLike(header)) {
+    if (comment) {
       commented = header;
     } else {
-      throw fatal(passed.size(), "two # lines name the columns in different orders; remove one");
+      layout = header;
     }
   }
 

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -29,6 +30,8 @@ final class TimePattern {
   private static final Pattern QUOTED = Pattern.compile("'[^']*'");
   private static final Pattern ZONE_LETTERS = Pattern.compile("z+|v+|VV");
 
+  private static final Pattern ENDS_IN_UTC = Pattern.compile("' ?(Z|UTC|GMT)'$");
+
   /** A month where minutes belong, and a count of nanoseconds where a fraction belongs. */
   private static final Pattern SLIP = Pattern.compile("[Hh]:M|s[.,]\\[?n{1,8}(?!n)");
 
@@ -39,7 +42,11 @@ final class TimePattern {
 
   TimePattern(String pattern, @Nullable ZoneId zone) {
     this.pattern = pattern;
-    this.zone = zone;
+    boolean saysUtc = ENDS_IN_UTC.matcher(pattern).find();
+    if (saysUtc && zone != null && !zone.normalized().equals(ZoneOffset.UTC)) {
+      throw wrong("says that the times are in UTC, but tz= names another zone; leave tz= out");
+    }
+    this.zone = saysUtc ? ZoneOffset.UTC : zone;
     if (pattern.length() > MAX_CHARS) {
       throw new BadInputException("time_format may have " + MAX_CHARS + " characters");
     }

@@ -30,6 +30,8 @@ class CsvMistakesTest {
       strings = {
         "#" + HEAD,
         "## Sensor,time,lat,lon,value\n# name,UTC,deg,deg,km/h\n",
+        "#" + HEAD + "\n# a note\n#" + HEAD,
+        "Saved 2027-02-03, 1,234,567 rows\n#" + HEAD,
         "Trams\n# a note\n# " + HEAD + "\n",
         "# sensor,time,lon,lat,value\n" + HEAD,
         "# sensor,time,lon,lat,value\nTrams\n" + HEAD,
@@ -46,6 +48,7 @@ class CsvMistakesTest {
     assertRefused(1, "value=NAME", CSV, file, "time=seen", "sensor=ship");
     assertRefused(2, "lat \"?\"", CSV, "#" + HEAD + ONE.replace("48.2", "?") + TWO);
     assertRefused(2, "lat \"?\"", CSV, "#" + HEAD + ONE.replace("48.2", "?"));
+    assertRefused(2, "1 cell", CSV, "#" + HEAD + "?\n#" + HEAD + ONE);
     assertRefused(2, "different orders", CSV, "#" + HEAD + "#sensor,time,lon,lat,value\n" + ONE);
     assertEquals("#" + BOTH.getFirst(), read(CSV, "#" + HEAD + "#" + ONE).getFirst());
   }

@@ -36,6 +36,7 @@ class TimeReaderTest {
           2027-10-31T01:45:00Z | 2027-10-31 02:45 CET || Europe/Vienna | yyyy-MM-dd HH:mm z
           2027-06-02T09:15:00Z | 2027-06-02 09:15 GMT || Europe/London | yyyy-MM-dd HH:mm z
           2027-06-02T09:15:00Z | 2027-06-02 09:15 UTC ||| yyyy-MM-dd HH:mm z
+          2027-06-02T09:15:00Z | 2.6.27 9:15Z ||| d.M.yy H:mm'Z'
           2027-06-02T09:15:00Z | 2027-06-02 09:15Z ||| yyyy-MM-dd HH:mmz
           2027-06-02T07:15:00Z | 2027-06-02 09:15 GMT+02:00 ||| yyyy-MM-dd HH:mm z
           2027-06-02T07:15:00Z | 2027-06-02 09:15 +02:00 ||| yyyy-MM-dd HH:mm z
@@ -78,6 +79,7 @@ class TimeReaderTest {
           tz= | 2027-06-02 09:15 IST || Europe/Vienna | yyyy-MM-dd HH:mm z
           skipped | 2027-03-28 02:30 CET || Europe/Vienna | yyyy-MM-dd HH:mm z
           repeated | 2014-10-26 01:30 MSK || Europe/Moscow | yyyy-MM-dd HH:mm z
+          leave tz= out | 2.6.27 9:15Z || Europe/Oslo | d.M.yy H:mm'Z'
           minutes are mm | 2027-06-02 09:06 || UTC | yyyy-MM-dd HH:MM
           fraction | 2027-06-02 09:06:00.25 || UTC | yyyy-MM-dd HH:mm:ss.n
           time_unit= | 1799136000250999 |||
