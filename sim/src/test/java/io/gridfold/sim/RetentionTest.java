@@ -5,10 +5,12 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Written;
 import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.node.Salvage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
@@ -17,7 +19,11 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +68,23 @@ class RetentionTest {
     rig.cluster().members().forEach(member -> member.host().losePower());
     rig.health().await();
     assertEquals(3, count());
+  }
+
+  @Test
+  void aSalvageBringsNoDroppedRowBack() {
+    write(40, 20, 1);
+    retain(5 * DAY);
+    retain(0);
+    write(30);
+    world.runFor(SECONDS);
+    var days = new TreeSet<Long>();
+    new Salvage(Map.of("node", gateway.host().disk().durable()))
+        .read(
+            page ->
+                Arrays.stream(page.rows().timeMillis(), 0, page.rows().size())
+                    .forEach(time -> days.add((start - time) / DAY)),
+            loss -> fail(loss.what()));
+    assertEquals(Set.of(1L, 30L), days);
   }
 
   @Test
