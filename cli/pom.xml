@@ -115,6 +115,22 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <execution>
+            <!-- So would Kafka's codecs. -->
+            <id>native-codecs</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni,snappy-java</includeArtifactIds>
+              <includes>linux/amd64/*,linux/aarch64/*,**/Linux/x86_64/*,**/Linux/aarch64/*</includes>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <markersDirectory>${project.build.directory}/native-markers</markersDirectory>
+              <overWriteReleases>true</overWriteReleases>
+              <silent>true</silent>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -65,6 +65,7 @@ class KafkaIT {
               properties,
               "--dead-letter=" + dir.resolve("bad.ndjson"),
               "--columns=sensor,time,lat,lon,value");
+      ingest.environment().put("GRIDFOLD_JAVA_OPTS", "-Djava.io.tmpdir=/proc");
       produce(broker, 0);
       started.add(Gridfold.start(ingest, log));
       Gridfold.await("the first commits", () -> committed(admin) == STAGE_RECORDS + 2);
@@ -103,9 +104,13 @@ class KafkaIT {
   /** A bad record, a tombstone, and readings in each form. */
   private static void produce(KafkaBroker broker, int stage) {
     var text = new StringSerializer();
+    String codec = List.of("none", "zstd", "snappy", "lz4").get(stage);
     try (var producer =
         new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", broker.address()), text, text)) {
+            Map.<String, Object>of(
+                "bootstrap.servers", broker.address(), "compression.type", codec),
+            text,
+            text)) {
       List<String> values = new ArrayList<>(List.of("{\"sensor\":"));
       values.add(null);
       for (int n = stage * STAGE_RECORDS; n < (stage + 1) * STAGE_RECORDS; n++) {

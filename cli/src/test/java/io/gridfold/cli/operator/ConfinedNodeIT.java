@@ -1,6 +1,8 @@
 package io.gridfold.cli.operator;
 
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
@@ -47,6 +49,8 @@ class ConfinedNodeIT {
       String log = Files.readString(dir.resolve("node-0.log"));
       assertTrue(log.contains("starts on 1 cores"), log);
       assertTrue(log.contains("may take 1200m, but has only 1024m"), log);
+      assertFalse(
+          Files.getPosixFilePermissions(dir.resolve("node-0/ledger/log")).contains(OTHERS_READ));
       assertTrue(curl("/metrics").contains("\ngridfold_http_unavailable_total 0.0"));
 
       Files.writeString(dir.resolve("cars.csv"), new Readings().next(4321));
