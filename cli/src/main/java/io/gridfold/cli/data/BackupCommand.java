@@ -25,6 +25,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "backup", description = "Save every dataset at one cut, while the cluster runs.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class BackupCommand implements Callable<Integer> {
+  private static final Backup.Catalog NOTHING = new Backup.Catalog(0, List.of());
+
   @Parameters(
       paramLabel = "FILE",
       description = "Appears only when whole; .gz compresses; - is standard output.")
@@ -32,7 +34,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--overwrite",
-      description = "Replace FILE even if it is no backup, or has datasets that the cluster lacks.")
+      description = "Replace FILE even if it is no backup, or holds what this cluster lacks.")
   private boolean overwrite;
 
   @Mixin private ClusterOptions cluster;
@@ -47,16 +49,16 @@ public final class BackupCommand implements Callable<Integer> {
           "a backup is no .%s file. Name it NAME.backup or NAME.backup.gz, or use 'gridfold export'"
               .formatted(type.suffix()));
     }
-    Set<String> held = !overwrite && Saver.wouldReplace(file) ? datasetsInFile() : Set.of();
+    Backup.Catalog held = !overwrite && Saver.wouldReplace(file) ? catalogInFile() : NOTHING;
     Gridfold client = cluster.connect();
     Saver.save(() -> client.download("/v1/backup"), file, (in, out) -> copy(in, out, held));
     Progress.say("Backed up " + summary + ".");
     return 0;
   }
 
-  private Set<String> datasetsInFile() throws IOException {
+  private Backup.Catalog catalogInFile() throws IOException {
     try (var old = new Sources(List.of(file)).open(file)) {
-      return names(new BackupReader(old).catalog());
+      return new BackupReader(old).catalog();
     } catch (BadInputException e) {
       throw new IOException(
           "%s exists, and %s. Give another name, or --overwrite".formatted(file, e.getMessage()),
@@ -65,13 +67,18 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** After a loss, a nightly job would otherwise write an empty cluster over the only copy. */
-  private void requireAll(Set<String> held, Backup.Catalog catalog) throws IOException {
-    var lost = new TreeSet<>(held);
+  private void requireSuccessor(Backup.Catalog held, Backup.Catalog catalog) throws IOException {
+    var lost = new TreeSet<>(names(held));
     lost.removeAll(names(catalog));
     if (!lost.isEmpty()) {
       throw new IOException(
           "%s holds %s, which the cluster does not have. Give another name, or --overwrite"
               .formatted(file, String.join(", ", lost)));
+    }
+    if (held.cut() > catalog.cut()) {
+      throw new IOException(
+          "%s is another cluster's: it holds cut %d, and this one is at %d. Give another name, or --overwrite"
+              .formatted(file, held.cut(), catalog.cut()));
     }
   }
 
@@ -79,11 +86,11 @@ public final class BackupCommand implements Callable<Integer> {
     return Set.copyOf(catalog.datasets().stream().map(Backup.Dataset::name).toList());
   }
 
-  private void copy(Download in, OutputStream out, Set<String> held) throws IOException {
+  private void copy(Download in, OutputStream out, Backup.Catalog held) throws IOException {
     var rows = new AtomicLong();
     try (var progress = new Progress(rows::get, () -> Double.NaN)) {
       var reader = new BackupReader(new BufferedInputStream(new Tee(in, out)));
-      requireAll(held, reader.catalog());
+      requireSuccessor(held, reader.catalog());
       reader.forEachPage(page -> rows.addAndGet(page.rows().size()));
       summary =
           Progress.count(reader.catalog().datasets().size(), "dataset")
