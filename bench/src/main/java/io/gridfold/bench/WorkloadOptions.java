@@ -117,13 +117,6 @@ public final class WorkloadOptions {
       description = "When a write is sent to another node (2s).")
   Duration writeTimeout = Duration.ofSeconds(2);
 
-  @Option(
-      names = "--slow-write",
-      converter = DurationConverter.class,
-      paramLabel = "TIME",
-      description = "From when a write may be in a cut before its own (25ms).")
-  Duration slowWrite = Duration.ofMillis(25);
-
   public Plan plan(int nodes, long startMillis) {
     return new Plan(
         fleet.world(scale),
@@ -140,7 +133,7 @@ public final class WorkloadOptions {
   }
 
   public Traffic.Patience patience() {
-    return new Traffic.Patience(QUERY_TIMEOUT, writeTimeout, slowWrite);
+    return new Traffic.Patience(QUERY_TIMEOUT, writeTimeout);
   }
 
   /** A step for each pair of a feed rate and a query rate. */

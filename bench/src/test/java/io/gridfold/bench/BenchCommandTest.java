@@ -49,7 +49,7 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NONE", "LOSES_REPLIES"})
+  @EnumSource(names = {"NONE", "LOSES_REPLIES", "ADMITS_EARLY_WRITES"})
   void aRightStorePasses(Flaw flaw) throws IOException {
     try (var store = new ListStore(flaw)) {
       Report report = bench(store, "", 0);
@@ -59,7 +59,7 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DROPS_ROWS", "KEEPS_REPEATS", "ANSWERS_STALE"})
+  @EnumSource(names = {"DROPS_ROWS", "KEEPS_REPEATS", "ANSWERS_STALE", "HIDES_EARLY_WRITES"})
   void aWrongAnswerFailsTheRun(Flaw flaw) throws IOException {
     try (var store = new ListStore(flaw)) {
       Report report = bench(store, " --mix 0,0,1,1", 1);

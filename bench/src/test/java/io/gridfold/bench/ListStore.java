@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /** The write and aggregate endpoints over a plain list, with a flaw to order. */
@@ -26,6 +27,9 @@ final class ListStore implements AutoCloseable {
     NONE,
     /** Stores every third request and then says 503, which the API allows. */
     LOSES_REPLIES,
+    /** Counts every request some cuts before the one that it gives, and says so. */
+    ADMITS_EARLY_WRITES,
+    HIDES_EARLY_WRITES,
     DROPS_ROWS,
     KEEPS_REPEATS,
     ANSWERS_STALE,
@@ -77,7 +81,15 @@ final class ListStore implements AutoCloseable {
         List<String> sent = body.lines().skip(1).toList();
         long added = write(sent);
         int status = flaw == Flaw.LOSES_REPLIES && added % 3 == 0 ? 503 : 200;
-        reply(exchange, status, "{\"accepted\": %d, \"cut\": %d}".formatted(sent.size(), added));
+        String early = flaw == Flaw.ADMITS_EARLY_WRITES ? ", \"earliest_cut\": " + added : "";
+        long given =
+            flaw == Flaw.ADMITS_EARLY_WRITES || flaw == Flaw.HIDES_EARLY_WRITES
+                ? laterCut()
+                : added;
+        reply(
+            exchange,
+            status,
+            "{\"accepted\": %d, \"cut\": %d%s}".formatted(sent.size(), given, early));
       } else {
         int status = flaw == Flaw.REFUSES_QUERIES ? 429 : 200;
         reply(exchange, status, aggregate(exchange.getRequestURI().getQuery()));
@@ -102,6 +114,12 @@ final class ListStore implements AutoCloseable {
       }
     }
     return cut;
+  }
+
+  /** Leaves time for some queries, and gives a new cut. */
+  private long laterCut() {
+    LockSupport.parkNanos(50_000_000);
+    return write(List.of());
   }
 
   private synchronized String aggregate(String query) {

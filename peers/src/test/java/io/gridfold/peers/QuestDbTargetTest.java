@@ -38,7 +38,7 @@ class QuestDbTargetTest {
     try (var server = new QuestDbServer(freePort(), freePort(), null, List.of())) {
       var target = new QuestDbTarget(server, new Shards(world, now), 0);
       Duration minute = Duration.ofMinutes(1);
-      var traffic = new Traffic(target, new Traffic.Patience(minute, minute, minute));
+      var traffic = new Traffic(target, new Traffic.Patience(minute, minute));
       var fleet = new Fleet(0, 2_000, 5_000, now - 1_200_000);
       var feed = new Feed(traffic, world, fleet, new Feed.Settings(1, 1_000, 500, 0.1, true));
       feed.loadHistory(() -> now);

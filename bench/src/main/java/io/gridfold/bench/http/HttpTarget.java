@@ -119,11 +119,15 @@ public final class HttpTarget implements Target, AutoCloseable {
   }
 
   private static Reply acknowledgement(Connections.Response response, Batch batch) {
-    if (response.status() == 200 && Json.number(response.body(), "accepted") != batch.rows()) {
-      return new Reply.Failed(
-          400, batch.rows() + " rows got " + new String(response.body(), UTF_8));
+    if (response.status() != 200) {
+      return reply(response);
     }
-    return reply(response);
+    var written = Json.MAPPER.readTree(response.body());
+    if (written.required("accepted").longValue() != batch.rows()) {
+      return new Reply.Failed(400, batch.rows() + " rows got " + written);
+    }
+    long cut = written.required("cut").longValue();
+    return new Reply.Done(cut, written.path("earliest_cut").asLong(cut), List::of);
   }
 
   private static Reply reply(Connections.Response response) {

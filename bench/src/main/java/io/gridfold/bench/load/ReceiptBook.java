@@ -23,9 +23,7 @@ final class ReceiptBook {
 
   synchronized void acknowledged(int request, Write.Acknowledgement acknowledgement) {
     cuts[request] = acknowledgement.cut();
-    if (!acknowledgement.doubtful()) {
-      earliestCuts[request] = acknowledgement.cut();
-    }
+    earliestCuts[request] = Math.max(earliestCuts[request], acknowledgement.earliestCut());
   }
 
   synchronized Receipts receipts(Fleet fleet, long historySlots, int slotsPerRequest) {

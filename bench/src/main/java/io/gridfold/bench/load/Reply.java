@@ -9,9 +9,14 @@ public sealed interface Reply {
   /**
    * It worked.
    *
+   * @param earliestCut the lowest cut that may hold a write, which is its own unless it says so
    * @param windows reads a query's windows; called only for the answers that are checked
    */
-  record Done(long cut, Supplier<List<Answer.Window>> windows) implements Reply {}
+  record Done(long cut, long earliestCut, Supplier<List<Answer.Window>> windows) implements Reply {
+    public Done(long cut, Supplier<List<Answer.Window>> windows) {
+      this(cut, cut, windows);
+    }
+  }
 
   /**
    * It did not.

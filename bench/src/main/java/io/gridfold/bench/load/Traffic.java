@@ -22,9 +22,8 @@ public final class Traffic {
    *
    * @param query a query that fails counts as having taken this long
    * @param write after this long a live write is sent to another node
-   * @param slowWrite a write that took this long may have been sent twice by its node
    */
-  public record Patience(Duration query, Duration write, Duration slowWrite) {}
+  public record Patience(Duration query, Duration write) {}
 
   private final Target target;
   private final Patience patience;

@@ -14,9 +14,9 @@ final class Write {
   /**
    * How a request ended.
    *
-   * @param doubtful whether an earlier attempt may have put it into an earlier cut
+   * @param earliestCut the lowest cut that may hold it
    */
-  record Acknowledgement(long cut, boolean doubtful) {}
+  record Acknowledgement(long cut, long earliestCut) {}
 
   private final Traffic traffic;
   private final Batch batch;
@@ -27,6 +27,7 @@ final class Write {
   private final long sentNanos = Clock.nanos();
   private final CompletableFuture<Acknowledgement> outcome = new CompletableFuture<>();
   private int failures;
+  private boolean inDoubt;
   private volatile boolean metDrill;
 
   Write(Traffic traffic, Batch batch, Duration timeout, BooleanSupplier abandoned) {
@@ -77,8 +78,8 @@ final class Write {
       case Reply.Done done -> {
         traffic.sawCut("a write", node, floorCut, done.cut());
         traffic.acknowledged(batch.slots());
-        boolean slow = Clock.nanos() - sentNanos >= traffic.patience().slowWrite().toNanos();
-        outcome.complete(new Acknowledgement(done.cut(), failures > 0 || slow));
+        outcome.complete(
+            new Acknowledgement(done.cut(), inDoubt ? floorCut + 1 : done.earliestCut()));
       }
       case Reply.Failed failed when failed.permanent() ->
           outcome.completeExceptionally(
@@ -89,6 +90,7 @@ final class Write {
         long pauseMillis =
             Math.min(LONGEST_PAUSE_MILLIS, 25L * (failed.overloaded() ? failures + 1 : failures));
         failures++;
+        inDoubt |= !failed.overloaded();
         CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS)
             .execute(this::attempt);
       }
