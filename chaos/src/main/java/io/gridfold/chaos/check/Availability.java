@@ -42,7 +42,8 @@ public final class Availability {
         samples.stream().mapToInt(Sample::givenUp).max().orElse(0),
         samples.stream().mapToLong(Sample::sealedRows).max().orElse(0),
         only(Event.Listing.class, events).stream()
-            .flatMap(listing -> listing.horizonsMs().values().stream())
+            .flatMap(listing -> listing.datasets().values().stream())
+            .map(Event.Kept::horizonMs)
             .filter(horizonMs -> horizonMs > 0)
             .distinct()
             .count());

@@ -1,6 +1,7 @@
 package io.gridfold.chaos.check;
 
 import io.gridfold.chaos.fleet.Fleet;
+import io.gridfold.chaos.history.Event.Read;
 import io.gridfold.chaos.history.Promise;
 import io.gridfold.chaos.history.Query;
 import java.util.BitSet;
@@ -17,11 +18,7 @@ final class Census {
       if (!claim.sole() || !claim.listsRows() || !claim.read().query().box().meets(Fleet.BEACONS)) {
         continue;
       }
-      BitSet listed = new BitSet();
-      List<Integer> runs = claim.read().beacons();
-      for (int i = 0; i < runs.size(); i += 2) {
-        listed.set(runs.get(i), runs.get(i + 1));
-      }
+      BitSet listed = listed(claim.read());
       Probe probe = claim.probes().getFirst();
       for (Arrival arrival : arrivals) {
         long timeMs = arrival.batch.timeMs();
@@ -36,6 +33,15 @@ final class Census {
             () -> "deleted at cut " + era.firstCut + ", yet listed by " + claim.read());
       }
     }
+  }
+
+  static BitSet listed(Read export) {
+    BitSet listed = new BitSet();
+    List<Integer> runs = export.beacons();
+    for (int i = 0; i < runs.size(); i += 2) {
+      listed.set(runs.get(i), runs.get(i + 1));
+    }
+    return listed;
   }
 
   private static void observe(Arrival arrival, boolean present, Claim claim, Verdict verdict) {

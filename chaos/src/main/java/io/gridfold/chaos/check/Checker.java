@@ -81,18 +81,20 @@ public final class Checker {
     var datasets = new TreeSet<>(writes.keySet());
     datasets.addAll(reads.keySet());
     for (String name : datasets) {
-      var check =
-          new DatasetCheck(
-              name,
-              fleet,
-              Era.of(
-                  writes.getOrDefault(name, List.of()),
-                  deletes.getOrDefault(name, List.of()),
-                  order),
-              new Horizons(name, listings, retains.getOrDefault(name, List.of()), start, verdict),
-              verdict);
-      check.checkExistence(reads.getOrDefault(name, List.of()), listings, order);
-      check.checkContents(reads.getOrDefault(name, List.of()));
+      List<Write> written = writes.getOrDefault(name, List.of());
+      List<Read> read = reads.getOrDefault(name, List.of());
+      var horizons =
+          new Horizons(
+              name, listings, retains.getOrDefault(name, List.of()), start, order, verdict);
+      List<Era> eras = Era.of(written, deletes.getOrDefault(name, List.of()), order);
+      var check = new DatasetCheck(name, fleet, eras, horizons, verdict);
+      check.checkExistence(read, listings, order);
+      written.forEach(write -> ExpiryCheck.check(write, fleet, horizons, verdict));
+      if (horizons.mayFall()) {
+        new BackfillCheck(fleet, horizons, order, written, read).check(verdict);
+      } else {
+        check.checkContents(read);
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.gridfold.chaos.check;
 
 import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event.Write;
 import io.gridfold.chaos.history.Promise;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,12 @@ final class CutOrder {
   long before(Call call) {
     Map.Entry<Long, Call> earlier = highestByEnd.lowerEntry(call.startMicros());
     return earlier == null ? Call.NO_CUT : earlier.getValue().cut();
+  }
+
+  /** The highest cut that cannot hold what this attempt sent. */
+  long absentThrough(Write write) {
+    long before = before(write.call());
+    return write.call().ok() ? Math.max(before, write.earliestCut() - 1) : before;
   }
 
   void check(Verdict verdict) {

@@ -29,7 +29,7 @@ record DatasetCheck(
       }
     }
     for (Listing listing : listings) {
-      if (listing.horizonsMs().containsKey(dataset)) {
+      if (listing.datasets().containsKey(dataset)) {
         checkPresent(listing.call());
       } else {
         checkMissing(listing.call(), listing.call().cut());
@@ -84,8 +84,8 @@ record DatasetCheck(
   private long[] horizonsFor(Read read) {
     long cut = read.call().cut();
     long fromMs = Probe.of(read, 0).stream().mapToLong(Probe::fromMs).min().orElse(0);
-    long lowMs = horizons.atLeast(cut);
-    long highMs = horizons.atMost(cut);
+    long lowMs = horizons.at(cut).lowMs();
+    long highMs = horizons.at(cut).highMs();
     return highMs <= Math.max(lowMs, fromMs) ? new long[] {lowMs} : new long[] {lowMs, highMs};
   }
 
@@ -121,7 +121,7 @@ record DatasetCheck(
       if (arrival.presentFrom < arrival.acknowledgedAt) {
         verdict.count(
             "batches seen before their cut, retried by the "
-                + (arrival.attempts > 1 ? "client" : "node"),
+                + (arrival.attempts > 1 ? "client" : "node, as it said"),
             1);
       }
     } else if (arrival.unsentThrough == Arrival.NEVER) {

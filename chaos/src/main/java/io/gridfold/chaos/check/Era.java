@@ -64,8 +64,8 @@ final class Era {
     }
     Arrival arrival = arrivals.computeIfAbsent(write.batch().id(), _ -> new Arrival(write.batch()));
     if (!call.refused()) {
-      arrival.sent(order.before(call));
-      emptyThrough = Math.min(emptyThrough, arrival.unsentThrough);
+      arrival.sent(order.absentThrough(write));
+      emptyThrough = Math.min(emptyThrough, order.before(call));
     }
     if (call.ok() && call.cut() > firstCut && !doubtful) {
       arrival.acknowledged(call.cut());

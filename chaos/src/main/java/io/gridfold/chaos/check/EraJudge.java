@@ -149,7 +149,7 @@ final class EraJudge {
     return tallies;
   }
 
-  private static Tally[] scan(Row[] rows, Claim claim) {
+  static Tally[] scan(Row[] rows, Claim claim) {
     Tally[] tallies = blank(claim);
     var box = claim.read().query().box();
     for (Row row : rows) {
@@ -164,7 +164,7 @@ final class EraJudge {
     return tallies;
   }
 
-  private static Tally[] blank(Claim claim) {
+  static Tally[] blank(Claim claim) {
     return Stream.generate(Tally::new).limit(claim.probes().size()).toArray(Tally[]::new);
   }
 }

@@ -31,7 +31,10 @@ final class ReplyCheck {
         (bad && !write.skip())
             ? call.status() == 400
                 && Pattern.compile("\\b" + write.badLine() + "\\b").matcher(call.error()).find()
-            : call.ok() && write.accepted() == write.sent() && write.rejected() == (bad ? 1 : 0);
+            : call.ok()
+                && write.accepted() + write.expired() == write.sent()
+                && write.earliestCut() <= call.cut()
+                && write.rejected() == (bad ? 1 : 0);
     verdict.check(
         bad ? Promise.BAD_ROWS_ARE_NAMED : Promise.REPLIES_ARE_WELL_FORMED, kept, write::toString);
   }

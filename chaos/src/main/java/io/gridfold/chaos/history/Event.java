@@ -27,9 +27,18 @@ public sealed interface Event {
    * @param sent the good rows in the body: the batch's, and repeats of acknowledged ones
    * @param badLine the line of the body's one bad row, or 0
    * @param skip whether the bad row was to be skipped
+   * @param earliestCut the lowest cut that the reply allows the rows to be in
    */
   record Write(
-      Call call, Batch batch, int sent, int badLine, boolean skip, long accepted, long rejected)
+      Call call,
+      Batch batch,
+      int sent,
+      int badLine,
+      boolean skip,
+      long accepted,
+      long rejected,
+      long expired,
+      long earliestCut)
       implements Request {}
 
   /**
@@ -39,8 +48,11 @@ public sealed interface Event {
    */
   record Read(Call call, Query query, List<Part> parts, List<Integer> beacons) implements Request {}
 
-  /** The list of datasets, each with the time before which retention has dropped its readings. */
-  record Listing(Call call, Map<String, Long> horizonsMs) implements Request {}
+  /** A dataset's retention, and the time before which its readings do not count. */
+  record Kept(long retentionMs, long horizonMs) {}
+
+  /** The list of datasets. */
+  record Listing(Call call, Map<String, Kept> datasets) implements Request {}
 
   /** One attempt to set a dataset's retention, where 0 turns it off. */
   record Retain(Call call, String dataset, long retentionMs) implements Request {}

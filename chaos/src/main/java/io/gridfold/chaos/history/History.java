@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A record being written, as gzipped lines of JSON, and the run's clock. Any thread may add. */
 public final class History implements Closeable {
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -43,9 +43,9 @@ public final class History implements Closeable {
             new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8))) {
       String first = String.valueOf(in.readLine());
       int format = JSON.readTree(first).path("format").asInt(0);
-      if (format < 1 || format > FORMAT) {
+      if (format != FORMAT) {
         throw new IOException(
-            file + " has format " + format + "; this version reads 1 to " + FORMAT);
+            file + " has format " + format + "; this version reads only " + FORMAT);
       }
       return Stream.concat(Stream.of(first), in.lines())
           .parallel()

@@ -9,14 +9,16 @@ import tools.jackson.databind.JsonNode;
 
 /** What an operator does to a running cluster, recorded. Any thread may call it. */
 public record Operator(Api api, History history) {
-  /** Sets the retention, or with 0 turns it off. */
-  void retain(Target node, String dataset, int seconds) {
+  /** Sets the retention, or with 0 turns it off, and says whether that worked. */
+  boolean retain(Target node, String dataset, int seconds) {
     String body = "{\"retention\": " + (seconds == 0 ? "null" : "\"" + seconds + "s\"") + "}";
     var request =
         api.request(node, "/v1/datasets/" + dataset + "/retention")
             .header("Content-Type", "application/json")
             .PUT(BodyPublishers.ofString(body));
-    history.add(new Event.Retain(api.json(node, request).call(), dataset, seconds * 1_000L));
+    Call call = api.json(node, request).call();
+    history.add(new Event.Retain(call, dataset, seconds * 1_000L));
+    return call.ok();
   }
 
   Call delete(Target node, String dataset) {

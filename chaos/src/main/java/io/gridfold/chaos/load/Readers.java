@@ -68,7 +68,7 @@ record Readers(Api api, History history) {
 
   /** Lists the datasets, and says whether that worked. */
   boolean list(Target node) {
-    Map<String, Long> horizonsMs = new HashMap<>();
+    Map<String, Event.Kept> datasets = new HashMap<>();
     Call call =
         api.send(
             node,
@@ -76,12 +76,15 @@ record Readers(Api api, History history) {
             (_, body) -> {
               JsonNode reply = Api.JSON.readTree(body.readAllBytes());
               for (JsonNode dataset : reply.required("datasets")) {
-                horizonsMs.put(
-                    dataset.required("name").stringValue(), dataset.path("horizon_ms").asLong(0));
+                datasets.put(
+                    dataset.required("name").stringValue(),
+                    new Event.Kept(
+                        dataset.required("retention_ms").longValue(),
+                        dataset.required("horizon_ms").longValue()));
               }
               return reply.required("cut").longValue();
             });
-    history.add(new Event.Listing(call, horizonsMs));
+    history.add(new Event.Listing(call, datasets));
     return call.ok();
   }
 

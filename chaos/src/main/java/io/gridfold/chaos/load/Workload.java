@@ -28,6 +28,7 @@ public final class Workload {
   private static final String AWKWARD = "chaos-awkward";
   private static final String RETAINED = "chaos-retained";
   private static final String DOOMED = "chaos-doomed-";
+  private static final int RETAINED_SECONDS = 15;
   private static final int QUERIES_WAITING_PER_NODE = 256;
 
   /**
@@ -108,11 +109,11 @@ public final class Workload {
             targets
                 .all()
                 .forEach(node -> spawn(() -> targets.with(node, "metrics", 1, metrics::sample))));
-    onAnyNode(
-        "retention",
-        0.1,
-        1,
-        (node, random) -> operator.retain(node, RETAINED, 10 * random.nextInt(5)));
+    onAnyNode("retention", 0.1, 1, (node, _) -> operator.retain(node, RETAINED, RETAINED_SECONDS));
+    var backfills = new Backfills(writers, readers, operator);
+    every(8, backfills::write);
+    onAnyNode("backfill read", 8, 4, backfills::read);
+    onAnyNode("backfill retention", 0.4, 1, backfills::changeRetention);
     every(0.1, _ -> deleteDoomed());
     if (rates.backupSeconds() > 0) {
       onAnyNode("backup", 1.0 / rates.backupSeconds(), 1, (node, _) -> backups.take(node));
@@ -131,10 +132,14 @@ public final class Workload {
         .fromCluster(targets, writers.datasets());
   }
 
-  /** Reads a restored backup in full, but for the dataset whose retention goes on dropping rows. */
+  /**
+   * Reads a restored backup in full, but for the datasets whose retention goes on dropping rows.
+   */
   public void readRestored(Target restored, Call backup) {
     List<String> datasets =
-        writers.datasets().stream().filter(name -> !name.equals(RETAINED)).toList();
+        writers.datasets().stream()
+            .filter(name -> !name.equals(RETAINED) && !name.equals(Backfills.DATASET))
+            .toList();
     new ReadBack(readers, history, Promise.BACKUPS_HOLD_ONE_CUT)
         .fromBackup(restored, backup, datasets);
   }

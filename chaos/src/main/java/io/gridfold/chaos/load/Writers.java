@@ -61,11 +61,32 @@ final class Writers {
       @Nullable Crowd crowd,
       boolean mixIn,
       SplittableRandom random) {
-    int id = nextIds.computeIfAbsent(dataset, _ -> new AtomicInteger()).getAndIncrement();
-    var batch = new Batch(dataset, id, history.nowMs(), rows, awkward, crowd);
+    write(
+        new Batch(dataset, nextId(dataset), history.nowMs(), rows, awkward, crowd), mixIn, random);
+  }
+
+  /** Writes a new batch of old readings, or sends an acknowledged one again. */
+  void backfill(String dataset, long ageMs, SplittableRandom random) {
+    Batch old = acknowledged.get(new Slot(dataset, random.nextInt(REMEMBERED)));
+    if (old != null && random.nextInt(3) == 0) {
+      attempt(old, fleet.rows(old), false, random);
+    } else {
+      long timeMs = history.nowMs() - ageMs;
+      write(
+          new Batch(dataset, nextId(dataset), timeMs, random.nextInt(1, 40), false, null),
+          false,
+          random);
+    }
+  }
+
+  private int nextId(String dataset) {
+    return nextIds.computeIfAbsent(dataset, _ -> new AtomicInteger()).getAndIncrement();
+  }
+
+  private void write(Batch batch, boolean mixIn, SplittableRandom random) {
     List<Row> body = new ArrayList<>(fleet.rows(batch));
     // Half of the slots turn over at once, and the others keep batches for much longer.
-    var slot = new Slot(dataset, random.nextInt(REMEMBERED));
+    var slot = new Slot(batch.dataset(), random.nextInt(REMEMBERED));
     Batch old = acknowledged.get(slot);
     if (old != null && mixIn && random.nextInt(10) == 0) {
       body.addAll(fleet.firstRows(old, Math.min(old.rows(), 10)));
@@ -121,7 +142,9 @@ final class Writers {
                   spoil ? form.lineOf(badIndex) : 0,
                   skip,
                   reply.body().path("accepted").asLong(0),
-                  reply.body().path("rejected").asLong(0)));
+                  reply.body().path("rejected").asLong(0),
+                  reply.body().path("expired").asLong(0),
+                  reply.body().path("earliest_cut").asLong(reply.call().cut())));
           stored.set(reply.call().ok());
         });
     return stored.get();

@@ -99,6 +99,19 @@ class CheckerTest {
   }
 
   @Test
+  void aWriteMayBeSeenEarlyOnlyAsFarAsItsReplySays() {
+    Batch resent = story.batch(60, false);
+    long sentMicros = story.micros;
+    story.total(3, first, resent);
+    var call = new Call("a", sentMicros + 1, ++story.micros, 200, 5, "");
+    story.write(resent, call, 0, 3);
+    assertBroken();
+    story.events.removeIf(event -> event instanceof Event.Write write && write.call().equals(call));
+    story.write(resent, call, 0, 4);
+    assertBroken(Promise.ANSWERS_ARE_EXACT);
+  }
+
+  @Test
   void aCutMayNotGainAWriteThatWasSentAfterIt() {
     story.answer(everything(Kind.EXPORT), 2, story.rows(first));
     story.total(2, first, story.write(503, 0));
@@ -122,7 +135,7 @@ class CheckerTest {
   @Test
   void aBadRowMustBeNamedByItsLine() {
     Call call = story.call(400, 0, 10, "line 17: latitude");
-    story.events.add(new Event.Write(call, story.batch(60, false), 60, 7, false, 0, 0));
+    story.events.add(new Event.Write(call, story.batch(60, false), 60, 7, false, 0, 0, 0, 0));
     assertBroken(Promise.BAD_ROWS_ARE_NAMED);
   }
 
@@ -177,19 +190,19 @@ class CheckerTest {
   void retentionDropsExactlyWhatIsBeforeTheHorizon() {
     story.micros = 10_000_000;
     story.events.add(new Event.Retain(story.call(200, 2), DATASET, 5_000));
-    story.listing(3, NOW_MS - 500);
+    story.listing(3, 5_000, NOW_MS - 500);
     List<Row> kept =
         story.rows(first).stream().filter(row -> row.timeMs() >= NOW_MS - 500).toList();
     story.answer(everything(Kind.AGGREGATE), 3, kept);
     assertBroken();
     story.total(4, first);
-    story.listing(5, NOW_MS - 500);
+    story.listing(5, 5_000, NOW_MS - 500);
     assertBroken(Promise.ANSWERS_ARE_EXACT);
   }
 
   @Test
   void nothingExpiresUnlessAsked() {
-    story.listing(3, NOW_MS - 500);
+    story.listing(3, 0, NOW_MS - 500);
     assertBroken(Promise.RETENTION_HAPPENS_AT_A_CUT);
   }
 

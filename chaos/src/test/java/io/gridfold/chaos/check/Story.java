@@ -50,7 +50,13 @@ final class Story {
   }
 
   Batch write(Batch batch, Call call) {
-    events.add(new Event.Write(call, batch, batch.rows(), 0, false, batch.rows(), 0));
+    return write(batch, call, 0, call.cut());
+  }
+
+  Batch write(Batch batch, Call call, int expired, long earliestCut) {
+    events.add(
+        new Event.Write(
+            call, batch, batch.rows(), 0, false, batch.rows() - expired, 0, expired, earliestCut));
     return batch;
   }
 
@@ -90,8 +96,9 @@ final class Story {
     events.add(new Event.Read(call, everything(Kind.AGGREGATE), List.of(), List.of()));
   }
 
-  void listing(long cut, long horizonMs) {
-    events.add(new Event.Listing(call(200, cut), Map.of(DATASET, horizonMs)));
+  void listing(long cut, long retentionMs, long horizonMs) {
+    events.add(
+        new Event.Listing(call(200, cut), Map.of(DATASET, new Event.Kept(retentionMs, horizonMs))));
   }
 
   void duty(Event.Owed owed, long fromMicros) {
