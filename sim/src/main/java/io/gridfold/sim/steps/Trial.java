@@ -188,6 +188,8 @@ final class Trial {
       probes.excuse();
       isPastSaving = due.blow == Blow.LOST_FOR_GOOD && steps.voters().size() < 3;
       world.after(2 * Blow.AWAY_NANOS, lost.host()::resume);
+    } else if (task.isRepair()) {
+      cluster.remove(lost);
     }
     victims.forEach(victim -> due.blow.strike(cluster, victim));
   }
