@@ -179,8 +179,10 @@ final class SwapTest {
     stage.world.runFor(700 * MILLIS);
     assertEquals(List.of(), stage.cluster.leaders());
     stage.cluster.filter = (_, _, _) -> true;
+    int terms = stage.cluster.history.terms();
     stage.keepOnly(side);
     assertEquals(decides, stage.commits());
+    assertEquals(decides, stage.cluster.history.terms() > terms);
   }
 
   @ParameterizedTest
