@@ -141,7 +141,8 @@ public final class AdminCommands {
     }
     if (creates || (change != null && isShown(one))) {
       succeed(one.done);
-    } else if (!refuseIfBlocked(one)) {
+    } else if (change == null || !refuseIfBlocked(one)) {
+      // After a snapshot, what blocks it may be its own doing.
       // Sent again, it could undo a command that came after its client gave up.
       one.done.completeExceptionally(
           new Refusal(

@@ -5,11 +5,16 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +54,35 @@ class NothingElseDropsRowsTest {
 
     assertEquals(1, scene.world.meters().count("client retain answered"));
     assertEquals(10 + 1, count(scene, node));
+    scene.finish();
+  }
+
+  @Test
+  void aDeletionThatASnapshotSkipsIsNotAnsweredAsIfThereWasNothingToDelete() {
+    var scene = new Scene(1, Scene.oneTile().with("memoryBytes", 1L << 17), 4);
+    Member gateway = scene.nodes().getLast();
+    Member other = scene.nodes().getFirst();
+    scene.write(gateway, scene.newReadings(10));
+    scene.awaitTrim();
+    boolean[] sent = {false};
+    scene.swallow((to, message) -> {
+      sent[0] |= message instanceof LeaderMessage.Wish;
+      return sent[0]
+          && to.equals(gateway.host())
+          && (message instanceof LedgerMessage.Entries
+              || message instanceof LedgerMessage.LedgerImage);
+    });
+
+    scene.rig.client().delete(gateway, scene.dataset);
+    for (int i = 0; i < 10; i++) {
+      Batch batch = scene.rig.history().dataset("other").newBatch(scene.newReadings(1));
+      scene.rig.client().write(other, batch, Outcome.IGNORE);
+      scene.world.runFor(50 * MILLIS);
+    }
+    scene.swallow((_, _) -> false);
+    scene.world.runFor(2 * SECONDS);
+
+    assertEquals(1, scene.world.meters().count("client delete UNAVAILABLE"));
     scene.finish();
   }
 
