@@ -1,0 +1,177 @@
+package io.gridfold.cli.operator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Traces a real node's system calls. No crash of a process shows a missing sync, since the page
+ * cache outlives it, and the simulation has no real disk.
+ */
+class SyncsIT {
+  private static final int ROUNDS = 3;
+  private static final int WRITES_PER_ROUND = 4;
+
+  private static Path folder;
+  private static List<SystemCall> calls;
+
+  @BeforeAll
+  static void traceWritesAndCheckpoints(@TempDir Path dir) throws Exception {
+    Path trace = dir.resolve("trace");
+    try (var cluster = TestCluster.start(dir.toRealPath(), 1, "--set", "checkpoint=1s")) {
+      folder = Path.of(cluster.node(0).dir());
+      cluster.kill(0);
+      var command =
+          new ProcessBuilder(
+              "strace",
+              "--follow-forks",
+              "--seccomp-bpf",
+              "--decode-fds=path",
+              "--string-limit=400",
+              "--output=" + trace,
+              "--trace=/write|^send|f(data)?sync|^rename|^unlink|^open");
+      command.command().addAll(cluster.node(0).command());
+      Process strace = Gridfold.start(command, cluster.log(0));
+      try {
+        Gridfold.await("the node to serve", () -> cluster.get(0, "/readyz").statusCode() == 200);
+        var readings = new Readings();
+        for (int round = 0; round < ROUNDS; round++) {
+          for (int write = 0; write < WRITES_PER_ROUND; write++) {
+            cluster.write(0, "speed", readings.next(100));
+          }
+          Gridfold.await(
+              "a trim", () -> cluster.json(0, "/v1/status").get("buffer_bytes").asLong() == 0);
+        }
+      } finally {
+        strace.descendants().forEach(ProcessHandle::destroyForcibly);
+        strace.waitFor();
+      }
+    }
+    calls = SystemCall.parse(Files.readAllLines(trace));
+  }
+
+  /** The writes go one at a time, so what lies between two replies belongs to the second. */
+  @Test
+  void theBufferAndThenTheLedgerAreSyncedBeforeEachAcknowledgement() {
+    List<SystemCall> replies =
+        all(call -> call.isWrite() && call.arguments().contains("{\\\"accepted\\\":100,"));
+    assertEquals(ROUNDS * WRITES_PER_ROUND, replies.size());
+    int previous = 0;
+    for (SystemCall reply : replies) {
+      SystemCall chunk =
+          require(
+              previous,
+              reply.began(),
+              "a write of the chunk",
+              call -> call.isWrite() && isIn(call, folder.resolve("intake")));
+      SystemCall stored = requireSync(chunk.path(), chunk.ended(), reply.began());
+      SystemCall cut =
+          require(
+              stored.ended(),
+              reply.began(),
+              "a write of the cut",
+              call -> call.isWrite() && isIn(call, folder.resolve("ledger")));
+      requireSync(cut.path(), cut.ended(), reply.began());
+      requireSync(
+          folder.resolve("intake").toString(),
+          creationOf(chunk.path(), chunk.began()).ended(),
+          reply.began());
+      previous = reply.began();
+    }
+  }
+
+  @Test
+  void aCheckpointsSegmentsAndTheirNamesAreSyncedBeforeItsManifestIsRenamed() {
+    List<SystemCall> commits =
+        all(call ->
+            call.isRename()
+                && call.quoted().getLast().endsWith("/manifest")
+                && call.path().startsWith(folder + "/tiles/"));
+    assertTrue(commits.size() >= ROUNDS, commits::toString);
+    int segments = 0;
+    for (SystemCall commit : commits) {
+      Path tile = Path.of(commit.path()).getParent();
+      for (SystemCall creation :
+          all(call ->
+              call.isCreation()
+                  && isIn(call, tile)
+                  && call.path().endsWith(".segment")
+                  && call.ended() < commit.began())) {
+        requireWhole(creation.path(), commit);
+        requireSync(tile.toString(), creation.ended(), commit.began());
+        segments++;
+      }
+      for (Path above = tile.getParent(); above.startsWith(folder); above = above.getParent()) {
+        requireSync(
+            above.toString(),
+            all(call -> call.isCreation() && isIn(call, tile)).getFirst().ended(),
+            commit.began());
+      }
+    }
+    assertTrue(segments >= ROUNDS);
+  }
+
+  /** This covers the manifests, the ledger's log and the identity. */
+  @Test
+  void aFileIsSyncedBeforeItsRenameAndItsFolderBeforeAnythingElseChangesThere() {
+    List<SystemCall> renames = all(call -> call.isRename() && call.path().startsWith(folder + "/"));
+    assertTrue(renames.stream().anyMatch(call -> isIn(call, folder.resolve("ledger"))));
+    // The node was killed, perhaps just after the last.
+    for (SystemCall rename : renames.subList(0, renames.size() - 1)) {
+      requireWhole(rename.path(), rename);
+      Path parent = Path.of(rename.quoted().getLast()).getParent();
+      int next =
+          all(call ->
+                  call.began() > rename.ended()
+                      && (call.isUnlink() || call.isWrite())
+                      && isIn(call, parent))
+              .stream()
+              .mapToInt(SystemCall::began)
+              .min()
+              .orElse(Integer.MAX_VALUE);
+      requireSync(parent.toString(), rename.ended(), next);
+    }
+  }
+
+  private static void requireWhole(String path, SystemCall before) {
+    SystemCall last =
+        all(call -> call.isWrite() && call.path().equals(path) && call.ended() < before.began())
+            .getLast();
+    requireSync(path, last.ended(), before.began());
+  }
+
+  private static SystemCall creationOf(String path, int before) {
+    return all(call -> call.isCreation() && call.path().equals(path) && call.ended() < before)
+        .getLast();
+  }
+
+  private static SystemCall requireSync(String path, int after, int before) {
+    return require(
+        after, before, "a sync of " + path, call -> call.isSync() && call.path().equals(path));
+  }
+
+  private static SystemCall require(
+      int after, int before, String what, Predicate<SystemCall> test) {
+    return all(call -> call.began() > after && call.ended() < before && test.test(call)).stream()
+        .findFirst()
+        .orElseThrow(() ->
+            new AssertionError(what + " is missing between lines " + after + " and " + before));
+  }
+
+  private static boolean isIn(SystemCall call, Path parent) {
+    return parent.equals(Path.of(call.path()).getParent());
+  }
+
+  private static List<SystemCall> all(Predicate<SystemCall> test) {
+    return calls.stream().filter(test).toList();
+  }
+}
