@@ -9,8 +9,6 @@ import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.sim.check.Batch;
-import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
 import java.util.List;
@@ -74,11 +72,7 @@ class NothingElseDropsRowsTest {
     });
 
     scene.rig.client().delete(gateway, scene.dataset);
-    for (int i = 0; i < 10; i++) {
-      Batch batch = scene.rig.history().dataset("other").newBatch(scene.newReadings(1));
-      scene.rig.client().write(other, batch, Outcome.IGNORE);
-      scene.world.runFor(50 * MILLIS);
-    }
+    scene.passCuts(other, 10);
     scene.swallow((_, _) -> false);
     scene.world.runFor(2 * SECONDS);
 

@@ -90,6 +90,15 @@ final class Scene {
     }
   }
 
+  /** Makes cuts that touch only another dataset. */
+  void passCuts(Member node, int count) {
+    for (int i = 0; i < count; i++) {
+      rig.client()
+          .write(node, rig.history().dataset("other").newBatch(newReadings(1)), Outcome.IGNORE);
+      world.runFor(50 * MILLIS);
+    }
+  }
+
   /** Asks about everything, and about some boxes whose edges cross cells. */
   void ask(Member node) {
     var parts = new ArrayList<>(List.of(Buckets.of(Box.ALL)));

@@ -100,6 +100,24 @@ class ThinCopiesTest {
     scene.finish();
   }
 
+  /** It hears of none of the cuts that it lacks, since the ledger's snapshot has none of them. */
+  @Test
+  void aReplicaThatWasCutOffWhileTheBufferWasTrimmedCopiesItsTile() {
+    var scene = new Scene(1, Scene.oneTile(), 3);
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    Member away = scene.rig.health().inLedger("member").getFirst();
+    scene.write(leader, scene.newReadings(10));
+    scene.awaitTrim();
+
+    scene.world.network().isolate(List.of(away.host()));
+    scene.feed(leader, SECONDS);
+    scene.awaitTrim();
+    scene.passCuts(leader, 60);
+    scene.world.network().heal();
+
+    scene.finish();
+  }
+
   /** No checkpoint falls due, so the buffer holds the only copies. */
   @Test
   void emptiedNodesGetTheirChunksBackOneAfterAnother() {

@@ -4,6 +4,7 @@ import io.gridfold.consensus.Remembered;
 import io.gridfold.env.Env;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
+import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Tile;
@@ -85,6 +86,7 @@ public final class Audit implements Member.Watcher {
     boolean mended = byHost.values().stream().filter(holder -> holder.mend(health)).count() > 0;
     now.chunksAfter(mended ? 0 : seenCut).forEach(key -> check(now, key));
     if (mended || view.map().changedAt() > seenCut) {
+      CoverAudit.firstFlaw(view.map()).ifPresent(why -> fail(Invariant.P3_EXACT, why));
       for (Tile tile : view.map().tiles()) {
         var asked = new Checked(tile, now.neededCut(tile));
         Checked before = checked.put(tile.id(), asked);
@@ -112,6 +114,14 @@ public final class Audit implements Member.Watcher {
   }
 
   private void onSent(Host from, Host to, Message message) {
+    if (message instanceof IntakeMessage.ChunkStored stored
+        && count instanceof CopyCount now
+        && now.mayYetCommit(stored.key())
+        && byHost.get(from) instanceof Holder holder
+        && !holder.isHarmed()
+        && !holder.hasChunk(stored.key())) {
+      fail(Invariant.P1_CHUNKS_KEPT_TWICE, from + " sent " + stored + " before it had synced it");
+    }
     if (byHost.get(from) instanceof Holder holder
         && !ledgerAudit.isBacked(holder, to.id(), message)) {
       fail(
@@ -132,7 +142,7 @@ public final class Audit implements Member.Watcher {
   }
 
   private void checkEqual(LedgerView ledger, Tile tile) {
-    Box kept = ledger.map().datasetOf(tile).retained(tile.box());
+    Box kept = CoverAudit.counted(ledger.map().datasetOf(tile), tile);
     long cut = Math.max(tile.bornAt(), ledger.cuts().lastTouch(tile.id()));
     var readings = new HashMap<List<String>, Holder>();
     for (NodeId node : tile.replicas()) {

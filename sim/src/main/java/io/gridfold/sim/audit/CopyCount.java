@@ -71,6 +71,11 @@ record CopyCount(
         .findFirst();
   }
 
+  boolean mayYetCommit(ChunkKey key) {
+    return ledger.map().isOpen(key.stream())
+        && key.index() >= ledger.cuts().progress(key.stream()).length();
+  }
+
   List<ChunkKey> chunksAfter(long cut) {
     return ledger.cuts().after(cut).stream()
         .flatMap(each -> each.chunks().stream())

@@ -4,6 +4,7 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.sim.audit.Audit;
+import io.gridfold.sim.audit.FreshnessAudit;
 import io.gridfold.sim.audit.HorizonAudit;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Invariant;
@@ -40,6 +41,7 @@ public record Rig(
     var history = new History();
     var health = new Health(cluster, nodes < 100 ? 200 * MILLIS : SECONDS);
     cluster.watch(new HorizonAudit(world, history));
+    cluster.watch(new FreshnessAudit(world, history));
     var audit = new Audit(cluster, health);
     if (settings.tuning().logFileBytes() <= MOST_AUDITED_FILE_BYTES) {
       audit.start();

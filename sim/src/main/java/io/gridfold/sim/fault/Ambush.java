@@ -1,5 +1,7 @@
 package io.gridfold.sim.fault;
 
+import static io.gridfold.env.Tuning.MILLIS;
+
 import io.gridfold.env.Message;
 import io.gridfold.node.Node;
 import io.gridfold.sim.world.Host;
@@ -19,13 +21,17 @@ final class Ambush {
 
   private record Trap(Class<?> kind, BiConsumer<Host, Host> spring) {}
 
+  private record Slow(List<Host> hosts, List<Class<? extends Message>> kinds, long mostNanos) {}
+
   private final World world;
+  private final List<Slow> slowed = new ArrayList<>();
   private final List<Trap> traps = new ArrayList<>();
   private final List<Class<?>> lost = new ArrayList<>();
 
   Ambush(World world) {
     this.world = world;
     world.network().setFilter(this::passes);
+    world.network().setDelay(this::delayNanos);
   }
 
   /** Gives the sender and the receiver of the next message of some kind, just after it is sent. */
@@ -41,7 +47,27 @@ final class Ambush {
     world.after(nanos, () -> lost.remove(kind));
   }
 
+  /** For a while, a quarter of the kinds reach these hosts late, so that the rest overtake them. */
+  void delay(List<Host> hosts, long nanos) {
+    var slow =
+        new Slow(
+            hosts,
+            KINDS.stream().filter(_ -> world.chance(0.25)).toList(),
+            world.pick(List.of(20L, 200L, 1_000L)) * MILLIS);
+    world.trace(() -> "DELAY " + slow + " for " + nanos / 1e9 + " s");
+    slowed.add(slow);
+    world.after(nanos, () -> slowed.remove(slow));
+  }
+
+  private long delayNanos(Host from, Host to, Message message) {
+    return slowed.stream()
+        .filter(slow -> slow.hosts.contains(to) && slow.kinds.contains(message.getClass()))
+        .mapToLong(slow -> world.random().nextLong(slow.mostNanos))
+        .sum();
+  }
+
   void stop() {
+    slowed.clear();
     traps.clear();
     lost.clear();
   }

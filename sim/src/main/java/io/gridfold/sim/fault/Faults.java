@@ -50,6 +50,7 @@ public final class Faults {
     offer("crash on disk", () -> onHosts(host -> host.crashAtDiskCall(steps(), world.chance(0.7))));
     offer("crash before a sync, then power loss", this::crashThenLosePower);
     offer("one kind of message lost", () -> ambush.lose(awhile()));
+    offer("some kinds of message late", () -> ambush.delay(victimHosts(), awhile()));
     offer("absence", this::keepAway);
     offer("pause", () -> forAWhile(Host::pause, Host::resume));
     offer("partition", this::partition);

@@ -135,6 +135,26 @@ final class ComingBackTest {
     assertFalse(cluster.tape(restarted).counted);
   }
 
+  /** Its disk may have forgotten a vote for a newer leader, which only the third knows of. */
+  @Test
+  void theCopyOfAMemberThatHasNotHeardFromAllCommitsNothing() {
+    cluster.commit(5);
+    Host leader = cluster.leader();
+    Host restarted = cluster.others(leader).getFirst();
+    Host third = cluster.others(leader).getLast();
+    world.network().block(List.of(restarted), List.of(third));
+    restarted.crash();
+    cluster.start(restarted);
+    cluster.commit(5);
+
+    world.network().isolate(List.of(third));
+    CompletableFuture<Boolean> result = cluster.propose(leader);
+    world.runFor(5 * SECONDS);
+
+    assertFalse(result.getNow(false));
+    assertEquals(10, cluster.history.size());
+  }
+
   @Test
   void allComeBackFromAPowerLossEvenIfOneDiskIsEmpty() {
     cluster.commit(33);

@@ -1,0 +1,67 @@
+package io.gridfold.tile;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.ChunkRef;
+import io.gridfold.ledger.TileSet;
+import io.gridfold.merge.Slice;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  private final Backlog backlog = new Backlog();
+
+  @Test
+  void aCutWaitsForAllItsSlicesAndLaterCutsWaitForIt() {
+    backlog.add(5, chunk(1), 0);
+    backlog.add(5, chunk(2), 0);
+    backlog.add(5, chunk(3), 0);
+    backlog.add(6, chunk(4), 0);
+
+    offer(1, 3, 4);
+    assertEquals(List.of(), take(1_000));
+    offer(2);
+    assertEquals(List.of("cut 5: [1, 2, 3]", "cut 6: [4]"), take(1_000));
+  }
+
+  @Test
+  void aCutIsTakenWholeHoweverLittleRoomThereIs() {
+    backlog.add(5, chunk(1), 0);
+    backlog.add(5, chunk(2), 0);
+    backlog.add(6, chunk(3), 0);
+    offer(1, 2, 3);
+
+    assertEquals(List.of("cut 5: [1, 2]"), take(1));
+    assertEquals(List.of("cut 6: [3]"), take(1));
+  }
+
+  @Test
+  void aSliceThatComesBeforeItsCutCountsOnlyWithIt() {
+    offer(1, 2);
+    assertEquals(List.of(), take(1_000));
+
+    backlog.add(5, chunk(2), 0);
+    assertEquals(List.of("cut 5: [2]"), take(1_000));
+  }
+
+  private static ChunkRef chunk(int stream) {
+    return new ChunkRef(new ChunkKey(stream, 0), 10, new TileSet(new int[] {1, 2}), 2);
+  }
+
+  private void offer(int... streams) {
+    for (int stream : streams) {
+      backlog.offer(new Slice(chunk(stream).key(), 1, List.of(new byte[10])), false, 0);
+    }
+  }
+
+  private List<String> take(long bytes) {
+    return backlog.takeWhole(bytes).stream()
+        .map(step ->
+            "cut "
+                + step.cut()
+                + ": "
+                + step.slices().stream().map(slice -> slice.chunk().stream()).toList())
+        .toList();
+  }
+}
