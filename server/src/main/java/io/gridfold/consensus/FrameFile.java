@@ -96,6 +96,10 @@ final class FrameFile {
     } catch (DiskFullException full) {
       file.close();
       throw full;
+    } catch (DamagedFileException draftDeleted) {
+      file.close();
+      replace(body);
+      return;
     }
     output = file;
     forget();

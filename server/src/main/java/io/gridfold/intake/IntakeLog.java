@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IntakeLog {
 
-  /** {@code places} is empty if the disk was full. */
+  /** {@code places} is empty if the disk was full, or the folder was being deleted. */
   private record Written(@Nullable LogFile file, List<Place> places) {}
 
   private final Context context;
@@ -309,7 +309,7 @@ public final class IntakeLog {
     try {
       target = target != null ? target : new LogFile(disk, number);
       return new Written(target, target.append(batch));
-    } catch (DiskFullException _) {
+    } catch (DiskFullException | DamagedFileException _) {
       if (target != null) {
         target.close();
       }

@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 
 /** Disks that are lost, old, damaged or full. Only one node at a time loses anything. */
 final class DiskFaults {
-  /** Spoils a stopped node's files, and says how. */
+  /** Spoils a stopped or paused node's files, and says how. */
   interface Damage {
     String apply(Folder folder, SplittableRandom random) throws IOException;
   }
@@ -21,6 +21,18 @@ final class DiskFaults {
 
   static void damage(Stage stage, Damage damage) throws IOException {
     stage.note(damage.apply(ProcessFaults.killOne(stage).folder, stage.random));
+  }
+
+  /** The node is not restarted, so it must find and repair the damage by itself, and stay up. */
+  static void spoilRunning(Stage stage) throws IOException {
+    List<Damage> kinds = List.of(Folder::flipBits, Folder::loseFiles, Folder::tearFiles);
+    NodeProcess victim = stage.victim();
+    stage.oweService(stage.allBut(victim));
+    victim.pause();
+    String done = kinds.get(stage.random.nextInt(kinds.size())).apply(victim.folder, stage.random);
+    victim.resume();
+    stage.note(done + " under " + victim);
+    stage.waitSeconds(12, 15);
   }
 
   static void rollBack(Stage stage) throws IOException {

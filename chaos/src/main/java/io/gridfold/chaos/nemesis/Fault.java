@@ -22,6 +22,7 @@ public enum Fault {
   FLIP_BITS,
   LOSE_FILES,
   TEAR_FILES,
+  SPOIL_RUNNING,
   HARD_CASE,
   FULL_DISKS,
   BRIMMING_DISK,
@@ -63,6 +64,7 @@ public enum Fault {
       case FLIP_BITS -> DiskFaults.damage(stage, Folder::flipBits);
       case LOSE_FILES -> DiskFaults.damage(stage, Folder::loseFiles);
       case TEAR_FILES -> DiskFaults.damage(stage, Folder::tearFiles);
+      case SPOIL_RUNNING -> DiskFaults.spoilRunning(stage);
       case HARD_CASE -> DiskFaults.hardCase(stage);
       case FULL_DISKS -> DiskFaults.fillAll(stage);
       case BRIMMING_DISK -> DiskFaults.fillOneToTheBrim(stage);
