@@ -261,6 +261,10 @@ test("it asks for a token where one is needed, and loads the base map", async ()
   );
   const page = await visit("about:blank", { ignoreHTTPSErrors: true });
   const address = `https://127.0.0.1:${port}`;
+  run(
+    ...["bootstrap", "--url", address, "--ca-file", join(security, "ca.pem")],
+    ...["--token-file", join(security, "admin.token")],
+  );
   await eventually("the node serves", () =>
     page.request.get(`${address}/readyz`).then(
       (reply) => reply.ok(),

@@ -54,7 +54,8 @@ class LayoutTest {
           entry("tile", List.of("merge", "store")),
           entry("query", List.of("tile")),
           entry("control", List.of("tile")),
-          entry("node", List.of("query", "control")));
+          entry("identity", List.of("ledger")),
+          entry("node", List.of("query", "identity", "control")));
 
   private static final String[] OUTSIDE = {"io.gridfold.runtime..", "io.gridfold.http.."};
 

@@ -29,6 +29,7 @@ class StoredFormatTest {
   private static final Map<String, String> FILES =
       Map.of(
           "io.gridfold.node.Identity", "identity",
+          "io.gridfold.identity.Start$Newest", "starts",
           "io.gridfold.store.Manifest", "manifest",
           "io.gridfold.intake.Chunk", "chunk",
           "io.gridfold.consensus.LogFile$Frame", "raft",

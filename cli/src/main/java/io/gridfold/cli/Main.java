@@ -3,6 +3,7 @@ package io.gridfold.cli;
 import io.gridfold.bench.BenchCommand;
 import io.gridfold.bench.FeedCommand;
 import io.gridfold.chaos.ChaosCommand;
+import io.gridfold.cli.admin.BootstrapCommand;
 import io.gridfold.cli.admin.DeleteCommand;
 import io.gridfold.cli.admin.DrainCommand;
 import io.gridfold.cli.admin.RetentionCommand;
@@ -46,6 +47,7 @@ public final class Main {
     commands.put("node", () -> new NodeCommand());
     commands.put("init", () -> new InitCommand());
     commands.put("token", () -> new TokenCommand());
+    commands.put("bootstrap", () -> new BootstrapCommand());
     commands.put("status", () -> new StatusCommand());
     commands.put("drain", () -> new DrainCommand());
     commands.put("retention", () -> new RetentionCommand());

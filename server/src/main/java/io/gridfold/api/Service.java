@@ -81,6 +81,9 @@ public interface Service {
   /** What this node knows of the cluster. It works without a majority too. */
   CompletableFuture<ClusterStatus> status();
 
+  /** Founds a cluster unless a founder or seed knows of one, and gives its id. */
+  CompletableFuture<String> bootstrap();
+
   /**
    * The id of the cluster that this node belongs to, which never changes; null until it has one.
    */
@@ -88,6 +91,9 @@ public interface Service {
 
   /** Whether this node has caught up and has lately reached a majority. */
   boolean isReady();
+
+  /** What this node waits for, while it is not ready. */
+  String whyUnready();
 
   /**
    * For drills: stops this node's merge workers, or its folding of rows into cells, for a while.

@@ -52,13 +52,6 @@ public interface Consensus {
     }
   }
 
-  /** Starts this node's part on the plain network, and lets it found the group. */
-  static Consensus start(Env env, Options options, Machine machine) {
-    Consensus consensus = start(env, options, machine, env.network()::send);
-    consensus.found();
-    return consensus;
-  }
-
   /** Starts this node's part. Call it on the main loop; it does not block. */
   static Consensus start(
       Env env, Options options, Machine machine, BiConsumer<NodeId, ConsensusMessage> send) {

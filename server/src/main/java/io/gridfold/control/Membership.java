@@ -69,11 +69,16 @@ final class Membership implements Policy {
       return;
     }
     joins.values().removeIf(join -> !register(draft, join));
+    if (!joins.isEmpty()) {
+      if (joins.get(context.self()) instanceof Join own && own.displaced()) {
+        forgetAddresses(draft);
+      }
+      Machines.name(draft.map.nodes(), draft.nodes);
+      joins.clear();
+      return;
+    }
     Set<NodeId> onDuty = null;
     for (NodeInfo node : draft.map.nodes()) {
-      if (joins.containsKey(node.id())) {
-        continue;
-      }
       Health health = health(node);
       if (health != node.health()) {
         LOG.info(
@@ -92,7 +97,6 @@ final class Membership implements Policy {
         }
       }
     }
-    joins.clear();
     inviteTheSilent(draft.map);
   }
 
@@ -116,15 +120,19 @@ final class Membership implements Policy {
     voters
         .get()
         .forEach(id ->
-            draft.nodes.add(new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false)));
+            draft.nodes.add(
+                new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, null)));
   }
 
   private boolean register(Draft draft, Join join) {
     NodeInfo node = join.node();
     NodeInfo before = draft.map.node(node.id());
-    if (before != null
-        && (before.incarnation() > join.seenCut() || before.bootNonce() == node.bootNonce())) {
+    if (before != null && before.incarnation() > join.seenCut()) {
       return false;
+    }
+    if (before != null && before.bootNonce() == node.bootNonce()) {
+      return before.lacksDetailsOf(node)
+          && draft.nodes.add(node.with(before.incarnation(), before.health(), before.draining()));
     }
     draft.nodes.add(node.with(draft.cut, Health.UP, before != null && before.draining()));
     heartbeats.heard(node.id());
@@ -133,6 +141,16 @@ final class Membership implements Policy {
         .filter(stream -> stream.open() && stream.replicas().contains(node.id()))
         .forEach(draft::close);
     return true;
+  }
+
+  /**
+   * The cluster runs at new addresses. It may be a copy, so the old ones must never be dialled. A
+   * node that is still in touch gives its own again.
+   */
+  private void forgetAddresses(Draft draft) {
+    draft.map.nodes().stream()
+        .filter(node -> !joins.containsKey(node.id()) && !node.address().isEmpty())
+        .forEach(node -> draft.nodes.add(node.at("", "")));
   }
 
   private Health health(NodeInfo node) {

@@ -60,6 +60,7 @@ final class StatusBuilder {
         .map(node -> heartbeats.last(node.id()))
         .flatMap(beat ->
             beat == null || beat.warnings() == null ? Stream.empty() : beat.warnings().stream())
+        .distinct()
         .sorted();
   }
 

@@ -46,6 +46,12 @@ record AdminEndpoints(Service service) {
     replyCut(exchange, service.delete(parameters.dataset()));
   }
 
+  void bootstrap(Exchange exchange) {
+    exchange.await(
+        service.bootstrap(),
+        id -> exchange.replyJson(Json.object(out -> out.writeStringProperty("cluster", id))));
+  }
+
   void drain(Exchange exchange, Parameters parameters) {
     replyCut(exchange, service.drain(parameters.name()));
   }

@@ -52,6 +52,7 @@ final class Routes {
         new Route(PUT, DATASET, ADMIN, NONE, admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
+        new Route(POST, "/v1/bootstrap", ADMIN, NONE, (e, _) -> admin.bootstrap(e)),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
         new Route(GET, "/v1/backup", ADMIN, NONE, (e, _) -> exports.backup(e)),
         new Route(

@@ -37,7 +37,7 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
     if (shared.warmingUp || !service.isReady()) {
       throw new HttpError(
           HttpError.Code.UNAVAILABLE,
-          "this node is catching up or cannot reach a majority, or the ledger has no leader");
+          service.isReady() ? "this node is warming up" : service.whyUnready());
     }
     exchange.replyJson(Json.object(out -> out.writeStringProperty("status", "ready")));
   }

@@ -36,7 +36,6 @@ public final class EntryFeed {
   private @Nullable NodeId knowsMore;
   private long overdueCut;
   private long fetchedAtNanos;
-  private long addressesLearnedAt;
 
   public EntryFeed(Env env, Peers peers, LedgerView view, Relays relays) {
     this.env = env;
@@ -82,9 +81,6 @@ public final class EntryFeed {
   }
 
   public void onEntries(NodeId from, Entries message) {
-    if (!isOurs(message.clusterId())) {
-      return;
-    }
     long cut = message.firstCut();
     for (byte[] entry : message.entries()) {
       view.learn(cut++, entry);
@@ -97,15 +93,7 @@ public final class EntryFeed {
         .offload(
             env.foreground(),
             () -> new LedgerState(Stored.decode(message.image(), LedgerState.Image.class)),
-            state -> {
-              if (isOurs(message.clusterId())) {
-                view.learn(state);
-              }
-            });
-  }
-
-  private boolean isOurs(long clusterId) {
-    return clusterId() == 0 || clusterId() == clusterId;
+            view::learn);
   }
 
   private long clusterId() {
@@ -113,14 +101,6 @@ public final class EntryFeed {
   }
 
   private void advance() {
-    if (addressesLearnedAt != view.map().nodesChangedAt()) {
-      for (NodeInfo node : view.map().nodes()) {
-        if (node.incarnation() > addressesLearnedAt) {
-          env.network().learn(node.id(), node.address());
-        }
-      }
-      addressesLearnedAt = view.map().nodesChangedAt();
-    }
     subscribers.onAdvance();
     while (!waiters.isEmpty() && waiters.element().cut <= view.cut()) {
       waiters.remove().then.run();

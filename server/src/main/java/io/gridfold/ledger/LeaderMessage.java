@@ -12,8 +12,14 @@ public sealed interface LeaderMessage extends Message {
   /** Chunks that may go into a cut, in the order of their stream. */
   record Report(List<ChunkRef> chunks) implements LeaderMessage {}
 
-  /** Registers a start, unless a registration after {@code seenCut} has come first. */
-  record Join(NodeInfo node, long seenCut) implements LeaderMessage {}
+  /**
+   * Registers a start, unless a registration after {@code seenCut} has come first. From a start
+   * that is registered, it supplies what the map lacks.
+   *
+   * @param displaced the node was given none of the addresses that its folder remembers
+   */
+  record Join(NodeInfo node, long seenCut, long clusterId, boolean displaced)
+      implements LeaderMessage {}
 
   /**
    * A change that a client wants. It is void once any command has run after {@code seenCut}, so a

@@ -1,13 +1,18 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node, as the map has it.
  *
+ * @param address empty, as is the URL, while it is not known
  * @param incarnation the cut that registered its present start
  * @param bootNonce what that start chose, so that it can recognise its own registration
+ * @param kernel null if the machine's name was given
  */
 public record NodeInfo(
     @JsonProperty("id") NodeId id,
@@ -19,7 +24,12 @@ public record NodeInfo(
     @JsonProperty("incarnation") long incarnation,
     @JsonProperty("bootNonce") long bootNonce,
     @JsonProperty("health") Health health,
-    @JsonProperty("draining") boolean draining) {
+    @JsonProperty("draining") boolean draining,
+    @JsonProperty("kernel") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kernel kernel) {
+  /** What a node sees of its machine. Containers have their own host names, but one boot id. */
+  public record Kernel(
+      @JsonProperty("hostName") String hostName, @JsonProperty("bootId") String bootId) {}
+
   /** How long the leader has gone without hearing from a node. */
   public enum Health {
     @JsonProperty("UP")
@@ -48,6 +58,51 @@ public record NodeInfo(
 
   public NodeInfo with(long newIncarnation, Health newHealth, boolean nowDraining) {
     return new NodeInfo(
-        id, address, url, machine, zone, cores, newIncarnation, bootNonce, newHealth, nowDraining);
+        id,
+        address,
+        url,
+        machine,
+        zone,
+        cores,
+        newIncarnation,
+        bootNonce,
+        newHealth,
+        nowDraining,
+        kernel);
+  }
+
+  public NodeInfo at(String newAddress, String newUrl) {
+    return new NodeInfo(
+        id,
+        newAddress,
+        newUrl,
+        machine,
+        zone,
+        cores,
+        incarnation,
+        bootNonce,
+        health,
+        draining,
+        kernel);
+  }
+
+  public NodeInfo on(String newMachine) {
+    return new NodeInfo(
+        id,
+        address,
+        url,
+        newMachine,
+        zone,
+        cores,
+        incarnation,
+        bootNonce,
+        health,
+        draining,
+        kernel);
+  }
+
+  /** Whether this lacks something that the node has said of itself. */
+  public boolean lacksDetailsOf(NodeInfo own) {
+    return !address.equals(own.address) || !Objects.equals(kernel, own.kernel);
   }
 }

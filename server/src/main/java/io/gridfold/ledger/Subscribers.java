@@ -63,7 +63,8 @@ final class Subscribers {
 
   /** Returns the cut that the node will then have. */
   private long sendAfter(NodeId to, long cut) {
-    if (cut >= view.cut()) {
+    // Until it is registered, this node may be a copy whose map leads to the original cluster.
+    if (cut >= view.cut() || !view.isRegistered()) {
       return cut;
     }
     List<byte[]> entries = view.entriesAfter(cut);

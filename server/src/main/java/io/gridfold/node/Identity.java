@@ -1,15 +1,11 @@
 package io.gridfold.node;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.gridfold.env.AtomicFile;
-import io.gridfold.env.Checksums;
+import io.gridfold.env.CheckedFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
-import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Stored;
 import io.gridfold.ledger.Dataset;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +34,8 @@ record Identity(
    * the disk.
    */
   static @Nullable Identity readOrThrow(Disk disk) {
-    if (!disk.list("").contains(PATH)) {
-      return null;
-    }
-    byte[] file = disk.read(PATH, 0, (int) disk.size(PATH));
-    byte[] body = Arrays.copyOfRange(file, Math.min(Long.BYTES, file.length), file.length);
-    if (body.length == 0 || ByteBuffer.wrap(file).getLong() != checksum(body)) {
-      throw new DamagedFileException(PATH, "it fails its checksum");
-    }
-    return Stored.decode(body, Identity.class);
+    byte[] body = CheckedFile.read(disk, PATH);
+    return body == null ? null : Stored.decode(body, Identity.class);
   }
 
   /** Throws {@link DamagedFileException} unless the disk holds this one. Blocks on the disk. */
@@ -58,19 +47,6 @@ record Identity(
 
   /** Says whether there was room. Blocks on the disk. */
   boolean write(Disk disk) {
-    byte[] body = Stored.encode(this);
-    try {
-      AtomicFile.write(
-          disk,
-          PATH,
-          ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body).array());
-      return true;
-    } catch (DiskFullException _) {
-      return false;
-    }
-  }
-
-  private static long checksum(byte[] bytes) {
-    return Integer.toUnsignedLong(Checksums.crc32c(bytes));
+    return CheckedFile.write(disk, PATH, Stored.encode(this));
   }
 }

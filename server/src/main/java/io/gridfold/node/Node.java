@@ -6,6 +6,9 @@ import io.gridfold.control.ControlMessage;
 import io.gridfold.env.Env;
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
+import io.gridfold.identity.Admission;
+import io.gridfold.identity.IdentityMessage;
+import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
@@ -17,10 +20,9 @@ import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.Warmth;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
   private final Env env;
-  private final Supplier<RunningNode> maker;
+  private final Function<Admission.Remembered, RunningNode> maker;
   private final NodeService service;
   private @Nullable RunningNode running;
 
@@ -40,7 +42,7 @@ public final class Node {
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings, Warmth warmth) {
     this.env = env;
-    maker = () -> new RunningNode(env, config, tuning, settings, warmth);
+    maker = remembered -> new RunningNode(env, config, remembered, tuning, settings, warmth);
     service = new NodeService(env);
   }
 
@@ -48,6 +50,7 @@ public final class Node {
   public static List<Class<? extends Message>> messageTypes() {
     return Stream.of(
             PeerMessage.class,
+            IdentityMessage.class,
             ConsensusMessage.class,
             LedgerMessage.class,
             LeaderMessage.class,
@@ -72,17 +75,27 @@ public final class Node {
   /** The watcher is shown the ledger at each advance, on the main loop. */
   public void start(Consumer<LedgerView> watcher) {
     env.loop()
-        .execute(() -> {
-          running = maker.get();
-          running.watchLedger(watcher);
-          running.start();
-          service.open(running);
-        });
+        .offload(
+            env.io(),
+            this::remember,
+            remembered -> {
+              running = maker.apply(remembered);
+              running.watchLedger(watcher);
+              running.start();
+              service.open(running);
+            });
   }
 
-  /** Replaces what this node adds to the status's warnings. It must have been started. */
+  /** A node must know its folder's cluster before it says a word to any peer. */
+  private Admission.Remembered remember() {
+    Identity identity = Identity.read(env.disk());
+    return new Admission.Remembered(
+        identity == null ? 0 : identity.clusterId(), Start.read(env.disk()));
+  }
+
+  /** Replaces what this node adds to the status's warnings. */
   public void setWarnings(List<String> sentences) {
-    env.loop().execute(() -> Objects.requireNonNull(running).roles.heart.setWarnings(sentences));
+    service.warnings = sentences;
   }
 
   /** Runs the task once the cluster is large and this node shares its machine with others. */

@@ -1,7 +1,10 @@
 package io.gridfold.node;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.identity.Contacts;
+import io.gridfold.ledger.NodeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who a node is, and how it finds the others.
@@ -9,9 +12,7 @@ import java.util.List;
  * @param address the {@code host:port} at which peers reach it
  * @param url where clients reach it
  * @param zone empty if none
- * @param founders the ledger's first members, the same on each of them; a lone founder keeps one
- *     copy
- * @param seeds nodes to join through, for a node that is not given the founders
+ * @param kernel null if the machine's name was given
  * @param absent ledger members that an operator has declared lost
  */
 public record NodeConfig(
@@ -19,8 +20,8 @@ public record NodeConfig(
     String address,
     String url,
     String machine,
+    NodeInfo.@Nullable Kernel kernel,
     String zone,
     int cores,
-    List<NodeId> founders,
-    List<NodeId> seeds,
+    Contacts contacts,
     List<NodeId> absent) {}

@@ -16,15 +16,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries clients' calls from any thread to the roles on the main loop. */
 final class NodeService implements Service {
   private static final long READY_CHECK_NANOS = 100 * Tuning.MILLIS;
 
+  private static final String STARTING = "this node is starting";
+
+  /** What the process has to warn of, beside what the node itself finds. */
+  volatile List<String> warnings = List.of();
+
   private final Env env;
+  private final CompletableFuture<RunningNode> opened = new CompletableFuture<>();
   private volatile @Nullable RunningNode running;
   private volatile boolean ready;
+  private volatile String whyUnready = STARTING;
 
   NodeService(Env env) {
     this.env = env;
@@ -32,6 +40,7 @@ final class NodeService implements Service {
 
   void open(RunningNode started) {
     running = started;
+    opened.complete(started);
     LongConsumer readyGauge =
         env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
     env.loop()
@@ -39,6 +48,9 @@ final class NodeService implements Service {
             READY_CHECK_NANOS,
             () -> {
               ready = started.isReady();
+              whyUnready = started.whyUnready();
+              started.roles.heart.setWarnings(
+                  Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
               readyGauge.accept(ready ? 1 : 0);
             });
   }
@@ -100,13 +112,24 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return onLoop(
-        (node, done) -> node.statusDesk.status(node.roles.heart.warnings(), done::complete));
+    return onLoop((node, done) -> node.statusDesk.status(node.ownWarnings(), done::complete));
   }
 
   @Override
   public @Nullable String clusterId() {
-    return running instanceof RunningNode node ? node.clusterId : null;
+    return running instanceof RunningNode node ? node.admission.clusterId() : null;
+  }
+
+  @Override
+  public CompletableFuture<String> bootstrap() {
+    var done = new CompletableFuture<String>();
+    env.loop().after(opened, node -> node.admission.bootstrap(done));
+    return done;
+  }
+
+  @Override
+  public String whyUnready() {
+    return whyUnready;
   }
 
   @Override
@@ -134,8 +157,7 @@ final class NodeService implements Service {
     env.loop()
         .execute(() -> {
           if (running == null) {
-            done.completeExceptionally(
-                new Refusal(Refusal.Reason.UNAVAILABLE, "this node is starting"));
+            done.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, STARTING));
           } else {
             call.accept(running, done);
           }

@@ -1,7 +1,5 @@
 package io.gridfold.node;
 
-import io.gridfold.consensus.Consensus;
-import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.control.ControlMessage;
 import io.gridfold.control.Sequencer;
 import io.gridfold.control.StatusDesk;
@@ -12,41 +10,51 @@ import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.peer.PeerMessage;
 import io.gridfold.peer.Reply;
 import io.gridfold.tile.TileMessage;
 
-/** The way of each message to the role that takes it. Called on the main loop. */
-record Router(
-    Context context, Consensus consensus, Sequencer sequencer, StatusDesk statusDesk, Roles roles)
+/**
+ * The way of each message to the role that takes it. Only the process that the map has registered
+ * under a name takes part in rounds and stores chunks. Called on the main loop.
+ */
+record Router(Context context, Sequencer sequencer, StatusDesk statusDesk, Roles roles)
     implements Network.Receiver {
   @Override
   public void receive(NodeId from, long process, Message message) {
-    context.peers().heard(from);
-
-    boolean amongMembers = context.view().isRegistered() && context.map().node(from) != null;
+    boolean registered =
+        context.map().node(from) instanceof NodeInfo node
+            && (node.bootNonce() == process || process == Network.UNKNOWN_PROCESS);
+    boolean amongMembers = registered && context.view().isRegistered();
     switch (message) {
-      case ConsensusMessage raft -> consensus.receive(from, raft);
       case LedgerMessage.AskCut ask -> {
         if (amongMembers) {
           context.freshness().onAsk(from, ask);
         }
       }
-      case LedgerMessage.TellCut tell -> context.freshness().onTell(from, tell);
+      case LedgerMessage.TellCut tell -> {
+        if (registered) {
+          context.freshness().onTell(from, tell);
+        }
+      }
       case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
       case LedgerMessage.Follow follow -> context.feed().onFollow(from, follow);
       case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
       case PeerMessage peer -> context.peers().receive(from, peer);
       case Reply reply -> context.peers().receive(reply);
       case LeaderMessage forLeader -> {
-        if (forLeader instanceof LeaderMessage.Join || context.map().node(from) != null) {
+        if (forLeader instanceof LeaderMessage.Join || registered) {
           sequencer.receive(forLeader);
         }
       }
       case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);
-      case ControlMessage.Heartbeats beats when !beats.passOn() ->
+      case ControlMessage.Heartbeats beats when !beats.passOn() -> {
+        if (registered) {
           sequencer.onHeartbeats(beats.beats());
+        }
+      }
       default -> {
         if (amongMembers) {
           toRole(from, message);

@@ -6,20 +6,21 @@ import io.gridfold.control.StatusDesk;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.identity.Admission;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
 import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Relays;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.Warmth;
-import java.util.HexFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,15 +35,12 @@ final class RunningNode {
 
   final Roles roles;
   final StatusDesk statusDesk;
-
-  /** The folder's cluster, or else the one that this node has joined. Any thread may read it. */
-  volatile @Nullable String clusterId;
+  final Admission admission;
 
   private final Context context;
   private final Sequencer sequencer;
 
   private final NodeConfig config;
-  private final Consensus consensus;
   private final Witness witness;
   private final FolderKeeper keeper;
   private final LongConsumer cutGauge;
@@ -51,16 +49,17 @@ final class RunningNode {
   private @Nullable Inventory found;
   private boolean serving;
 
-  RunningNode(Env env, NodeConfig config, Tuning tuning, StoreSettings settings, Warmth warmth) {
+  RunningNode(
+      Env env,
+      NodeConfig config,
+      Admission.Remembered remembered,
+      Tuning tuning,
+      StoreSettings settings,
+      Warmth warmth) {
     this.config = config;
     var peers = new Peers(config.self(), env);
-    var view = new LedgerView(config.self(), env.random().nextLong() | 1, tuning);
-    var relays =
-        new Relays(
-            peers,
-            view,
-            tuning.fanOut(),
-            Stream.concat(config.founders().stream(), config.seeds().stream()).toList());
+    var view = new LedgerView(config.self(), env.network().process(), tuning);
+    var relays = new Relays(peers, view, tuning.fanOut(), config.contacts().all());
     var feed = new EntryFeed(env, peers, view, relays);
     context =
         new Context(
@@ -70,18 +69,23 @@ final class RunningNode {
             view,
             feed,
             new Freshness(env, peers, view, feed, relays, config.absent()));
-    view.onAdvance(this::advance);
     var machine = new LedgerMachine(env, view, this::onGroup);
-    consensus =
-        Consensus.start(
-            env,
-            new Consensus.Options(
-                config.self(),
-                config.founders(),
-                tuning.electionNanos(),
-                tuning.snapshotEvery(),
-                config.absent()),
-            machine);
+    var options =
+        new Consensus.Options(
+            config.self(),
+            config.contacts().founderNames(),
+            tuning.electionNanos(),
+            tuning.snapshotEvery(),
+            config.absent());
+    admission =
+        new Admission(
+            context,
+            config.contacts(),
+            config.address(),
+            remembered,
+            send -> Consensus.start(env, options, machine, send));
+    Consensus consensus = admission.consensus();
+    view.onAdvance(this::advance);
     sequencer = new Sequencer(context, consensus);
     statusDesk = new StatusDesk(context, sequencer);
     keeper = new FolderKeeper(context, consensus);
@@ -93,7 +97,7 @@ final class RunningNode {
   }
 
   void start() {
-    context.env().network().listen(new Router(context, consensus, sequencer, statusDesk, roles));
+    admission.listen(new Router(context, sequencer, statusDesk, roles));
     context.freshness().start();
     context.feed().start();
     roles.log.load(() -> keeper.read(roles.log.highestStream(), this::register));
@@ -101,11 +105,7 @@ final class RunningNode {
 
   private void register(Inventory inventory) {
     found = inventory;
-    Identity identity = inventory.identity();
-    if (identity != null) {
-      clusterId = HexFormat.of().toHexDigits(identity.clusterId());
-    }
-    registrar = new Registrar(context, config, identity);
+    registrar = new Registrar(context, config, admission);
     registrar.wake();
   }
 
@@ -117,18 +117,34 @@ final class RunningNode {
     return serving && roles.heart.hasCaughtUp() && context.freshness().canCommit();
   }
 
+  String whyUnready() {
+    return context.view().isRegistered()
+        ? "this node is catching up or cannot reach a majority, or the ledger has no leader"
+        : admission.whyWaiting();
+  }
+
+  /** For a status that no leader answers. */
+  List<String> ownWarnings() {
+    var warnings = new ArrayList<>(roles.heart.warnings());
+    if (!context.view().isRegistered()) {
+      warnings.addFirst("Not ready: " + admission.whyWaiting() + ".");
+    }
+    return warnings;
+  }
+
   boolean isEmpty() {
     return context.map().tiles().isEmpty();
   }
 
   boolean isLoneFounder() {
-    return config.founders().size() == 1;
+    return config.contacts().founders().size() == 1;
   }
 
   boolean isPacked() {
     return context.map().isLarge()
+        && context.map().node(config.self()) instanceof NodeInfo self
         && context.map().nodes().stream()
-                .filter(node -> node.machine().equals(config.machine()))
+                .filter(node -> node.machine().equals(self.machine()))
                 .count()
             > 1;
   }
@@ -146,7 +162,6 @@ final class RunningNode {
       keeper.wake();
     } else if (found != null && context.view().isRegistered() && keeper.start(found)) {
       LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
-      clusterId = HexFormat.of().toHexDigits(context.map().header().clusterId());
       serving = true;
       roles.start(found.tiles());
       context.freshness().fresh(_ -> {});

@@ -3,6 +3,7 @@ package io.gridfold.runtime;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.NameTakenException;
 import io.gridfold.env.UnusableFolderException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,6 +71,11 @@ record StopReason(String cause, String advice, boolean needsTrace) {
                   + " cluster and save what is left with `gridfold recover`",
               false);
       case UnusableFolderException folder -> new StopReason(message, folder.advice(), false);
+      case NameTakenException _ ->
+          new StopReason(
+              message,
+              "Keep only one of the two. Started again, this one waits while the other runs",
+              false);
       case DiskFullException _ -> new StopReason(message, "Make room on its disk" + AGAIN, true);
       case DamagedFileException _ ->
           new StopReason(

@@ -255,6 +255,16 @@ final class MemoryService implements Service {
   }
 
   @Override
+  public CompletableFuture<String> bootstrap() {
+    return answer(() -> clusterId);
+  }
+
+  @Override
+  public String whyUnready() {
+    return "this node is catching up or cannot reach a majority";
+  }
+
+  @Override
   public boolean isReady() {
     return refusal == null;
   }

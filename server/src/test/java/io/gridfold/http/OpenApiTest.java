@@ -39,6 +39,7 @@ class OpenApiTest {
       setRetention||{"retention":"30d"}
       datasets||
       status||
+      bootstrap||
       drain||
       backup||
       pauseMerging|for=1s|

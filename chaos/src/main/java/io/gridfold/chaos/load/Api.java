@@ -82,6 +82,12 @@ public final class Api implements AutoCloseable {
     return send(node, request(node, "/readyz"), (_, _) -> Call.NO_CUT).ok();
   }
 
+  /** Founds a cluster through one of its founders, and says whether that is done. */
+  public boolean bootstrap(Target founder) {
+    var request = request(founder, "/v1/bootstrap").POST(HttpRequest.BodyPublishers.noBody());
+    return send(founder, request, (_, _) -> Call.NO_CUT).ok();
+  }
+
   public Reply status(Target node) {
     return json(node, request(node, "/v1/status"));
   }

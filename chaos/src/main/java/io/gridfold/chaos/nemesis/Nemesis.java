@@ -1,6 +1,8 @@
 package io.gridfold.chaos.nemesis;
 
 import io.gridfold.chaos.load.Operator;
+import io.gridfold.chaos.load.Pause;
+import io.gridfold.chaos.load.Target;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -21,9 +23,12 @@ public final class Nemesis {
     random = new SplittableRandom(operator.history().start().seed()).split();
   }
 
-  /** Starts the nodes, and says whether they formed a cluster. */
+  /** Starts the nodes, founds their cluster, and says whether it formed. */
   public boolean form() throws IOException {
     stage.cluster.start();
+    Target founder = stage.cluster.members.getFirst().target;
+    // If this fails, so does the healing, which records it.
+    var _ = Pause.until(Stage.HEAL_LIMIT, () -> stage.operator.api().bootstrap(founder));
     return stage.heal();
   }
 

@@ -50,11 +50,12 @@ final class Spare implements Closeable {
     Runtime.getRuntime().addShutdownHook(new Thread(node::kill));
   }
 
-  /** Starts it, and waits until it is ready. */
+  /** Starts it, founds it, and waits until it is ready. */
   void start(Api api) throws IOException {
     checkPort();
     node.start();
-    if (!Pause.until(Stage.HEAL_LIMIT, () -> api.isReady(target))) {
+    if (!Pause.until(Stage.HEAL_LIMIT, () -> api.bootstrap(target))
+        || !Pause.until(Stage.HEAL_LIMIT, () -> api.isReady(target))) {
       throw new IOException("the spare node did not start; see " + log());
     }
   }

@@ -2,8 +2,11 @@ package io.gridfold.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sun.management.OperatingSystemMXBean;
-import java.io.IOException;
+import io.gridfold.env.AtomicFile;
+import io.gridfold.runtime.FileDisk;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,26 +14,41 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The names, ports, folders and command lines of a local cluster's nodes. */
 record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
   static final String HOST = "127.0.0.1";
+  private static final String FILE = "cluster.json";
 
   /**
    * What stays the same when a folder is run again, kept in {@code cluster.json}.
    *
    * @param cluster random, so that clusters that swap ports never take each other's nodes
    * @param founders how many of the first nodes started the ledger
+   * @param unfounded true until the cluster has been founded, and then left out
    */
-  record Identity(int format, String cluster, int founders) {}
+  record Identity(
+      int format,
+      String cluster,
+      int founders,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean unfounded) {
+    @JsonIgnore
+    boolean isFounded() {
+      return !Boolean.TRUE.equals(unfounded);
+    }
+
+    void write(Path dir) {
+      AtomicFile.write(new FileDisk(dir), FILE, JsonMapper.shared().writeValueAsBytes(this));
+    }
+  }
 
   /** Reads the folder's identity, or gives it one. */
-  static Layout open(LocalOptions options, Path dir, int nodes) throws IOException {
-    Path file = dir.resolve("cluster.json");
+  static Layout open(LocalOptions options, Path dir, int nodes) {
+    Path file = dir.resolve(FILE);
     if (!Files.exists(file)) {
-      var fresh = new Identity(1, "local-" + UUID.randomUUID(), nodes < 3 ? 1 : 3);
-      Files.write(file, JsonMapper.shared().writeValueAsBytes(fresh));
+      new Identity(1, "local-" + UUID.randomUUID(), nodes < 3 ? 1 : 3, true).write(dir);
     }
     var layout =
         new Layout(options, dir, nodes, JsonMapper.shared().readValue(file, Identity.class));
@@ -39,6 +57,11 @@ record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
           dir + " holds more nodes than " + nodes + ". Give them all in --nodes, or another --dir");
     }
     return layout;
+  }
+
+  /** From now on, empty folders here mean lost disks and not a new cluster. */
+  void recordFounding() {
+    new Identity(identity.format(), identity.cluster(), identity.founders(), null).write(dir);
   }
 
   static String launcher() {

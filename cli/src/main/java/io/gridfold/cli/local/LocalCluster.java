@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -26,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class LocalCluster implements AutoCloseable {
   private static final int STOP_SECONDS = 10;
-  private static final int PATIENCE_SECONDS = 30;
+  private static final int PATIENCE_SECONDS = 15;
 
   /** An element of {@code nodes.json}. */
   private record Entry(int id, String url, long pid, String dir, List<String> command) {}
@@ -61,12 +63,17 @@ final class LocalCluster implements AutoCloseable {
     int atOnce = Math.max(3, Runtime.getRuntime().availableProcessors() / 2);
     for (int node = 0; node < nodes; node++) {
       if (node >= atOnce) {
-        await(node - atOnce, "/healthz");
+        await(node - atOnce, "GET", "/healthz");
       }
       launch(node);
     }
+    if (!layout.identity().isFounded()) {
+      // A refusal means that an earlier run founded the cluster, and ended before recording that.
+      await(0, "POST", "/v1/bootstrap");
+      layout.recordFounding();
+    }
     for (int node = 0; node < nodes; node++) {
-      await(node, "/readyz");
+      await(node, "GET", "/readyz");
     }
     Path draft = listing.resolveSibling("nodes.json.new");
     var entries = IntStream.range(0, nodes).mapToObj(this::entry).toList();
@@ -103,9 +110,11 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void await(int node, String path) throws IOException, InterruptedException {
+  /** Repeats a request until the node gives a final answer. */
+  private void await(int node, String method, String path)
+      throws IOException, InterruptedException {
     long since = System.nanoTime();
-    while (!answers(layout.url(node) + path)) {
+    while (obstacle(method, layout.url(node) + path) instanceof String why) {
       for (int other = 0; other < processes.size(); other++) {
         if (!processes.get(other).isAlive() && !stopping) {
           var lines = new String(Files.readAllBytes(layout.log(other)), UTF_8).lines().toList();
@@ -120,23 +129,28 @@ final class LocalCluster implements AutoCloseable {
       }
       if (System.nanoTime() - since > SECONDS.toNanos(PATIENCE_SECONDS)) {
         since = System.nanoTime();
-        System.out.println("Still waiting for " + Layout.name(node) + ". See " + layout.log(node));
+        System.out.printf(
+            "Still waiting for %s: %s. See %s%n", Layout.name(node), why, layout.log(node));
       }
       Thread.sleep(50);
     }
   }
 
-  private static boolean answers(String url) {
+  /** Why the node gives no final answer yet, or null if it does. */
+  private static @Nullable String obstacle(String method, String url) {
     try {
       var request = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
-      request.setReadTimeout(2_000);
+      request.setRequestMethod(method);
+      request.setReadTimeout(6_000);
       try {
-        return request.getResponseCode() == HttpURLConnection.HTTP_OK;
+        return request.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
+            ? JsonMapper.shared().readTree(request.getErrorStream()).at("/error/message").asString()
+            : null;
       } finally {
         request.disconnect();
       }
-    } catch (IOException notYet) {
-      return false;
+    } catch (IOException | JacksonException notYet) {
+      return "it does not answer";
     }
   }
 

@@ -1,6 +1,8 @@
 package io.gridfold.cli.node;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.identity.Contacts;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.transport.HostPort;
 import java.io.IOException;
@@ -58,7 +60,10 @@ final class NodeOptions {
   @Option(names = "--peer-port", description = "The port for other nodes. Default: 7400.")
   int peerPort = 7400;
 
-  @Option(names = "--machine", description = "Replicas span machines. Default: the host's name.")
+  @Option(
+      names = "--machine",
+      description =
+          "Replicas span machines. Default: the host's name, shared by nodes on one kernel.")
   @Nullable String machine;
 
   @Option(names = "--zone", description = "Replicas also span zones, where nodes name them.")
@@ -112,8 +117,8 @@ final class NodeOptions {
   void check() {
     require(!name.isEmpty() && !dir.toString().isEmpty(), "a node needs --name and --dir");
     require(
-        founders.isEmpty() != seeds.isEmpty(),
-        "give either --founders, to start a cluster, or --seed, to join one");
+        !founders.isEmpty() || !seeds.isEmpty(),
+        "give --founders, for a cluster's first nodes, or --seed, to join one");
     require(
         founders.size() != 2 && founders.size() <= 3,
         "--founders takes three nodes, or one for development, but got " + founders.size());
@@ -138,19 +143,29 @@ final class NodeOptions {
 
   NodeConfig toNodeConfig(int cores) throws IOException {
     String host = advertise == null ? bind : advertise;
+    String address = new HostPort(host, peerPort).toString();
+    var kernel = new NodeInfo.Kernel(readKernel("hostname"), readKernel("random/boot_id"));
+    List<String> otherSeeds =
+        seeds.stream()
+            .map(seed -> HostPort.parse(seed).toString())
+            .filter(seed -> !seed.equals(address))
+            .toList();
     return new NodeConfig(
         new NodeId(name),
-        new HostPort(host, peerPort).toString(),
+        address,
         (security == null ? "http://" : "https://") + new HostPort(host, port),
-        machine == null ? Files.readString(Path.of("/proc/sys/kernel/hostname")).strip() : machine,
+        machine == null ? kernel.hostName() : machine,
+        machine == null ? kernel : null,
         zone,
         cores,
-        List.copyOf(addresses(founders).keySet()),
-        seeds.stream().map(seed -> new NodeId(HostPort.parse(seed).toString())).toList(),
+        new Contacts(addresses(founders), otherSeeds),
         absent.stream().map(lost -> new NodeId(Names.check(lost.strip()))).toList());
   }
 
-  /** Sorted by name, so that founders agree however each lists them. */
+  private static String readKernel(String value) throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel", value)).strip();
+  }
+
   static Map<NodeId, String> addresses(Map<String, String> given) {
     var addresses = new TreeMap<NodeId, String>();
     given.forEach((node, address) ->

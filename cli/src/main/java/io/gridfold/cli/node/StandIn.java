@@ -3,6 +3,7 @@ package io.gridfold.cli.node;
 import io.gridfold.api.Service;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
+import io.gridfold.identity.Contacts;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import java.util.List;
@@ -30,10 +31,13 @@ final class StandIn {
   /** It runs for as long as its environment does. */
   static Service start(Env env) {
     var self = new NodeId(NAME);
-    var config = new NodeConfig(self, "", "", "", "", 1, List.of(self), List.of(), List.of());
+    var config =
+        new NodeConfig(
+            self, "", "", "", null, "", 1, new Contacts(Map.of(self, ""), List.of()), List.of());
     var thresholds = Thresholds.of(MEMORY_BYTES, THRESHOLDS);
     var node = new Node(env, config, thresholds.tuning(), thresholds.store());
     node.start();
+    var _ = node.service().bootstrap();
     return node.service();
   }
 }

@@ -40,7 +40,7 @@ class NodeOptionsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "--name a --dir d | --founders, to start",
+        "--name a --dir d | give --founders",
         "--dir d --seed h:1 | needs --name",
         "--name a:1 --dir d --seed h:1 | but got 'a:1'",
         "--name a --dir d --founders a=h:1,b=h:2 | but got 2",
@@ -73,7 +73,9 @@ class NodeOptionsTest {
     var config =
         options("--name b --dir d --founders c=h:3,a=[::1]:1,b=h:2 --advertise ::1")
             .toNodeConfig(4);
-    assertEquals(List.of(new NodeId("a"), new NodeId("b"), new NodeId("c")), config.founders());
+    assertEquals(
+        List.of(new NodeId("a"), new NodeId("b"), new NodeId("c")),
+        config.contacts().founderNames());
     assertEquals("http://[::1]:8400", config.url());
   }
 
@@ -97,7 +99,8 @@ class NodeOptionsTest {
     assertEquals("a", options.name);
     assertEquals(2, options.port);
     assertTrue(options.insecure);
-    assertEquals(List.of(new NodeId("h:1"), new NodeId("g:2")), options.toNodeConfig(1).seeds());
+    assertEquals(
+        List.of(new NodeId("h:1"), new NodeId("g:2")), options.toNodeConfig(1).contacts().all());
     assertEquals(Map.of("give-up", "5m", "fan-out", "9"), options.thresholds);
   }
 
@@ -105,7 +108,7 @@ class NodeOptionsTest {
   void theExampleFileIsValid() throws IOException {
     var options = withFile(Files.readString(Path.of("../deploy/node.conf")));
     options.check();
-    assertEquals(3, options.toNodeConfig(1).founders().size());
+    assertEquals(3, options.toNodeConfig(1).contacts().founders().size());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.gridfold.cli.operator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import java.nio.file.Files;
@@ -101,6 +102,11 @@ class SecurityIT {
     for (int node = 0; node < 3; node++) {
       start(node, secret("nodes/" + NAMES.get(node)));
     }
+    String url = "--url=https://localhost:" + port;
+    String ca = "--ca-file=" + secret("ca.pem");
+    var early = Gridfold.run("bootstrap", url, ca, "--token-file", secret("write.token"));
+    assertTrue(early.err().contains("admin"), early.err());
+    Gridfold.run("bootstrap", url, ca, "--token-file", secret("admin.token")).succeeded();
     for (int node = 0; node < 3; node++) {
       awaitReady(node);
     }
@@ -110,8 +116,6 @@ class SecurityIT {
     assertEquals(403, curl(0, token("read"), READINGS, csv).status());
     Gridfold.await("a write", () -> curl(0, token("write"), READINGS, csv).status() == 200);
     assertEquals(403, curl(1, token("write"), AGGREGATE, "").status());
-    String url = "--url=https://localhost:" + port;
-    String ca = "--ca-file=" + secret("ca.pem");
     var denied =
         Gridfold.run("delete", "speed", "--yes", url, ca, "--token-file", secret("write.token"));
     assertNotEquals(0, denied.status());

@@ -41,6 +41,12 @@ class LiveSecretsIT {
     for (int node = 0; node < 3; node++) {
       processes.add(Gridfold.start(node(node), dir.resolve(NAMES.get(node) + ".log")));
     }
+    Gridfold.run(
+            "bootstrap",
+            "--url=https://127.0.0.1:" + port,
+            "--ca-file=" + secrets.resolve("ca.pem"),
+            "--token-file=" + secrets.resolve("admin.token"))
+        .succeeded();
     awaitWrites();
     aRevokedTokenEndsForGood();
     aMistypedListChangesNothing();

@@ -1,9 +1,11 @@
 package io.gridfold.sim.cluster;
 
 import static io.gridfold.env.Tuning.MILLIS;
+import static java.util.stream.Collectors.toMap;
 
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
+import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.check.Copies;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -28,12 +31,13 @@ public final class Cluster {
   private final Settings settings;
   private final List<NodeId> founders;
   private final List<Member> members = new ArrayList<>();
+  private final Set<Member> supervised = new HashSet<>();
   private final Set<Member> heldDown = new HashSet<>();
   private final Copies copies = new Copies();
   private final UnaryOperator<String> zoneOfMachine;
   private Member.Watcher watcher = Member.Watcher.NONE;
 
-  /** Starts the nodes within a moment of each other. The first three found the ledger. */
+  /** Starts the nodes within a moment of each other. The first three are the founders. */
   public Cluster(
       World world,
       Settings settings,
@@ -48,26 +52,40 @@ public final class Cluster {
     for (int i = 0; i < nodes; i++) {
       join("m" + i % machines, founders);
     }
+    Bootstrap.start(this, List.copyOf(members.subList(0, founders.size())));
   }
 
   /** Starts a new node, which knows only its seeds. */
   public Member join(String machine, List<NodeId> seeds) {
     Host host = world.addHost("n" + world.hosts().size());
-    boolean founds = founders.contains(host.id());
-    host.configurePeers(founds ? founders : List.of());
+    var contacts =
+        founders.contains(host.id())
+            ? new Contacts(founders.stream().collect(toMap(id -> id, Host::addressOf)), List.of())
+            : new Contacts(Map.of(), seeds.stream().map(Host::addressOf).toList());
+    Member member = start(host, machine, contacts);
+    members.add(member);
+    return member;
+  }
+
+  /**
+   * Starts a node on a host of the caller's, which may have a member's name and a copy of its disk.
+   * It is restarted like the members, but is not one of them.
+   */
+  public Member start(Host host, String machine, Contacts contacts) {
+    host.configurePeers(contacts.founders().values());
     var config =
         new NodeConfig(
             host.id(),
             host.address(),
-            "http://" + host.id() + ":8400",
+            "http://" + host + ":8400",
             machine,
+            null,
             zoneOfMachine.apply(machine),
             2,
-            founds ? founders : List.of(),
-            founds ? List.of() : seeds.stream().map(seed -> new NodeId(seed + ":7000")).toList(),
+            contacts,
             List.of());
     var member = new Member(world, host, config, settings);
-    members.add(member);
+    supervised.add(member);
     host.disk().onSync(bytes -> copies.seeSynced(machine, bytes));
     host.onStop(() -> startSoon(member));
     startSoon(member);
@@ -78,7 +96,7 @@ public final class Cluster {
     world.after(
         world.random().nextLong(world.chance(0.5) ? 20 * MILLIS : 600 * MILLIS),
         () -> {
-          if (!member.host().isUp() && !heldDown.contains(member) && members.contains(member)) {
+          if (!member.host().isUp() && !heldDown.contains(member) && supervised.contains(member)) {
             member.start(watcher);
           }
         });
@@ -118,6 +136,7 @@ public final class Cluster {
   public void remove(Member member) {
     world.trace(() -> "REMOVE " + member);
     members.remove(member);
+    supervised.remove(member);
     member.host().crash();
   }
 

@@ -40,7 +40,12 @@ public final class Host {
 
   /** The {@code host:port} that reaches this host. */
   public String address() {
-    return label + ":7000";
+    return addressOf(new NodeId(label));
+  }
+
+  /** The address of the host that has this name as its label. */
+  public static String addressOf(NodeId node) {
+    return node + ":7000";
   }
 
   public SimDisk disk() {
@@ -52,8 +57,8 @@ public final class Host {
   }
 
   /** From the next start, only these peers' addresses are known at first. By default all are. */
-  public void configurePeers(Collection<NodeId> peers) {
-    configuredPeers = peers.stream().map(peer -> peer + ":7000").toList();
+  public void configurePeers(Collection<String> addresses) {
+    configuredPeers = List.copyOf(addresses);
   }
 
   /** Starts a process, and runs its {@code main} at once, on none of its executors. */

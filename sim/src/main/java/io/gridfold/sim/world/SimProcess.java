@@ -1,6 +1,7 @@
 package io.gridfold.sim.world;
 
 import io.gridfold.env.Env;
+import io.gridfold.env.NameTakenException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,12 +122,18 @@ final class SimProcess {
     } catch (RuntimeException | Error thrown) {
       if (isAlive() && (SimDisk.isInjected(thrown) || host.disk().takeStop(thrown))) {
         host.crash();
+      } else if (isAlive() && thrown instanceof NameTakenException && hasNamesake()) {
+        host.crash();
       } else if (isAlive()) {
         world.fail(new AssertionError("a task on " + host + " threw " + thrown, thrown));
       }
     } finally {
       world.active = outer;
     }
+  }
+
+  private boolean hasNamesake() {
+    return world.hosts().stream().filter(other -> other.id().equals(host.id())).count() > 1;
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -1,0 +1,46 @@
+package io.gridfold.cli.admin;
+
+import io.gridfold.cli.data.ClusterOptions;
+import io.gridfold.client.Gridfold;
+import io.gridfold.client.GridfoldException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Founds a cluster, and waits a while for founders that are still starting. */
+@Command(
+    name = "bootstrap",
+    description = {
+      "Found a new, empty cluster, through one of its founders. Do it once.",
+      "It cannot tell lost disks from new ones, so never put it in a start-up script."
+    })
+public final class BootstrapCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Gridfold client = cluster.connect();
+    long startNanos = System.nanoTime();
+    for (String shown = ""; ; Thread.sleep(POLL)) {
+      try {
+        String id = client.request("POST", "/v1/bootstrap", null).required("cluster").asString();
+        System.out.println("Founded cluster " + id + ".");
+        return 0;
+      } catch (GridfoldException e) {
+        if (!e.isTransient() || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+          throw e;
+        }
+        String waiting = "Waiting: " + e.getMessage();
+        if (!waiting.equals(shown)) {
+          System.out.println(waiting);
+          shown = waiting;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.gridfold.identity;
+
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import java.util.List;
+
+/**
+ * Tells the network the addresses in the map, unless this node is displaced: it was given none of
+ * those that its folder remembers. The folder may then be a copy, whose peers still run. So it
+ * dials only what it was given, until one of those sends it the ledger or registers it. Owned by
+ * the main loop.
+ */
+final class Addresses {
+  private final Context context;
+  private final Contacts contacts;
+  private final String own;
+  private long offeredAt = -1;
+  private boolean vouchedFor;
+  private boolean displaced;
+
+  Addresses(Context context, Contacts contacts, String own) {
+    this.context = context;
+    this.contacts = contacts;
+    this.own = own;
+  }
+
+  boolean isDisplaced() {
+    return displaced;
+  }
+
+  /** Takes news that a registered peer of this cluster has sent entries. */
+  void onEntries() {
+    vouchedFor = true;
+    if (displaced) {
+      offer();
+    }
+  }
+
+  void onAdvance() {
+    if (offeredAt != context.map().nodesChangedAt()) {
+      offeredAt = context.map().nodesChangedAt();
+      offer();
+    }
+  }
+
+  private void offer() {
+    displaced = !vouchedFor && !context.view().isRegistered() && !recognisesAny();
+    for (NodeInfo node : context.map().nodes()) {
+      context.env().network().learn(node.id(), displaced ? "" : node.address());
+    }
+  }
+
+  private boolean recognisesAny() {
+    List<NodeInfo> remembered =
+        context.map().nodes().stream().filter(node -> !node.address().isEmpty()).toList();
+    if (remembered.isEmpty()
+        || remembered.stream().anyMatch(node -> contacts.has(node.address()))) {
+      return true;
+    }
+    // A node's seeds may all have left long ago. Its own address then shows that it has not moved.
+    return remembered.stream().noneMatch(node -> contacts.founders().containsKey(node.id()))
+        && remembered.stream()
+            .anyMatch(node -> node.id().equals(context.self()) && node.address().equals(own));
+  }
+}

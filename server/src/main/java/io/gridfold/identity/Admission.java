@@ -1,0 +1,184 @@
+package io.gridfold.identity;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.env.Message;
+import io.gridfold.env.Network;
+import io.gridfold.env.NodeId;
+import io.gridfold.identity.IdentityMessage.AskCluster;
+import io.gridfold.identity.IdentityMessage.Greeting;
+import io.gridfold.identity.IdentityMessage.NameInUse;
+import io.gridfold.identity.IdentityMessage.TellCluster;
+import io.gridfold.identity.IdentityMessage.ThisIs;
+import io.gridfold.identity.IdentityMessage.WhoAreYou;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage.Join;
+import io.gridfold.ledger.LedgerMessage.Entries;
+import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between the network and the rest of a node, and lets through only what comes from its own
+ * cluster and from the one process that has each name. Owned by the main loop.
+ */
+public final class Admission {
+  /**
+   * What a node's folder says of it.
+   *
+   * @param clusterId 0 if it names none
+   */
+  public record Remembered(long clusterId, List<Start> starts) {}
+
+  private final Context context;
+  private final Contacts contacts;
+  private final Notices notices;
+  private final OwnCluster cluster;
+  private final OwnName name;
+  private final Addresses addresses;
+  private final RaftFence fence;
+  private final NameHolders holders;
+  private final Founding founding;
+  private Network.Receiver roles = (_, _, _) -> {};
+
+  /**
+   * Make it before anything else listens to the view. {@code raft} starts Raft, given the way by
+   * which it must send.
+   */
+  public Admission(
+      Context context,
+      Contacts contacts,
+      String address,
+      Remembered remembered,
+      Function<BiConsumer<NodeId, ConsensusMessage>, Consensus> raft) {
+    this.context = context;
+    this.contacts = contacts;
+    notices = new Notices(context.loop());
+    cluster = new OwnCluster(context, notices, remembered.clusterId());
+    name = new OwnName(context, cluster, notices, address);
+    addresses = new Addresses(context, contacts, address);
+    fence = new RaftFence(context, cluster, name, remembered.starts(), raft);
+    holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);
+    founding = new Founding(context, contacts, cluster, fence.consensus);
+    context.view().onAdvance(name::onAdvance);
+    context.view().onAdvance(cluster::onAdvance);
+    context.view().onAdvance(addresses::onAdvance);
+  }
+
+  public Consensus consensus() {
+    return fence.consensus;
+  }
+
+  /** Starts delivery. Raft's messages go straight to it. */
+  public void listen(Network.Receiver receiver) {
+    roles = receiver;
+    context.env().network().listen(this::receive);
+  }
+
+  private void receive(NodeId from, long process, Message message) {
+    switch (message) {
+      case WhoAreYou ask -> name.onAsk(from, process, ask);
+      case ThisIs answer -> holders.onAnswer(from, process, answer);
+      case NameInUse news -> name.onNameInUse(news);
+      case AskCluster ask -> context.env().network().send(from, process, founding.answer(ask));
+      case TellCluster answer -> context.peers().receive(answer);
+      default -> {
+        if (from.equals(context.self())) {
+          roles.receive(from, process, message);
+        } else {
+          holders.receive(from, process, message);
+        }
+      }
+    }
+  }
+
+  private void fromHolder(NodeId from, long process, Message message) {
+    context.peers().heard(from);
+    switch (message) {
+      case ConsensusMessage raft -> fence.receive(from, process, raft);
+      case Greeting greeting -> fence.onGreeting(from, process, greeting);
+      default -> {
+        if (passes(from, message)) {
+          roles.receive(from, process, message);
+        }
+      }
+    }
+  }
+
+  /** Other messages count only from a process that this cluster's map has registered. */
+  private boolean passes(NodeId from, Message message) {
+    return switch (message) {
+      case Entries entries -> takes(from, entries.clusterId(), !entries.entries().isEmpty());
+      case LedgerImage image -> takes(from, image.clusterId(), true);
+      case Join join -> cluster.accepts(from, join.clusterId()) && !addresses.isDisplaced();
+      default -> true;
+    };
+  }
+
+  private boolean takes(NodeId from, long clusterId, boolean hasEntries) {
+    boolean ours = cluster.accepts(from, clusterId);
+    if (ours && hasEntries) {
+      addresses.onEntries();
+    }
+    return ours;
+  }
+
+  /** Founds a cluster, and gives its id. */
+  public void bootstrap(CompletableFuture<String> done) {
+    founding.bootstrap(holders.heard(), done);
+  }
+
+  /** The cluster's id as clients see it, or null while this node is in none. For any thread. */
+  public @Nullable String clusterId() {
+    return cluster.joined();
+  }
+
+  /** Whether this node was given none of the addresses that its folder remembers. */
+  public boolean isDisplaced() {
+    return addresses.isDisplaced();
+  }
+
+  /** Whether another running process has this node's name. */
+  public boolean isNameInUse() {
+    return name.waitsFor() != null;
+  }
+
+  /** What an operator must do before this node can join, or null if it only needs its peers. */
+  private @Nullable String obstacle() {
+    if (name.waitsFor() instanceof String address) {
+      return "another process named %s runs at %s, so this one waits until that has stopped"
+          .formatted(context.self(), address);
+    }
+    if (founding.knowsOfOne()) {
+      return null;
+    }
+    String waits = "this node's folder is empty, and it waits to hear of a cluster";
+    List<NodeId> others =
+        contacts.all().stream().filter(node -> !node.equals(context.self())).toList();
+    return (others.isEmpty() ? waits : waits + " from " + others)
+        + ". If there has never been one, found it with `gridfold bootstrap`. Otherwise check that"
+        + " the folder is mounted, or give --seed with a node that runs";
+  }
+
+  /** Why a node that has not joined yet is waiting. */
+  public String whyWaiting() {
+    if (obstacle() instanceof String obstacle) {
+      return obstacle;
+    }
+    String waits =
+        "this node waits to join its cluster; check that the ledger's members run and can be reached";
+    return addresses.isDisplaced()
+        ? waits
+            + ". It was given none of the addresses that its folder remembers, so it dials only "
+            + contacts.all()
+        : waits;
+  }
+
+  /** What an operator should look at, in sentences. */
+  public List<String> warnings() {
+    return notices.current();
+  }
+}

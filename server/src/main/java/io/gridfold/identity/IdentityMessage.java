@@ -1,0 +1,47 @@
+package io.gridfold.identity;
+
+import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
+import io.gridfold.peer.Reply;
+import java.util.List;
+
+/** What processes tell each other about themselves. A cluster's id is 0 while it is not known. */
+public sealed interface IdentityMessage extends Message {
+  /** Asks a node whether it knows of a cluster, before one is founded. */
+  record AskCluster(long call) implements IdentityMessage {}
+
+  /** Answers {@link AskCluster}. */
+  record TellCluster(long call, NodeId node, boolean knowsOne, List<NodeId> founders)
+      implements IdentityMessage, Reply {}
+
+  /** Asks one of several processes of a name for a sign of life. */
+  record WhoAreYou(long round, long clusterId) implements IdentityMessage {}
+
+  /**
+   * Answers {@link WhoAreYou}.
+   *
+   * @param incarnation the cut that registered it, or 0
+   * @param waiting some node has lately told it that its name is in use
+   */
+  record ThisIs(
+      long round,
+      long clusterId,
+      long incarnation,
+      long startedMillis,
+      boolean waiting,
+      String address)
+      implements IdentityMessage {}
+
+  /** Tells two processes of one name which of them has it. */
+  record NameInUse(NodeId name, long holderProcess, ThisIs holder, ThisIs other)
+      implements IdentityMessage {}
+
+  /**
+   * Comes before any of Raft's messages between two processes.
+   *
+   * @param stored the newest start of each name that the sender has on its disk
+   * @param wantsReply the sender does not yet take the receiver's messages
+   */
+  record Greeting(long clusterId, Start start, List<Start> stored, boolean wantsReply)
+      implements IdentityMessage {}
+}

@@ -1,0 +1,73 @@
+package io.gridfold.identity;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.UnusableFolderException;
+import io.gridfold.ledger.Context;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one cluster that this process takes part in: its folder's, or else the first that it hears
+ * of. Owned by the main loop.
+ */
+final class OwnCluster {
+  private final Context context;
+  private final Notices notices;
+  private long id;
+  private volatile @Nullable String joined;
+
+  /** The folder's id is 0 if it has none. */
+  OwnCluster(Context context, Notices notices, long folderId) {
+    this.context = context;
+    this.notices = notices;
+    id = folderId;
+    joined = folderId == 0 ? null : show(folderId);
+  }
+
+  static String show(long clusterId) {
+    return HexFormat.of().toHexDigits(clusterId);
+  }
+
+  /** 0 while it knows of none. */
+  long id() {
+    return id;
+  }
+
+  /** The id as clients see it, once this node or its folder has been a member. For any thread. */
+  @Nullable String joined() {
+    return joined;
+  }
+
+  boolean isOther(long clusterId) {
+    return id != 0 && clusterId != 0 && clusterId != id;
+  }
+
+  /** Whether a peer that names this cluster, or 0 for none, may be listened to. */
+  boolean accepts(NodeId peer, long clusterId) {
+    if (isOther(clusterId)) {
+      notices.raise(
+          ("Node %s is in cluster %s, and ignores a node %s that is in cluster %s. If one of the two"
+                  + " was founded by mistake on empty folders, stop that newer cluster and start its"
+                  + " nodes on their earlier folders. Keep every folder until you know which has your"
+                  + " data.")
+              .formatted(context.self(), show(id), peer, show(clusterId)));
+      return false;
+    }
+    id = id == 0 ? clusterId : id;
+    return true;
+  }
+
+  void onAdvance() {
+    long ledgers = context.map().header().clusterId();
+    if (isOther(ledgers)) {
+      throw new UnusableFolderException(
+          "it belongs to cluster " + show(id) + ", but its ledger to cluster " + show(ledgers),
+          "Keep this folder, which may hold the only copy of some readings. `gridfold recover`"
+              + " saves them");
+    }
+    id = id == 0 ? ledgers : id;
+    if (joined == null && context.view().isRegistered()) {
+      joined = show(id);
+    }
+  }
+}

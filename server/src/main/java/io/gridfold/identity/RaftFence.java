@@ -1,0 +1,196 @@
+package io.gridfold.identity;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.env.Network;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.identity.IdentityMessage.Greeting;
+import io.gridfold.ledger.Context;
+import io.gridfold.peer.PeerMessage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Makes sure that two processes of one name never both count in Raft, and that two clusters never
+ * share a log.
+ *
+ * <p>Two processes exchange Raft's messages only while each has stored the other's {@link Start} as
+ * the newest of its name. A member that starts must hear from all the others before it counts, so
+ * by then they have all shut out its predecessor. They pass that on, since one of them may lose its
+ * disk. A process that learns of a newer start of its own name picks a higher number, and asks them
+ * all again.
+ *
+ * <p>Owned by the main loop, but Raft sends from its own.
+ */
+final class RaftFence {
+  private static final long GREET_AGAIN_NANOS = 40 * Tuning.MILLIS;
+
+  /** After this long another process may be at the peer's address, which a greeting then finds. */
+  private static final long SILENT_NANOS = Tuning.SECONDS;
+
+  /** A peer that Raft may talk to. */
+  private static final class Open {
+    final long process;
+    volatile long heardNanos;
+
+    Open(long process, long nowNanos) {
+      this.process = process;
+      heardNanos = nowNanos;
+    }
+  }
+
+  final Consensus consensus;
+
+  private final Context context;
+  private final OwnCluster cluster;
+  private final OwnName name;
+  private final Map<NodeId, Start> newest = new LinkedHashMap<>();
+  private final Map<NodeId, Open> open = new ConcurrentHashMap<>();
+
+  /** The peers' starts that have said that they have stored this one. */
+  private final Map<NodeId, Start> accepting = new LinkedHashMap<>();
+
+  /** The processes to greet once all is stored. */
+  private final Map<NodeId, Long> owed = new LinkedHashMap<>();
+
+  private final Map<NodeId, Long> greetedNanos = new HashMap<>();
+  private List<Start> stored;
+  private Start own;
+  private boolean storing;
+
+  /** {@code starter} starts Raft, given the way by which it must send. */
+  RaftFence(
+      Context context,
+      OwnCluster cluster,
+      OwnName name,
+      List<Start> found,
+      Function<BiConsumer<NodeId, ConsensusMessage>, Consensus> starter) {
+    this.context = context;
+    this.cluster = cluster;
+    this.name = name;
+    stored = found;
+    found.forEach(start -> newest.put(start.node(), start));
+    // The clock only makes it likely that the first number is high enough.
+    own = new Start(context.self(), context.env().wallClock().millis(), context.view().bootNonce());
+    consensus = starter.apply(this::send);
+  }
+
+  private void send(NodeId to, ConsensusMessage message) {
+    Open peer = open.get(to);
+    if (peer != null) {
+      context.env().network().send(to, peer.process, message);
+    }
+    if (peer == null
+        || (peer.process != Network.UNKNOWN_PROCESS
+            && context.nowNanos() - peer.heardNanos > SILENT_NANOS)) {
+      context.loop().execute(() -> greet(to));
+    }
+  }
+
+  void receive(NodeId from, long process, ConsensusMessage message) {
+    if (open.get(from) instanceof Open peer && peer.process == process) {
+      peer.heardNanos = context.nowNanos();
+      consensus.receive(from, message);
+    } else {
+      greet(from);
+    }
+  }
+
+  /** Takes news that this node now listens to another process under a name. */
+  void onHolder(NodeId node, long process) {
+    accepting.remove(node);
+    open.remove(node);
+    if (process == Network.UNKNOWN_PROCESS) {
+      // Its release knows no greetings.
+      open.put(node, new Open(process, context.nowNanos()));
+    }
+  }
+
+  private void greet(NodeId to) {
+    Long last = greetedNanos.get(to);
+    if (name.waitsFor() == null
+        && (last == null || context.nowNanos() - last >= GREET_AGAIN_NANOS)) {
+      greetedNanos.put(to, context.nowNanos());
+      context.send(to, greeting(to));
+      // Any release answers this, which shows whether it knows greetings.
+      context.send(to, new PeerMessage.Ping());
+    }
+  }
+
+  private Greeting greeting(NodeId to) {
+    return new Greeting(cluster.id(), own, stored, !open.containsKey(to));
+  }
+
+  void onGreeting(NodeId from, long process, Greeting greeting) {
+    if (!cluster.accepts(from, greeting.clusterId())) {
+      if (greeting.wantsReply()) {
+        context
+            .env()
+            .network()
+            .send(from, process, new Greeting(cluster.id(), own, List.of(), false));
+      }
+      return;
+    }
+    if (name.waitsFor() != null) {
+      return;
+    }
+    learn(greeting.start());
+    greeting.stored().forEach(this::learn);
+    if (greeting.stored().contains(own) && greeting.start().equals(newest.get(from))) {
+      accepting.put(from, greeting.start());
+    }
+    if (greeting.wantsReply() || !open.containsKey(from)) {
+      owed.put(from, process);
+    }
+    store();
+  }
+
+  private void learn(Start start) {
+    NodeId node = start.node();
+    if (node.equals(context.self())) {
+      if (start.isAfter(own)) {
+        own = new Start(node, start.number() + 1, own.process());
+        accepting.clear();
+        open.values().removeIf(peer -> peer.process != Network.UNKNOWN_PROCESS);
+        consensus.startOver();
+      }
+    } else if (!(newest.get(node) instanceof Start known) || start.isAfter(known)) {
+      newest.put(node, start);
+      accepting.remove(node);
+      open.computeIfPresent(
+          node, (_, peer) -> peer.process == Network.UNKNOWN_PROCESS ? peer : null);
+      consensus.forget(node);
+    }
+  }
+
+  /** Brings the disk up to date, and then lets in and answers those who waited for that. */
+  private void store() {
+    List<Start> starts = List.copyOf(newest.values());
+    if (starts.equals(stored)) {
+      accepting.forEach((node, start) ->
+          open.computeIfAbsent(node, _ -> new Open(start.process(), context.nowNanos())));
+      owed.forEach((node, process) -> context.env().network().send(node, process, greeting(node)));
+      owed.clear();
+    } else if (!storing) {
+      storing = true;
+      context
+          .loop()
+          .offload(
+              context.env().io(),
+              () -> Start.write(context.env().disk(), starts),
+              written -> {
+                storing = false;
+                if (written) {
+                  stored = starts;
+                  store();
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.gridfold.sim.identity;
+
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
+import io.gridfold.identity.Contacts;
+import io.gridfold.sim.client.Workload;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.SimDisk;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Empty folders are never taken for a new cluster, and two clusters never mix. */
+class FoundingTest {
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 8);
+  }
+
+  private static Scene loseEveryFounder(long seed) {
+    var scene = new Scene(seed, 6);
+    scene.loseTheFounders();
+    return scene;
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theReplacementsOfAllTheFoundersWaitUntilTheyAreGivenASeed(long seed) {
+    Scene scene = loseEveryFounder(seed);
+    var workload = new Workload(scene.rig.cluster(), scene.rig.client(), scene.rig.history());
+    List<Member> unseeded =
+        scene.founders.stream()
+            .map(old -> scene.twin(old, "b", null, scene.contacts("b")))
+            .toList();
+    scene.assertRefuse(unseeded, 5);
+    assertNull(Scene.service(unseeded.getFirst()).clusterId());
+    assertTrue(Scene.service(unseeded.getFirst()).whyUnready().contains("gridfold bootstrap"));
+    assertTrue(scene.warnings(unseeded.getFirst()).contains("--seed"));
+    unseeded.forEach(scene.rig.cluster()::remove);
+
+    Contacts seeded = scene.contacts("c", scene.nodes.getLast());
+    List<Member> replacements =
+        scene.founders.stream().map(old -> scene.twin(old, "c", null, seeded)).toList();
+    scene.world.runFor(SECONDS);
+    scene.assertNotFounded(replacements.getFirst(), Refusal.Reason.INVALID, "knows of a cluster");
+    workload.stop();
+    scene.assertServe(replacements);
+  }
+
+  @Test
+  void aSeedThatDoesNotAnswerMayKnowOfACluster() {
+    Scene scene = loseEveryFounder(1);
+    Member seed = scene.nodes.getLast();
+    scene.stop(seed);
+    List<Member> replacements =
+        scene.founders.stream()
+            .map(old -> scene.twin(old, "b", null, scene.contacts("b", seed)))
+            .toList();
+    scene.world.runFor(SECONDS);
+    scene.assertNotFounded(
+        replacements.getFirst(), Refusal.Reason.UNAVAILABLE, seed.host().address());
+    scene.assertRefuse(replacements, 3);
+  }
+
+  private static List<SimDisk.Image> unmountAll(Scene scene) {
+    scene.founders.forEach(node -> node.host().crash());
+    var volumes = scene.founders.stream().map(node -> node.host().disk().snapshot()).toList();
+    scene.founders.forEach(node -> node.host().disk().wipe());
+    return volumes;
+  }
+
+  private static void mount(Member node, SimDisk.Image volume) {
+    node.host().crash();
+    node.host().disk().rollBack(volume);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodesThatStartBeforeTheirVolumesAreMountedWaitForThem(int nodes) {
+    var scene = new Scene(1, nodes);
+    List<SimDisk.Image> volumes = unmountAll(scene);
+    scene.assertRefuse(scene.founders, 5);
+
+    mount(scene.founders.getFirst(), volumes.getFirst());
+    if (nodes > 1) {
+      scene.assertRefuse(scene.founders, 5);
+      scene.assertNotFounded(
+          scene.founders.getLast(), Refusal.Reason.INVALID, "knows of a cluster");
+      mount(scene.founders.get(1), volumes.get(1));
+    }
+    scene.assertServe(scene.founders);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFolderSurvivesMeetingAClusterThatWasFoundedByMistake(long seed) {
+    var scene = new Scene(seed, 3);
+    Member first = scene.founders.getFirst();
+    Member last = scene.founders.getLast();
+    String real = Scene.service(first).clusterId();
+    List<SimDisk.Image> volumes = unmountAll(scene);
+    scene.world.runFor(SECONDS);
+    String mistaken = scene.call(last, Service::bootstrap).resultNow();
+    assertNotEquals(real, mistaken);
+    for (int i = 0; i < 60; i++) {
+      String dataset = "other" + i;
+      scene.call(last, service -> service.create(dataset)).resultNow();
+    }
+
+    mount(first, volumes.getFirst());
+    scene.assertRefuse(List.of(first), 5);
+    assertEquals(real, Scene.service(first).clusterId());
+    String warnings = scene.warnings(first);
+    assertTrue(warnings.contains(mistaken) && warnings.contains("Keep every folder"), warnings);
+    assertTrue(scene.warnings(last).contains(real));
+
+    // With one of the other volumes lost, all rests on this folder being as it was.
+    mount(scene.founders.get(1), volumes.get(1));
+    last.host().crash();
+    last.host().disk().wipe();
+    scene.assertServe(scene.founders);
+  }
+
+  @Test
+  void onlyAFounderFoundsAndOnlyWithAllTheOthers() {
+    var scene = new Scene(1, 4);
+    Member first = scene.founders.getFirst();
+    Member joiner = scene.nodes.getLast();
+    scene.assertNotFounded(first, Refusal.Reason.INVALID, "knows of a cluster");
+
+    unmountAll(scene);
+    scene.stop(joiner);
+    joiner.host().disk().wipe();
+    scene.rig.cluster().release(joiner);
+    scene.stop(scene.founders.getLast());
+    scene.world.runFor(SECONDS);
+    scene.assertNotFounded(joiner, Refusal.Reason.INVALID, "not a founder");
+    scene.assertNotFounded(first, Refusal.Reason.UNAVAILABLE, "[n2]");
+
+    scene.rig.cluster().release(scene.founders.getLast());
+    scene.world.runFor(SECONDS);
+    String id = scene.call(first, Service::bootstrap).resultNow();
+    assertTrue(scene.world.runUntil(joiner::isReady, 10 * SECONDS));
+    assertEquals(id, Scene.service(joiner).clusterId());
+  }
+}

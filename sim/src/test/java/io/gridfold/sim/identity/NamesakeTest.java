@@ -1,0 +1,142 @@
+package io.gridfold.sim.identity;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.sim.client.Client.Outcome;
+import io.gridfold.sim.client.Workload;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.Host;
+import io.gridfold.sim.world.SimDisk;
+import io.gridfold.sim.world.SimNetwork.Weather;
+import io.gridfold.sim.world.World;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two processes run under one name. */
+class NamesakeTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aCloneWaitsUntilTheOriginalStops(int index) {
+    var scene = new Scene(index, 4);
+    Member original = scene.nodes.get(index);
+    Member clone = scene.copy(original, "b", scene.contacts(""));
+    scene.assertRefuse(List.of(clone), 5);
+    assertTrue(Scene.service(clone).whyUnready().contains(original.host().address()));
+    for (Member node : Stream.concat(scene.nodes.stream(), Stream.of(clone)).toList()) {
+      assertTrue(scene.warnings(node).contains("Two processes are named " + original.name()));
+    }
+
+    // Neither a stall nor the others' restarts let the clone in.
+    original.host().pause();
+    scene.world.runFor(800 * MILLIS);
+    original.host().resume();
+    scene.nodes.stream()
+        .filter(node -> !node.equals(original))
+        .forEach(node -> node.host().crash());
+    scene.assertRefuse(List.of(clone), 5);
+    scene.assertServe(scene.nodes);
+    assertEquals(1, original.host().starts());
+
+    scene.stop(original);
+    scene.assertServe(List.of(clone));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aRestartAfterACrashIsRegisteredInAboutASecond(int index) {
+    var scene = new Scene(index, 4);
+    Member node = scene.nodes.get(index);
+    node.host().crash();
+    scene.world.runUntil(node.host()::isUp, SECONDS);
+    assertTrue(scene.world.runUntil(node::isReady, 1_800 * MILLIS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aProcessWhoseNameWasTakenStopsWhenItIsHeardAgain(int index) {
+    var scene = new Scene(index, 4);
+    Member original = scene.nodes.get(index);
+    Member replacement = scene.twin(original, "b", null, scene.contacts(""));
+    scene.world.network().isolate(List.of(original.host()));
+    scene.assertServe(List.of(replacement));
+
+    scene.world.network().heal();
+    scene.assertRefuse(List.of(original), 5);
+    assertEquals(2, original.host().starts());
+    assertEquals(1, replacement.host().starts());
+    scene.assertServe(List.of(replacement));
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("namesake.seeds", 60));
+  }
+
+  /**
+   * Most partitions leave each twin with a share of the others, which is when both could be part of
+   * a majority. The history, the audit and the healing are the judges.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyPromiseHoldsWhileTwinsTakeTheNameFromEachOther(long seed) {
+    var scene = new Scene(seed, seed % 3 == 0 ? 4 : 3);
+    World world = scene.world;
+    Member original = world.pick(scene.nodes);
+    SimDisk.Image image = world.chance(0.7) ? original.host().disk().snapshot() : null;
+    Member twin = scene.twin(original, "b", image, scene.contacts(""));
+    var workload = new Workload(scene.rig.cluster(), scene.rig.client(), scene.rig.history());
+    for (int step = 0; step < 12; step++) {
+      strike(world, original.host(), twin.host());
+      for (int asks = world.random().nextInt(1, 40); asks > 0; asks--) {
+        scene.rig.client().write(twin, workload.newBatch(), Outcome.IGNORE);
+        scene.rig.client().listDatasets(world.pick(scene.nodes));
+        world.runFor(world.random().nextLong(200 * MILLIS));
+      }
+      world.hosts().forEach(Host::resume);
+    }
+    world.network().heal();
+    world.network().setWeather(Weather.CALM);
+    workload.stop();
+    scene.rig.history().check();
+    scene.rig.cluster().remove(twin);
+    scene.rig.health().await();
+    scene.assertServe(scene.nodes);
+  }
+
+  private static void strike(World world, Host original, Host twin) {
+    Host one = world.chance(0.5) ? original : twin;
+    Host other =
+        world.pick(world.hosts().stream().filter(host -> !host.id().equals(one.id())).toList());
+    world.network().heal();
+    switch (world.random().nextInt(8)) {
+      case 0, 1 -> world.network().isolate(List.of(one));
+      case 2 -> one.pause();
+      case 3 -> {
+        world.network().setWeather(world.chance(0.5) ? Weather.ROUGH : Weather.CALM);
+        one.skewWallClock(world.random().nextLong(-100_000, 100_000));
+        one.crash();
+      }
+      case 4 -> {
+        world.network().isolate(List.of(one));
+        world.runFor(world.random().nextLong(2 * SECONDS));
+        split(world, one, other);
+      }
+      case 5 -> {
+        split(world, one, other);
+        world.hosts().stream().filter(host -> !host.id().equals(one.id())).forEach(Host::losePower);
+      }
+      default -> split(world, one, other);
+    }
+  }
+
+  private static void split(World world, Host one, Host other) {
+    world.network().heal();
+    world.network().isolate(List.of(one, other));
+  }
+}
