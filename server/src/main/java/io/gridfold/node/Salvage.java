@@ -9,6 +9,8 @@ import io.gridfold.intake.LogFile;
 import io.gridfold.intake.LogScan;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.StoredLedger;
+import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
@@ -18,15 +20,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Reads every sound reading that some stopped nodes' folders still hold, in tiles or in the buffer,
- * without the ledger and without changing them. A dataset is a set, so it does not matter that most
- * come more than once. It may include writes that were never acknowledged. Every method blocks on
- * the disks.
+ * without needing the ledger and without changing them. A dataset is a set, so it does not matter
+ * that most come more than once. It may include writes that were never acknowledged. Every method
+ * blocks on the disks.
  */
 public final class Salvage {
   private final Map<String, Disk> folders;
@@ -76,6 +80,7 @@ public final class Salvage {
 
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
+    findLostTiles(losses);
     folders.forEach((name, disk) -> {
       Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
       for (TileFolders.Found tile : TileFolders.list(disk)) {
@@ -99,6 +104,31 @@ public final class Salvage {
           },
           named);
     });
+  }
+
+  /** A ledger that is older than what the folders know would name tiles that are long replaced. */
+  private void findLostTiles(Consumer<Loss> losses) {
+    Set<Integer> found =
+        folders.values().stream()
+            .flatMap(disk -> TileFolders.list(disk).stream())
+            .map(TileFolders.Found::tile)
+            .collect(Collectors.toSet());
+    List<Tile> tiles =
+        folders.values().stream()
+            .map(StoredLedger::new)
+            .filter(ledger -> ledger.cut() >= newest.cut())
+            .max(Comparator.comparingLong(StoredLedger::cut))
+            .map(StoredLedger::tilesInFiles)
+            .orElse(List.of());
+    for (Tile tile : tiles) {
+      if (!found.contains(tile.id())
+          && datasets.get(tile.shape().dataset()) instanceof Dataset dataset) {
+        losses.accept(
+            Loss.uncounted(
+                "tile %d of %s, which the nodes %s held, is in none of these folders"
+                    .formatted(tile.id(), dataset.name(), tile.replicas())));
+      }
+    }
   }
 
   private static void readBuffer(

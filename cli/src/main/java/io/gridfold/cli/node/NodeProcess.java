@@ -45,6 +45,7 @@ final class NodeProcess {
   private NodeProcess(NodeOptions options) throws IOException {
     this.options = options;
     config = options.toNodeConfig(Runtime.getRuntime().availableProcessors());
+    Secrets.refusedGauge(meters).accept(0);
     secrets =
         options.security == null ? null : new Secrets(options.security, config.self(), meters);
   }

@@ -48,10 +48,14 @@ final class Secrets {
     peerTls = new PeerTls(certificates.value().peers());
     endsGauge =
         meters.gauge("gridfold_certificate_expiry_seconds", "When this node's certificate ends");
-    refusedGauge =
-        meters.gauge(
-            "gridfold_secrets_refused", "1 while new tokens or certificates cannot be used");
+    refusedGauge = refusedGauge(meters);
     measure();
+  }
+
+  /** Every node has it, so that one set of alerts suits all. */
+  static LongConsumer refusedGauge(Meters meters) {
+    return meters.gauge(
+        "gridfold_secrets_refused", "1 while new tokens or certificates cannot be used");
   }
 
   Tokens tokens() {

@@ -33,15 +33,15 @@ import picocli.CommandLine.Parameters;
     description = {
       "Save what is left of a cluster that has lost its ledger or its only copy of a file.",
       "It reads stopped nodes' folders, and writes a file for 'gridfold restore'.",
-      "If damage makes it leave anything out, it still writes the file, and exits with 1."
+      "If anything is damaged or missing, it still writes the file, and exits with 1."
     })
 public final class RecoverCommand implements Callable<Integer> {
   private static final String WARNING =
       """
       The result may differ from what the cluster held:
         - Readings that only the missing disks held are lost. With three nodes and one folder,
-          those are the last moments' writes. With more nodes, whole tiles may be missing,
-          and nothing here can tell. Give every folder that is left.
+          those are the last moments' writes. With more nodes, whole tiles may be missing.
+          They are named below, if a ledger member's folder is here. Give every folder that is left.
         - Writes that were never acknowledged may be included, some of them in part.
         - Datasets that were made or deleted, and retention that was set, in the last moments
           may be as they were before.
@@ -90,7 +90,7 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private String shortfall() {
-    return ("%s holds all that is sound, but damage left out %d counted readings, and %d parts whose"
+    return ("%s holds all that is sound, but damage or lost disks left out %d counted readings, and %d parts whose"
             + " readings cannot be counted. Other nodes' folders may hold copies of them")
         .formatted(
             output,

@@ -1,0 +1,23 @@
+package io.gridfold.consensus;
+
+import io.gridfold.env.Disk;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a stopped member's log holds, up to any damage.
+ *
+ * @param snapshot the machine's state, if one was taken
+ * @param commands those after it; the last few may never have been committed
+ */
+public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands) {
+  /** Blocks on the disk, and does not change it. A folder with no log gives an empty one. */
+  public static StoredLog read(Disk disk) {
+    var log = new Log(disk, List.of());
+    Snapshot snapshot = log.snapshot();
+    return new StoredLog(
+        snapshot == null ? null : snapshot.state(),
+        log.entries().stream().map(Entry::command).filter(Objects::nonNull).toList());
+  }
+}

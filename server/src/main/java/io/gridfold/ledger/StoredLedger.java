@@ -1,0 +1,36 @@
+package io.gridfold.ledger;
+
+import io.gridfold.consensus.StoredLog;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Stored;
+import java.util.List;
+
+/** The ledger as a stopped node's folder has it. One that was no member's is at cut 0. */
+public final class StoredLedger {
+  private final LedgerState state;
+
+  /** Blocks on the disk, and does not change it. */
+  public StoredLedger(Disk disk) {
+    StoredLog log = StoredLog.read(disk);
+    state =
+        log.snapshot() instanceof byte[] snapshot
+            ? new LedgerState(Stored.decode(snapshot, LedgerState.Image.class))
+            : new LedgerState();
+    log.commands().forEach(command -> state.apply(Stored.decode(command, Entry.class)));
+  }
+
+  public long cut() {
+    return state.cut;
+  }
+
+  /**
+   * The tiles that the buffer alone cannot fill: they took over rows, or it has let go of theirs.
+   */
+  public List<Tile> tilesInFiles() {
+    return state.map.tiles().stream()
+        .filter(tile -> !tile.isPlanned())
+        .filter(
+            tile -> tile.stage() == Tile.Stage.SUCCESSOR || state.cuts.trimmedTouch(tile.id()) > 0)
+        .toList();
+  }
+}
