@@ -39,6 +39,9 @@ nginx asks in HTTP/1.0 by default, where a reply ends when the connection closes
 until the last byte is written, so any earlier close is a reset, also that of a killed process, and nginx
 then breaks its own reply. Counting the bytes first would mean reading everything twice.
 
+That failed over TLS, where nginx 1.22 takes a reset for an orderly end and gave a part with exit status 0.
+It does read chunks whatever version it asked in, as curl does. So over TLS a stream always has chunks.
+
 ## A client that shuts its sending side
 
 TCP shows that and a full close alike. Answering both would keep abandoned queries running under overload,

@@ -3,7 +3,6 @@ package io.gridfold.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -77,19 +76,9 @@ final class ClientPipeline {
     }
   }
 
-  private final class Tls extends SslHandler {
+  private static final class Tls extends SslHandler {
     Tls(SSLEngine engine) {
       super(engine);
-    }
-
-    @Override
-    public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
-      if (resets) {
-        // TLS would announce an orderly end first.
-        var _ = context.close(promise);
-      } else {
-        super.close(context, promise);
-      }
     }
 
     int heldBytes() {

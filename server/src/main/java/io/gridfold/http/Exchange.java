@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedStream;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayInputStream;
@@ -169,8 +170,10 @@ final class Exchange {
   /** Starts a reply of unknown length. A failure after this breaks the connection. */
   void startStream(CharSequence type) {
     streaming = true;
-    if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-      keepAlive = false;
+    boolean old = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    keepAlive &= !old;
+    // Over TLS nginx takes even a reset for the end. It reads chunks in any version.
+    if (old && channel.pipeline().get(SslHandler.class) == null) {
       connection.resetOnClose();
     } else {
       replyHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);

@@ -7,13 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -36,9 +39,13 @@ class ProxyTest {
   private Process nginx;
 
   private void startProxy(boolean example) throws Exception {
+    startProxy(example ? Files.readString(Path.of("../deploy/nginx.conf")) : DEFAULTS);
+  }
+
+  private void startProxy(String settings) throws Exception {
     Programs.need("nginx");
     String site =
-        (example ? Files.readString(Path.of("../deploy/nginx.conf")) : DEFAULTS)
+        settings
             .replace("127.0.0.1:8080", "unix:" + folder.resolve("socket"))
             .replaceAll("127.0.0.1:840([01]);", "unix:" + folder.resolve("down") + "$1;")
             .replace("127.0.0.1:8402", "127.0.0.1:" + node.server.port());
@@ -82,6 +89,37 @@ class ProxyTest {
       node.service.failingPage = 4000;
       assertNotEquals(0, curl(path, "-o", "part").start().waitFor(), path);
     }
+  }
+
+  @Test
+  void soItDoesWithTheDefaultsOverTls() throws Exception {
+    startProxy(DEFAULTS.replace("http:", "https:"));
+    node.write(ROW).ok();
+    node.service.exportRepeats = 5000;
+    byte[] whole = node.get(SPEED + "/readings").bytes();
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    Programs.output(
+        new ProcessBuilder(
+                keytool,
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-dname",
+                "CN=node",
+                "-keystore",
+                "keys",
+                "-storepass",
+                "secret")
+            .directory(folder.toFile()));
+    char[] password = "secret".toCharArray();
+    var keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(KeyStore.getInstance(folder.resolve("keys").toFile(), password), password);
+    node.server.use(SslContextBuilder.forServer(keys).build());
+
+    Programs.output(curl(SPEED + "/readings", "-o", "whole"));
+    assertArrayEquals(whole, Files.readAllBytes(folder.resolve("whole")));
+    node.service.failingPage = 4000;
+    assertNotEquals(0, curl(SPEED + "/readings", "-o", "part").start().waitFor());
   }
 
   @ParameterizedTest
