@@ -2,6 +2,8 @@ package io.gridfold.sim.check;
 
 /** What must hold in every run. */
 public enum Invariant {
+  /** Every acknowledgement and answer comes from the same cluster. */
+  ONE_CLUSTER,
   /** A write is acknowledged only after two machines have synced it, or the only one. */
   P1_SYNCED_TWICE,
   /** Each committed chunk is in synced files on two machines, until it is trimmed. */

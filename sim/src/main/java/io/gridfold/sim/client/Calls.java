@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes calls to nodes and holds them to what every call promises: an end within 5 seconds, no
- * failure but a refusal, and no success while cut off. The world owns it.
+ * failure but a refusal, no success while cut off, and all successes from one cluster. The world
+ * owns it.
  */
 final class Calls {
   private static final long LIMIT_NANOS = 5 * SECONDS;
 
   private final World world;
   private long started;
+  private @Nullable String clusterId;
 
   Calls(World world) {
     this.world = world;
@@ -55,8 +57,19 @@ final class Calls {
     world.after(LIMIT_NANOS, call::expire);
     node.host()
         .run(() -> {
-          var _ = request.apply(service.get()).whenComplete(call::end);
+          CompletableFuture<T> reply = request.apply(service.get());
+          var _ = reply.thenRun(() -> checkCluster(name, service.get().clusterId()));
+          var _ = reply.whenComplete(call::end);
         });
+  }
+
+  private void checkCluster(String name, @Nullable String answeredBy) {
+    clusterId = clusterId == null ? answeredBy : clusterId;
+    if (answeredBy == null || !answeredBy.equals(clusterId)) {
+      world.fail(
+          Invariant.ONE_CLUSTER.broken(
+              name + " was served by " + answeredBy + ", not " + clusterId));
+    }
   }
 
   private final class Call<T> {

@@ -92,6 +92,13 @@ public final class Cluster {
     return member;
   }
 
+  /** Starts a node as {@link #start} does, with a member's options and a copy of its disk. */
+  public Member startClone(Member original) {
+    Host host = world.addHost(original.name() + "-" + world.hosts().size(), original.host().id());
+    host.disk().rollBack(original.host().disk().snapshot());
+    return start(host, original.machine(), original.contacts());
+  }
+
   private void startSoon(Member member) {
     world.after(
         world.random().nextLong(world.chance(0.5) ? 20 * MILLIS : 600 * MILLIS),
@@ -134,7 +141,7 @@ public final class Cluster {
 
   /** Stops a node for good. */
   public void remove(Member member) {
-    world.trace(() -> "REMOVE " + member);
+    world.trace(() -> "REMOVE " + member.host());
     members.remove(member);
     supervised.remove(member);
     member.host().crash();

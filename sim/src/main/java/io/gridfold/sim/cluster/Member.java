@@ -2,6 +2,7 @@ package io.gridfold.sim.cluster;
 
 import io.gridfold.api.Service;
 import io.gridfold.env.Env;
+import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
@@ -46,6 +47,10 @@ public final class Member {
 
   public String machine() {
     return config.machine();
+  }
+
+  Contacts contacts() {
+    return config.contacts();
   }
 
   /** The running process's service. */

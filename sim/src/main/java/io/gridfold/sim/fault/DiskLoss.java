@@ -27,6 +27,7 @@ final class DiskLoss {
   private final Health health;
   private final Map<Member, SimDisk.Image> backups = new HashMap<>();
   private final List<Member> toRestart = new ArrayList<>();
+  private final List<Member> clones = new ArrayList<>();
   private @Nullable String stricken;
   private long struckNanos;
   private boolean stopped;
@@ -40,6 +41,7 @@ final class DiskLoss {
 
   void stop() {
     stopped = true;
+    clones.forEach(cluster::remove);
     List.copyOf(toRestart).forEach(this::restart);
   }
 
@@ -69,6 +71,26 @@ final class DiskLoss {
   /** Flips a bit in each file that a running node has mapped, so that its next reads meet it. */
   void rot(Member wanted) {
     cluster.on(machine(wanted.machine())).forEach(member -> harm(member, ROT));
+  }
+
+  /**
+   * Runs a clone beside a node for a while. If other faults let it take the name, the original's
+   * disk is an old one from then on.
+   */
+  void runClone(Member original) {
+    if (!machine(original.machine()).equals(original.machine())) {
+      return;
+    }
+    long lifeNanos = world.random().nextLong(5 * SECONDS);
+    stricken = original.machine();
+    struckNanos = Math.max(struckNanos, world.nowNanos() + lifeNanos);
+    Member clone = cluster.startClone(original);
+    clones.add(clone);
+    if (world.chance(0.5)) {
+      world.network().isolate(List.of(original.host()));
+      world.after(world.random().nextLong(3 * SECONDS), world.network()::heal);
+    }
+    world.after(lifeNanos, () -> cluster.remove(clone));
   }
 
   /**

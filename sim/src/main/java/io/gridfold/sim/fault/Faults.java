@@ -65,6 +65,7 @@ public final class Faults {
       offer("disk loss", () -> victims().stream().limit(1).forEach(diskLoss::strike));
       offer("disk loss behind a laggard", diskLoss::strikeBehindLaggard);
       offer("mapped files damaged", () -> victims().stream().limit(1).forEach(diskLoss::rot));
+      offer("clone", () -> victims().stream().limit(1).forEach(diskLoss::runClone));
       offer("resizing", resizing::step);
     }
     gapNanos = world.pick(List.of(400L, 1_000L, 2_000L)) * MILLIS;
