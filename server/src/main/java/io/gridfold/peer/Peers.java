@@ -12,6 +12,7 @@ import io.gridfold.peer.PeerMessage.Pong;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ public final class Peers {
   public static final long PATIENCE_NANOS = Tuning.HEDGE_NANOS / 2;
 
   private static final long PROBE_AGAIN_NANOS = 250 * Tuning.MILLIS;
+  private static final long DEAF_NANOS = 2 * ProbePatience.MOST_NANOS;
   private static final long FORGET_NANOS = 60 * Tuning.SECONDS;
 
   /** When a call ends without a reply. */
@@ -44,6 +46,10 @@ public final class Peers {
   private final Loop loop;
   private final Network network;
   private final Map<NodeId, Long> probedAtNanos = new LinkedHashMap<>();
+
+  /** The same, but only a probe's own answer ends the wait. */
+  private final Map<NodeId, Long> unheardSinceNanos = new LinkedHashMap<>();
+
   private final ProbePatience patience = new ProbePatience(PATIENCE_NANOS);
   private final Pacer prober;
   private final Calls calls;
@@ -99,6 +105,8 @@ public final class Peers {
   public void receive(NodeId from, PeerMessage message) {
     if (message instanceof Ping) {
       send(from, new Pong());
+    } else if (message instanceof Pong) {
+      unheardSinceNanos.remove(from);
     }
   }
 
@@ -110,6 +118,7 @@ public final class Peers {
     if (!node.equals(self)
         && !patience.isResting(node, loop.nanoTime())
         && probedAtNanos.putIfAbsent(node, loop.nanoTime()) == null) {
+      unheardSinceNanos.putIfAbsent(node, loop.nanoTime());
       send(node, new Ping());
       prober.later();
     }
@@ -118,6 +127,13 @@ public final class Peers {
   public boolean isSilent(NodeId node) {
     long nanos = silentNanos(node);
     return nanos > PATIENCE_NANOS && nanos > patience.nanos(node, loop.nanoTime());
+  }
+
+  /** Whether the node is silent, or talks but has long failed to hear this one. */
+  public boolean isOutOfReach(NodeId node) {
+    return isSilent(node)
+        || (unheardSinceNanos.get(node) instanceof Long since
+            && loop.nanoTime() - since > DEAF_NANOS);
   }
 
   /** How long a probe of the node has gone unanswered. */
@@ -140,7 +156,10 @@ public final class Peers {
 
   private void probeAgain() {
     probedAtNanos.values().removeIf(since -> loop.nanoTime() - since > FORGET_NANOS);
-    for (NodeId node : probedAtNanos.keySet()) {
+    unheardSinceNanos.values().removeIf(since -> loop.nanoTime() - since > FORGET_NANOS);
+    var awaited = new LinkedHashSet<>(probedAtNanos.keySet());
+    awaited.addAll(unheardSinceNanos.keySet());
+    for (NodeId node : awaited) {
       send(node, new Ping());
       prober.later();
     }

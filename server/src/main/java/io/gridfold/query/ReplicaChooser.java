@@ -97,7 +97,7 @@ final class ReplicaChooser {
           ? Standing.HERE_BUT_BEHIND
           : favourSelf ? Standing.HERE : Standing.WELL;
     }
-    if (context.peers().isSilent(node) || !context.map().isUp(node)) {
+    if (context.peers().isOutOfReach(node) || !context.map().isUp(node)) {
       return Standing.SILENT;
     }
     return !avoided.isEmpty() && avoided.contains(new Held(node, tile))

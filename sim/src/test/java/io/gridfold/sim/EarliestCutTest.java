@@ -10,6 +10,8 @@ import io.gridfold.api.Service.Written;
 import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.intake.IntakeMessage.Appended;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
@@ -110,6 +112,27 @@ class EarliestCutTest {
     long lifted = await(node.setRetention("noise", 0));
     assertEquals(0, await(written).expired());
     assertTrue(written.join().cut() > lifted);
+  }
+
+  @Test
+  void aStrayCopyOfABatchDoesNotBringDroppedRowsBack() {
+    Service node = gateway.service().orElseThrow();
+    var rows = new RowsBuilder(1);
+    rows.add("mic", world.nowMillis() - 120_000, 1, 2, 3);
+    world.network().setDelay((_, _, message) -> message instanceof Append ? 10 * SECONDS : 0);
+    var written = node.write("noise", rows.build());
+    world.runFor(20 * MILLIS);
+    world.network().setDelay((_, _, _) -> 0);
+    assertEquals(0, await(written).expired());
+    await(node.setRetention("noise", 60_000));
+    await(node.setRetention("noise", 0));
+    // Later writes make the writers forget that they have seen the batch.
+    for (int i = 0; i < 110; i++) {
+      await(write());
+      world.runFor(100 * MILLIS);
+    }
+    var old = Buckets.of(Box.ALL.during(0, world.nowMillis() - 60_000));
+    assertEquals(0, await(node.aggregate("noise", List.of(old))).totals().getFirst().count(0));
   }
 
   private void loseReplies(int count) {

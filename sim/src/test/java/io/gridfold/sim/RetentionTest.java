@@ -1,6 +1,5 @@
 package io.gridfold.sim;
 
-import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -9,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Written;
-import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.node.Salvage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -85,20 +83,6 @@ class RetentionTest {
                     .forEach(time -> days.add((start - time) / DAY)),
             loss -> fail(loss.what()));
     assertEquals(Set.of(1L, 30L), days);
-  }
-
-  @Test
-  void aStrayCopyOfABatchDoesNotBringItsRowsBack() {
-    world.network().setDelay((_, _, message) -> message instanceof Append ? 3 * SECONDS : 0);
-    var written = gateway.service().orElseThrow().write("noise", daysOld(10));
-    world.runFor(20 * MILLIS);
-    world.network().setDelay((_, _, _) -> 0);
-    world.runUntil(written::isDone, 2 * SECONDS);
-    assertTrue(written.isDone());
-    retain(DAY);
-    retain(0);
-    world.runFor(5 * SECONDS);
-    assertEquals(0, count());
   }
 
   @Test
