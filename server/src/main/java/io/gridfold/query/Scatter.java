@@ -3,7 +3,9 @@ package io.gridfold.query;
 import io.gridfold.api.Refusal;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Tile;
 import io.gridfold.peer.Peers;
 import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.TileMessage.EndRead;
@@ -144,7 +146,11 @@ final class Scatter {
     var again = new ArrayList<Pending>(0);
     for (Pending pending : shares) {
       long waited = context.nowNanos() - pending.askedAtNanos;
-      if (!pending.done && pending.outdated) {
+      if (!pending.done
+          && (pending.outdated || !pending.absent.isEmpty())
+          && isObsolete(pending.share)) {
+        stuck = true;
+      } else if (!pending.done && pending.outdated) {
         pending.working.forEach(context.peers()::probe);
         stuck |=
             waited > 3 * LOST_NANOS || pending.working.stream().allMatch(context.peers()::isSilent);
@@ -168,6 +174,13 @@ final class Scatter {
           .filter(node -> !keeping.contains(node))
           .forEach(node -> context.send(node, new EndRead(id)));
     }
+  }
+
+  /** Whether the map has since taken the share's tile, or some of its box, away. */
+  private boolean isObsolete(Share share) {
+    ClusterMap map = context.map();
+    return !(map.tile(share.tile()) instanceof Tile tile
+        && map.datasetOf(tile).retained(tile.box()).contains(share.clip()));
   }
 
   /** It costs nothing if no replica is left to ask. */

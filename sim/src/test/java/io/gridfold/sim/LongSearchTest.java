@@ -10,12 +10,16 @@ import io.gridfold.sim.check.Dataset;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.world.World;
+import io.gridfold.tile.TileMessage.EndRead;
+import io.gridfold.tile.TileMessage.Read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +47,30 @@ class LongSearchTest {
     write(4 * SECONDS);
     assertEquals(List.of(true), outcomes);
     assertEquals(0, world.meters().count("gridfold_query_restarts_total"));
+    rig.history().check();
+  }
+
+  /** Two replicas answer probes but hear no reads, so the first try meets the new horizon late. */
+  @Test
+  void aQueryDoesNotWaitForAReplicaOnceTheHorizonHasPassedItsShare() {
+    rig.health().await();
+    write(2 * SECONDS);
+    Member gateway = rig.cluster().members().getFirst();
+    Member third = rig.cluster().members().getLast();
+    world
+        .network()
+        .setWrapper((host, message) ->
+            message instanceof Read read && !host.equals(third.host())
+                ? new EndRead(read.read())
+                : message);
+    var outcomes = new ArrayList<Boolean>();
+    var everything = List.of(Buckets.of(Box.ALL));
+    rig.client()
+        .aggregate(gateway, dataset, everything, Client.Scrutiny.SCAN, _ -> {}, outcomes::add);
+    world.runFor(100 * MILLIS);
+    rig.client().setRetention(third, dataset, 3_600_000);
+    world.runFor(3_400 * MILLIS);
+    assertEquals(List.of(true), outcomes);
     rig.history().check();
   }
 
