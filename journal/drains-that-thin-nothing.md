@@ -11,8 +11,10 @@ Of four nodes, one was drained and another destroyed before the drain ended. Thr
 | cancel the drain by itself | the operator's intent is lost, and `drain` would report an end that never came |
 | **pause it in the map** | one policy, `Drains`. The others see a node that stays, and the drain goes on when a node is added |
 
-A node that is already empty is never taken back unasked. Its operator has been told to delete it, and deleting it
-amid a change of voters, with another machine gone, would be a second fault. The status says to cancel the drain.
+At first a node that was already empty was never taken back, since its operator has been told to delete it. The drill
+that loses a machine at each step of a drain then failed 5 trials of 104: three healthy machines, and two copies. The
+fear was misplaced. Voters now change through a joint group, which outlives the newcomer's loss, so deleting a node
+that was taken back leaves the cluster where it would have been without it.
 
 A drain is paused only once the lost node is given up. Until then its replicas are expected back, as after any crash.
 

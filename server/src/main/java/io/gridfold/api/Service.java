@@ -78,6 +78,9 @@ public interface Service {
   /** Starts to empty a node. Its health in {@link #status} is "drained" once it may be stopped. */
   CompletableFuture<Long> drain(String node);
 
+  /** Lets a node stay after all, whether its drain is under way or done. */
+  CompletableFuture<Long> cancelDrain(String node);
+
   /** What this node knows of the cluster. It works without a majority too. */
   CompletableFuture<ClusterStatus> status();
 

@@ -44,7 +44,12 @@ final class Controller {
     membership = new Membership(context, heartbeats, consensus, voters);
     wishes = new WishGranter(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);
-    quick = List.of(membership, new Upgrade(heartbeats), new LayerSwitch(context, heartbeats));
+    quick =
+        List.of(
+            membership,
+            new Upgrade(heartbeats),
+            new Drains(),
+            new LayerSwitch(context, heartbeats));
     slow =
         List.of(
             prefixes,

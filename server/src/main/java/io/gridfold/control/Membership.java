@@ -7,6 +7,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.NodeInfo.Health;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -87,7 +88,7 @@ final class Membership implements Policy {
             health == Health.GIVEN_UP
                 ? "given up; its data will be copied to other nodes, if there are any"
                 : health.name().toLowerCase(Locale.ROOT));
-        draft.nodes.add(node.with(node.incarnation(), health, node.draining()));
+        draft.nodes.add(node.with(node.incarnation(), health, node.drain()));
       } else if (heartbeats.silentNanos(node.id())
           > FORGET_GIVE_UPS * context.tuning().giveUpNanos()) {
         onDuty = onDuty != null ? onDuty : onDuty(draft.map, voters.get());
@@ -121,7 +122,7 @@ final class Membership implements Policy {
         .get()
         .forEach(id ->
             draft.nodes.add(
-                new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, null)));
+                new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, false, null)));
   }
 
   private boolean register(Draft draft, Join join) {
@@ -132,9 +133,9 @@ final class Membership implements Policy {
     }
     if (before != null && before.bootNonce() == node.bootNonce()) {
       return before.lacksDetailsOf(node)
-          && draft.nodes.add(node.with(before.incarnation(), before.health(), before.draining()));
+          && draft.nodes.add(node.with(before.incarnation(), before.health(), before.drain()));
     }
-    draft.nodes.add(node.with(draft.cut, Health.UP, before != null && before.draining()));
+    draft.nodes.add(node.with(draft.cut, Health.UP, before == null ? Drain.NONE : before.drain()));
     heartbeats.heard(node.id());
     // What it synced for these in its last life may be gone, so no more of it may be committed.
     draft.map.streams().stream()

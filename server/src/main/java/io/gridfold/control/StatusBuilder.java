@@ -126,7 +126,9 @@ final class StatusBuilder {
   }
 
   private static String whileUp(NodeInfo node, @Nullable Heartbeat beat) {
-    return node.draining() ? "draining" : beat != null && beat.ready() ? "up" : "catching_up";
+    return node.drain() != NodeInfo.Drain.NONE
+        ? "draining"
+        : beat != null && beat.ready() ? "up" : "catching_up";
   }
 
   private TileStatus tile(Tile tile) {
@@ -171,6 +173,7 @@ final class StatusBuilder {
               + String.join(", ", names(older.subList(0, Math.min(older.size(), 10))))
               + ".");
     }
+    warnings.addAll(Drains.warnings(map));
     if (copies < Placement.COPIES) {
       warnings.add(
           "The cluster keeps "

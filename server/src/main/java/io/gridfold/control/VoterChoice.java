@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 final class VoterChoice {
   /**
    * Voters that are not given up come first, then three machines, then voters that are not
-   * draining, then two machines, then zones. So a draining node takes or keeps a seat that nobody
-   * else can fill.
+   * draining, then two machines, then zones. So a draining node keeps a seat that nobody else can
+   * fill.
    */
   private static final Comparator<List<NodeInfo>> BY_WORTH =
       Comparator.<List<NodeInfo>>comparingLong(set -> living(set).count())
@@ -28,13 +28,11 @@ final class VoterChoice {
           .thenComparingLong(set -> span(set, NodeInfo::zone));
 
   private final Context context;
-  private final LastHeartbeats heartbeats;
   private final Group group;
   private final Placement placement;
 
   VoterChoice(Context context, LastHeartbeats heartbeats, Group group) {
     this.context = context;
-    this.heartbeats = heartbeats;
     this.group = group;
     placement = new Placement(context, heartbeats);
   }
@@ -59,7 +57,7 @@ final class VoterChoice {
   /** A learner comes first, so that it is not dropped for an equal, and then the least busy. */
   private List<NodeInfo> candidates() {
     return context.map().nodes().stream()
-        .filter(node -> node.isUp() && !heartbeats.isFull(node.id()))
+        .filter(node -> placement.isFit(node))
         .filter(node -> !group.voters().contains(node.id()))
         .sorted(
             Comparator.comparing((NodeInfo node) -> !group.has(node.id()))

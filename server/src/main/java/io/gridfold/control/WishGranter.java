@@ -6,6 +6,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.LeaderMessage.Wish;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import java.util.LinkedHashMap;
@@ -68,11 +69,12 @@ final class WishGranter implements Policy {
           draft.removedDatasets.add(id);
           draft.map.tiling(id).shapes().forEach(shape -> draft.removedTiles.add(shape.tile()));
         }
-        case DRAIN -> {
+        case DRAIN, CANCEL_DRAIN -> {
           // One at a time, since each was checked against the nodes that were staying before it.
           NodeInfo node = placement.info(new NodeId(command.name()));
           if (draft.nodes.isEmpty()) {
-            draft.nodes.add(node.with(node.incarnation(), node.health(), true));
+            Drain begun = node.drainPaused() ? Drain.PAUSED : Drain.ON;
+            draft.nodes.add(node.with(command.kind() == Wish.Kind.DRAIN ? begun : Drain.NONE));
           }
         }
       }

@@ -56,6 +56,10 @@ record AdminEndpoints(Service service) {
     replyCut(exchange, service.drain(parameters.name()));
   }
 
+  void cancelDrain(Exchange exchange, Parameters parameters) {
+    replyCut(exchange, service.cancelDrain(parameters.name()));
+  }
+
   void pauseMerging(Exchange exchange, Parameters parameters) {
     String stage = parameters.oneOf("stage", "slice", "fold");
     Duration pause = Duration.ofMillis(QueryTimes.duration("for", parameters.require("for")));

@@ -54,6 +54,7 @@ final class Routes {
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/bootstrap", ADMIN, NONE, (e, _) -> admin.bootstrap(e)),
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
+        new Route(DELETE, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::cancelDrain),
         new Route(GET, "/v1/backup", ADMIN, NONE, (e, _) -> exports.backup(e)),
         new Route(
             POST, "/v1/drills/pause-merging", ADMIN, List.of("stage", "for"), admin::pauseMerging),

@@ -58,25 +58,28 @@ public final class AdminCommands {
               : null;
       case RETAIN, DELETE ->
           map.dataset(command.name()) == null ? Refusals.noDataset(command.name()) : null;
-      case DRAIN -> drainObstacle(new NodeId(command.name()), map);
+      case DRAIN, CANCEL_DRAIN -> drainObstacle(command, map);
     };
   }
 
-  private static @Nullable Refusal drainObstacle(NodeId id, ClusterMap map) {
-    if (map.node(id) == null) {
-      return new Refusal(Reason.NOT_FOUND, "there is no node named " + id);
+  private static @Nullable Refusal drainObstacle(Wish command, ClusterMap map) {
+    NodeInfo node = map.node(new NodeId(command.name()));
+    if (node == null) {
+      return new Refusal(Reason.NOT_FOUND, "there is no node named " + command.name());
     }
-    long staying =
-        map.nodes().stream().filter(node -> !node.isLeaving() && !node.id().equals(id)).count();
-    return staying >= 3
+    if (command.kind() == Wish.Kind.CANCEL_DRAIN) {
+      return map.has(Feature.REVERSIBLE_DRAINS)
+          ? null
+          : Refusals.needsUpgrade("cancelling a drain");
+    }
+    return node.drain() != NodeInfo.Drain.NONE || map.canSpare(node)
         ? null
         : new Refusal(
             Reason.INVALID,
             "draining "
-                + id
-                + " would leave "
-                + staying
-                + " nodes, and three copies need 3; add a node first");
+                + node.id()
+                + " would leave too few nodes or machines for three copies, each on a machine of"
+                + " its own; add a node first");
   }
 
   /** Ends the future with the confirmed cut that ran the command. */
@@ -160,7 +163,8 @@ public final class AdminCommands {
       case CREATE, RETAIN, DELETE ->
           change.removedDatasets().contains(one.datasetId)
               || change.datasets().stream().anyMatch(dataset -> dataset.name().equals(name));
-      case DRAIN -> change.nodes().stream().anyMatch(node -> node.id().name().equals(name));
+      case DRAIN, CANCEL_DRAIN ->
+          change.nodes().stream().anyMatch(node -> node.id().name().equals(name));
     };
   }
 
@@ -171,8 +175,9 @@ public final class AdminCommands {
       case CREATE -> dataset != null;
       case RETAIN -> dataset != null && dataset.retentionMillis() == one.command.retentionMillis();
       case DELETE -> dataset == null;
-      case DRAIN ->
-          map.node(new NodeId(one.command.name())) instanceof NodeInfo node && node.draining();
+      case DRAIN, CANCEL_DRAIN ->
+          map.node(new NodeId(one.command.name())) instanceof NodeInfo node
+              && (node.drain() != NodeInfo.Drain.NONE) == (one.command.kind() == Wish.Kind.DRAIN);
     };
   }
 

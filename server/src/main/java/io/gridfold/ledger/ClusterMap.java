@@ -84,6 +84,16 @@ public final class ClusterMap {
     return onThreeMachines;
   }
 
+  /** Whether the other nodes that stay are three, on as many machines as with it, up to three. */
+  public boolean canSpare(NodeInfo node) {
+    var others =
+        nodes().stream()
+            .filter(other -> !other.isLeaving() && !other.id().equals(node.id()))
+            .toList();
+    return others.size() >= 3
+        && machines(others.stream()) == machines(Stream.concat(others.stream(), Stream.of(node)));
+  }
+
   private static long machines(Stream<NodeInfo> nodes) {
     return nodes.map(NodeInfo::machine).distinct().limit(3).count();
   }

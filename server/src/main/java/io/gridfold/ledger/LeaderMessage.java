@@ -34,7 +34,8 @@ public sealed interface LeaderMessage extends Message {
       CREATE,
       RETAIN,
       DELETE,
-      DRAIN
+      DRAIN,
+      CANCEL_DRAIN
     }
 
     Wish after(long cut) {

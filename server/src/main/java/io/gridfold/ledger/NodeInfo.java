@@ -25,6 +25,7 @@ public record NodeInfo(
     @JsonProperty("bootNonce") long bootNonce,
     @JsonProperty("health") Health health,
     @JsonProperty("draining") boolean draining,
+    @JsonProperty("drainPaused") boolean drainPaused,
     @JsonProperty("kernel") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kernel kernel) {
   /** What a node sees of its machine. Containers have their own host names, but one boot id. */
   public record Kernel(
@@ -42,6 +43,18 @@ public record NodeInfo(
     GIVEN_UP
   }
 
+  /** Whether an operator wants a node emptied. */
+  public enum Drain {
+    NONE,
+    ON,
+    /** The cluster cannot spare it for now, so it is not {@link NodeInfo#draining}. */
+    PAUSED
+  }
+
+  public Drain drain() {
+    return draining ? Drain.ON : drainPaused ? Drain.PAUSED : Drain.NONE;
+  }
+
   public boolean isUp() {
     return health == Health.UP;
   }
@@ -56,7 +69,11 @@ public record NodeInfo(
     return draining || health == Health.GIVEN_UP;
   }
 
-  public NodeInfo with(long newIncarnation, Health newHealth, boolean nowDraining) {
+  public NodeInfo with(Drain drain) {
+    return with(incarnation, health, drain);
+  }
+
+  public NodeInfo with(long newIncarnation, Health newHealth, Drain drain) {
     return new NodeInfo(
         id,
         address,
@@ -67,7 +84,8 @@ public record NodeInfo(
         newIncarnation,
         bootNonce,
         newHealth,
-        nowDraining,
+        drain == Drain.ON,
+        drain == Drain.PAUSED,
         kernel);
   }
 
@@ -83,6 +101,7 @@ public record NodeInfo(
         bootNonce,
         health,
         draining,
+        drainPaused,
         kernel);
   }
 
@@ -98,6 +117,7 @@ public record NodeInfo(
         bootNonce,
         health,
         draining,
+        drainPaused,
         kernel);
   }
 

@@ -111,6 +111,11 @@ final class NodeService implements Service {
   }
 
   @Override
+  public CompletableFuture<Long> cancelDrain(String node) {
+    return command(Wish.Kind.CANCEL_DRAIN, node, 0);
+  }
+
+  @Override
   public CompletableFuture<ClusterStatus> status() {
     return onLoop((node, done) -> node.statusDesk.status(node.ownWarnings(), done::complete));
   }

@@ -38,6 +38,7 @@ final class Registrar {
             context.view().bootNonce(),
             NodeInfo.Health.UP,
             false,
+            false,
             config.kernel());
     pacer = new Pacer(context.loop(), () -> REPEAT_NANOS, this::join);
     warnAtNanos = context.nowNanos() + FIRST_WARNING_NANOS;

@@ -38,7 +38,7 @@ final class FakeLeader implements Loop {
   }
 
   static NodeInfo node(NodeId id, String machine, String zone) {
-    return new NodeInfo(id, "", "", machine, zone, 4, 1, 1, NodeInfo.Health.UP, false, null);
+    return new NodeInfo(id, "", "", machine, zone, 4, 1, 1, NodeInfo.Health.UP, false, false, null);
   }
 
   /** The node says that it holds all that the map gives it, but for the tiles that it lacks. */

@@ -62,7 +62,8 @@ class HeartbeatTrustTest {
   @Test
   void notOneOfAnEarlierStartEvenIfItComesLate() {
     beat(B);
-    leader.commit(draft -> draft.nodes.add(map.node(B).with(draft.cut, NodeInfo.Health.UP, false)));
+    leader.commit(draft ->
+        draft.nodes.add(map.node(B).with(draft.cut, NodeInfo.Health.UP, NodeInfo.Drain.NONE)));
     assertFalse(holds(B));
 
     beat(B);

@@ -18,7 +18,7 @@ class MachinesTest {
     Kernel kernel = bootId == null ? null : new Kernel(host, bootId);
     var node =
         new NodeInfo(
-            new NodeId(name), "", "", host, "", 1, 1, 1, NodeInfo.Health.UP, false, kernel);
+            new NodeId(name), "", "", host, "", 1, 1, 1, NodeInfo.Health.UP, false, false, kernel);
     var changed = new ArrayList<>(List.of(node));
     Machines.name(nodes.values(), changed);
     changed.forEach(one -> nodes.put(one.id(), one));

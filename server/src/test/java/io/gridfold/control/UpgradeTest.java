@@ -39,7 +39,8 @@ class UpgradeTest {
   @Test
   void whatAnEarlierStartSaidDoesNotCount() {
     assertFalse(risesAfter(A, Feature.LEVEL));
-    leader.commit(draft -> draft.nodes.add(map.node(A).with(2, NodeInfo.Health.UP, false)));
+    leader.commit(
+        draft -> draft.nodes.add(map.node(A).with(2, NodeInfo.Health.UP, NodeInfo.Drain.NONE)));
     assertFalse(risesAfter(B, Feature.LEVEL));
   }
 

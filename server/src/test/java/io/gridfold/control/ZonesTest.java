@@ -101,7 +101,10 @@ class ZonesTest {
 
   private void set(String name, Health health, boolean draining) {
     NodeInfo node = map.node(new NodeId(name));
-    leader.commit(draft -> draft.nodes.add(node.with(node.incarnation(), health, draining)));
+    leader.commit(draft ->
+        draft.nodes.add(
+            node.with(
+                node.incarnation(), health, draining ? NodeInfo.Drain.ON : NodeInfo.Drain.NONE)));
   }
 
   private static List<NodeId> ids(String... names) {

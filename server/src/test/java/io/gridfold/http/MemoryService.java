@@ -213,6 +213,12 @@ final class MemoryService implements Service {
   }
 
   @Override
+  public CompletableFuture<Long> cancelDrain(String node) {
+    calls.add("cancel the drain of " + node);
+    return answer(() -> ++cut);
+  }
+
+  @Override
   public CompletableFuture<Long> drain(String node) {
     calls.add("drain " + node);
     return answer(() -> ++cut);

@@ -41,6 +41,7 @@ class OpenApiTest {
       status||
       bootstrap||
       drain||
+      cancelDrain||
       backup||
       pauseMerging|for=1s|
       pageSettings||

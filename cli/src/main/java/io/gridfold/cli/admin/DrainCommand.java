@@ -7,6 +7,8 @@ import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,19 +27,30 @@ public final class DrainCommand implements Callable<Integer> {
   @Option(names = "--no-wait", description = "Return once the drain has begun.")
   private boolean noWait;
 
+  @Option(names = "--cancel", description = "Let the node stay, and take copies again.")
+  private boolean cancel;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Gridfold client = cluster.connect();
-    client.request("POST", "/v1/nodes/" + Names.check(name) + "/drain", null);
+    client.request(cancel ? "DELETE" : "POST", "/v1/nodes/" + Names.check(name) + "/drain", null);
+    if (cancel) {
+      System.out.println(name + " stays in the cluster. Keep it running.");
+      return 0;
+    }
     System.out.println("Draining " + name + ". This goes on if you stop this command.");
     if (!noWait) {
-      await(client);
+      if (!await(client)) {
+        System.err.println("The drain of " + name + " was cancelled. Keep it running.");
+        return 1;
+      }
       System.out.println(name + " is drained. Stop it, and delete its folder.");
     }
     return 0;
   }
 
-  private void await(Gridfold client) throws InterruptedException {
+  /** Says whether the drain ended, and not by being cancelled. */
+  private boolean await(Gridfold client) throws InterruptedException {
     for (String shown = ""; ; Thread.sleep(POLL_MILLIS)) {
       String progress;
       try {
@@ -48,11 +61,20 @@ public final class DrainCommand implements Callable<Integer> {
                 .filter(node -> node.name().equals(name) && !node.health().equals("drained"))
                 .findAny();
         if (status.fresh() && left.isEmpty()) {
-          return;
+          return true;
+        }
+        if (status.fresh() && left.orElseThrow().health().equals("up")) {
+          return false;
         }
         progress =
             left.map(node ->
                     "%s is %s, with %d tiles left.".formatted(name, node.health(), node.tiles()))
+                .map(line ->
+                    Stream.concat(
+                            Stream.of(line),
+                            status.warnings().stream()
+                                .filter(warning -> warning.endsWith("--cancel " + name)))
+                        .collect(Collectors.joining(" ")))
                 .orElse(shown);
       } catch (GridfoldException e) {
         if (!e.isTransient()) {

@@ -159,6 +159,11 @@ public final class Client {
         .change(service -> service.drain(target.name()), _ -> outcome.ended(true), () -> {});
   }
 
+  public void cancelDrain(Member node, Member target, Outcome outcome) {
+    request("cancel drain", target, node, outcome)
+        .change(service -> service.cancelDrain(target.name()), _ -> outcome.ended(true), () -> {});
+  }
+
   private Request request(String kind, Object subject, Member node, Outcome outcome) {
     return new Request(world, history, calls, kind, subject, node, outcome);
   }

@@ -1,0 +1,110 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.ClusterStatus;
+import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A drain never costs a tile its third copy or its third machine. */
+class DrainTest {
+  private final World world = new World(1);
+  private Rig rig;
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 2", "0, 3", "0, 1"})
+  void aDrainingNodeTakesCopiesWhileNobodyElseCan(int drained, int destroyed) {
+    start(4, 4);
+    Member leaver = node(drained);
+    drain(leaver);
+    world.runFor(500 * MILLIS);
+    rig.cluster().remove(node(destroyed));
+
+    world.runFor(5 * SECONDS);
+    rig.health()
+        .await(
+            () ->
+                status().tiles().stream()
+                    .allMatch(tile -> tile.healthy().size() == 3 && tile.replicas().size() == 3),
+            "tiles stay on two copies");
+    assertTrue(rig.health().shows(leaver, "draining"));
+    assertTrue(status().warnings().getFirst().contains("its drain is paused"));
+
+    rig.cluster().join("new", List.of(leaver.host().id()));
+    rig.health().await(() -> rig.health().shows(leaver, "drained"), "the drain stays paused");
+    rig.cluster().remove(leaver);
+    checkHealed();
+  }
+
+  @Test
+  void aDrainedNodeThatStillRunsIsTakenBackAndItsDrainCanBeCancelled() {
+    start(4, 4);
+    Member leaver = node(3);
+    drain(leaver);
+    rig.health().await(() -> rig.health().shows(leaver, "drained"), "the drain goes on");
+    rig.cluster().remove(node(0));
+    world.runFor(8 * SECONDS);
+    assertTrue(rig.health().shows(leaver, "draining"));
+    assertTrue(status().warnings().getFirst().endsWith("drain --cancel " + leaver.name()));
+
+    rig.insist("a cancel", outcome -> rig.client().cancelDrain(rig.anyNode(), leaver, outcome));
+    checkHealed();
+  }
+
+  @Test
+  void theOnlyNodeOfAThirdMachineCannotBeDrained() {
+    start(4, 3);
+    var outcomes = new ArrayList<Boolean>();
+    rig.client().drain(node(0), node(1), outcomes::add);
+    world.runFor(2 * SECONDS);
+    assertEquals(List.of(false), outcomes);
+    assertFalse(rig.health().shows(node(1), "draining"));
+    drain(node(3));
+    rig.health().await(() -> rig.health().shows(node(3), "drained"), "the drain goes on");
+  }
+
+  /** Enough tiles that a drain takes a few seconds. */
+  private void start(int nodes, int machines) {
+    rig = Rig.start(world, Settings.tiny(), nodes, machines);
+    rig.health().await();
+    for (int i = 0; i < 40; i++) {
+      var reading = new Reading("car", world.nowMillis(), 0, 0, i);
+      var batch = rig.history().dataset("d" + i).newBatch(List.of(reading));
+      rig.insist("a write", outcome -> rig.client().write(rig.anyNode(), batch, outcome));
+    }
+    world.runFor(2 * SECONDS);
+  }
+
+  private void drain(Member node) {
+    rig.insist("a drain", outcome -> rig.client().drain(rig.anyNode(), node, outcome));
+  }
+
+  private void checkHealed() {
+    rig.health().await();
+    rig.insist("an export", outcome -> rig.client().exportAll(rig.anyNode(), outcome));
+    rig.history().check();
+  }
+
+  private Member node(int number) {
+    return rig.cluster().members().stream()
+        .filter(member -> member.name().equals("n" + number))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private ClusterStatus status() {
+    return rig.health().latest().orElseThrow();
+  }
+}
