@@ -1,15 +1,19 @@
 package io.gridfold.sim.audit;
 
+import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Seats;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Follows the cut that a majority of the seats know. No reply may have a later cut, since a crash
@@ -21,6 +25,11 @@ public final class FreshnessAudit implements Member.Watcher {
   private final History history;
   private final Map<NodeId, Long> knownCuts = new HashMap<>();
   private final Map<Long, NodeId> nodesByBoot = new HashMap<>();
+  private final Map<NodeId, Host> hosts = new HashMap<>();
+
+  /** A round may hear from the process of such a name that knows less. */
+  private final Set<NodeId> sharedNames = new HashSet<>();
+
   private Seats seats = Seats.NONE;
   private long newestCut;
   private long clusterId;
@@ -29,6 +38,14 @@ public final class FreshnessAudit implements Member.Watcher {
   public FreshnessAudit(World world, History history) {
     this.world = world;
     this.history = history;
+  }
+
+  @Override
+  public void onStart(Member member, Env env) {
+    var name = new NodeId(member.name());
+    if (!hosts.computeIfAbsent(name, _ -> member.host()).equals(member.host())) {
+      sharedNames.add(name);
+    }
   }
 
   @Override
@@ -53,9 +70,12 @@ public final class FreshnessAudit implements Member.Watcher {
       newestCut = view.cut();
       seats = view.map().header().seats();
     }
-    var known = seats.groups().stream().mapToLong(this::knownToMost).summaryStatistics();
-    confirmableCut = Math.max(confirmableCut, known.getMax());
-    history.seeCut("the seats", 0, known.getMin());
+    long floor = Long.MAX_VALUE;
+    for (List<NodeId> group : seats.groups()) {
+      confirmableCut = Math.max(confirmableCut, knownToMost(group, Set.of()));
+      floor = Math.min(floor, knownToMost(group, sharedNames));
+    }
+    history.seeCut("the seats", 0, floor);
   }
 
   private static NodeId owner(LedgerView view) {
@@ -66,9 +86,12 @@ public final class FreshnessAudit implements Member.Watcher {
         .id();
   }
 
-  private long knownToMost(List<NodeId> group) {
+  private long knownToMost(List<NodeId> group, Set<NodeId> ignored) {
     long[] cuts =
-        group.stream().mapToLong(node -> knownCuts.getOrDefault(node, 0L)).sorted().toArray();
+        group.stream()
+            .mapToLong(node -> ignored.contains(node) ? 0 : knownCuts.getOrDefault(node, 0L))
+            .sorted()
+            .toArray();
     return cuts[(cuts.length - 1) / 2];
   }
 }
