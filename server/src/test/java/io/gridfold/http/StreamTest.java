@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
 import io.gridfold.input.BackupReader;
+import io.gridfold.reading.Totals;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -63,6 +65,26 @@ class StreamTest {
       awaitEvent(client, "\"count\":2");
     }
     node.get("/v1/datasets/other/watch?window=1s").refused(404, "other");
+  }
+
+  @Test
+  void aWatchThatJoinsDuringATickIsNotSentThatOlderAnswer() throws Exception {
+    try (RawClient first = node.connect();
+        RawClient late = node.connect()) {
+      first.get(WATCH).reply();
+      node.service.gate = new CompletableFuture<>();
+      eventually("a tick", () -> !node.service.held.isEmpty());
+      node.service.gate = CompletableFuture.completedFuture(null);
+      late.get(WATCH).reply();
+      assertTrue(late.chunk().contains("\"cut\":2,"));
+
+      @SuppressWarnings("unchecked")
+      var tick = (CompletableFuture<Service.Answer>) node.service.held.getFirst();
+      tick.complete(new Service.Answer(1, List.of(new Totals(1)), 1));
+
+      awaitEvent(first, "\"cut\":1,");
+      assertTrue(late.chunk().contains("\"cut\":2,"));
+    }
   }
 
   @Test
