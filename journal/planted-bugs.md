@@ -1,6 +1,6 @@
 # Planted bugs
 
-A simulation that passes proves little until it has been seen to fail. Each bug below is a patch in `experiments/planted-bugs/`, and `experiments/planted-bugs/run 1..200` plants them one at a time. On commit 2ae1e62, where the same seeds pass unpatched, all eight were caught:
+A simulation that passes proves little until it has been seen to fail. Each bug below was a patch, planted by itself and given seeds 1 to 200. They are now in `sim/planted-bugs`, with [many more](counting-copies.md). On commit 2ae1e62, where the same seeds pass unpatched, all eight were caught:
 
 | bug | seeds that failed, of 200 | first check to fail |
 | --- | --- | --- |
