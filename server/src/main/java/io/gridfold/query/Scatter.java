@@ -153,7 +153,8 @@ final class Scatter {
       } else if (!pending.done && pending.outdated) {
         pending.working.forEach(context.peers()::probe);
         stuck |=
-            waited > 3 * LOST_NANOS || pending.working.stream().allMatch(context.peers()::isSilent);
+            waited > 3 * LOST_NANOS
+                || pending.working.stream().allMatch(context.peers()::isOutOfReach);
       } else if (!pending.done && waited > Peers.PATIENCE_NANOS && !pending.asked.isEmpty()) {
         NodeId node = pending.asked.getLast();
         context.peers().probe(node);
