@@ -5,8 +5,8 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.LeaderMessage.Join;
-import io.gridfold.ledger.LeaderMessage.Wish;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -28,7 +28,7 @@ final class Controller {
   private final Context context;
   private final Traffic traffic;
   private final Membership membership;
-  private final WishGranter wishes;
+  private final CommandRunner commands;
   private final Prefixes prefixes;
   private final List<Policy> quick;
   private final List<Policy> slow;
@@ -42,7 +42,7 @@ final class Controller {
     backpressure = new Backpressure(context, heartbeats);
     traffic = new Traffic(context);
     membership = new Membership(context, heartbeats, consensus, voters);
-    wishes = new WishGranter(context, heartbeats);
+    commands = new CommandRunner(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);
     quick =
         List.of(
@@ -66,9 +66,9 @@ final class Controller {
     due.add(membership);
   }
 
-  void onWish(Wish wish) {
-    wishes.onWish(wish);
-    due.add(wishes);
+  void onCommand(AdminCommand command) {
+    commands.onCommand(command);
+    due.add(commands);
   }
 
   void onHeartbeat(Heartbeat beat) {

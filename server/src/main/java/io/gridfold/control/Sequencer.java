@@ -60,7 +60,7 @@ public final class Sequencer {
     switch (message) {
       case LeaderMessage.Report report -> report.chunks().forEach(reports::add);
       case LeaderMessage.Join join -> controller.onJoin(join);
-      case LeaderMessage.Wish command -> controller.onWish(command);
+      case LeaderMessage.AdminCommand command -> controller.onCommand(command);
     }
     wake();
   }

@@ -5,7 +5,7 @@ import io.gridfold.api.Refusal.Reason;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
-import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,14 +21,14 @@ public final class AdminCommands {
 
   private static final class Pending {
     /** Its cut is the one up to which no entry has run a command on the same dataset or node. */
-    Wish command;
+    AdminCommand command;
 
     /** The dataset that had the name when the command began, or 0. */
     final int datasetId;
 
     final CompletableFuture<Long> done;
 
-    Pending(Wish command, int datasetId, CompletableFuture<Long> done) {
+    Pending(AdminCommand command, int datasetId, CompletableFuture<Long> done) {
       this.command = command;
       this.datasetId = datasetId;
       this.done = done;
@@ -46,7 +46,7 @@ public final class AdminCommands {
   }
 
   /** Why a command cannot run on this map, or null if it can. */
-  public static @Nullable Refusal obstacle(Wish command, ClusterMap map) {
+  public static @Nullable Refusal obstacle(AdminCommand command, ClusterMap map) {
     return switch (command.kind()) {
       case CREATE ->
           map.dataset(command.name()) == null && map.datasets().size() >= Dataset.MAX_COUNT
@@ -62,12 +62,12 @@ public final class AdminCommands {
     };
   }
 
-  private static @Nullable Refusal drainObstacle(Wish command, ClusterMap map) {
+  private static @Nullable Refusal drainObstacle(AdminCommand command, ClusterMap map) {
     NodeInfo node = map.node(new NodeId(command.name()));
     if (node == null) {
       return new Refusal(Reason.NOT_FOUND, "there is no node named " + command.name());
     }
-    if (command.kind() == Wish.Kind.CANCEL_DRAIN) {
+    if (command.kind() == AdminCommand.Kind.CANCEL_DRAIN) {
       return map.has(Feature.REVERSIBLE_DRAINS)
           ? null
           : Refusals.needsUpgrade("cancelling a drain");
@@ -83,7 +83,8 @@ public final class AdminCommands {
   }
 
   /** Ends the future with the confirmed cut that ran the command. */
-  public void run(Wish.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
+  public void run(
+      AdminCommand.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
     whenFresh(done, () -> start(kind, name, retentionMillis, done));
   }
 
@@ -93,7 +94,7 @@ public final class AdminCommands {
         done,
         () -> {
           if (context.map().dataset(name) == null) {
-            start(Wish.Kind.CREATE, name, 0, done);
+            start(AdminCommand.Kind.CREATE, name, 0, done);
           } else {
             succeed(done);
           }
@@ -115,9 +116,9 @@ public final class AdminCommands {
   }
 
   private void start(
-      Wish.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
+      AdminCommand.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
     Dataset dataset = context.map().dataset(name);
-    var command = new Wish(kind, name, retentionMillis, context.view().cut());
+    var command = new AdminCommand(kind, name, retentionMillis, context.view().cut());
     var started = new Pending(command, dataset == null ? 0 : dataset.id(), done);
     if (!refuseIfBlocked(started)) {
       pending.add(started);
@@ -136,7 +137,7 @@ public final class AdminCommands {
       return false;
     }
     Change change = context.view().change();
-    boolean creates = one.command.kind() == Wish.Kind.CREATE;
+    boolean creates = one.command.kind() == AdminCommand.Kind.CREATE;
     if (creates ? !isShown(one) : change != null && !concerns(change, one)) {
       one.command = one.command.after(context.view().cut());
       send(one);
@@ -177,7 +178,8 @@ public final class AdminCommands {
       case DELETE -> dataset == null;
       case DRAIN, CANCEL_DRAIN ->
           map.node(new NodeId(one.command.name())) instanceof NodeInfo node
-              && (node.drain() != NodeInfo.Drain.NONE) == (one.command.kind() == Wish.Kind.DRAIN);
+              && (node.drain() != NodeInfo.Drain.NONE)
+                  == (one.command.kind() == AdminCommand.Kind.DRAIN);
     };
   }
 
@@ -206,7 +208,7 @@ public final class AdminCommands {
 
   /** Its cut is confirmed first, so that the entry of any later command comes after that cut. */
   private void send(Pending one) {
-    Wish command = one.command;
+    AdminCommand command = one.command;
     context
         .freshness()
         .confirm(

@@ -28,7 +28,8 @@ public sealed interface LeaderMessage extends Message {
    * @param name of the dataset or the node
    */
   @JsonTypeName("Wish")
-  record Wish(Kind kind, String name, long retentionMillis, long seenCut) implements LeaderMessage {
+  record AdminCommand(Kind kind, String name, long retentionMillis, long seenCut)
+      implements LeaderMessage {
     /** What is wanted. */
     public enum Kind {
       CREATE,
@@ -38,8 +39,8 @@ public sealed interface LeaderMessage extends Message {
       CANCEL_DRAIN
     }
 
-    Wish after(long cut) {
-      return new Wish(kind, name, retentionMillis, cut);
+    AdminCommand after(long cut) {
+      return new AdminCommand(kind, name, retentionMillis, cut);
     }
   }
 }

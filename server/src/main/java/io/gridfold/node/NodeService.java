@@ -7,7 +7,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.env.Env;
 import io.gridfold.env.Tuning;
-import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
@@ -92,27 +92,27 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<Long> create(String dataset) {
-    return command(Wish.Kind.CREATE, dataset, 0);
+    return command(AdminCommand.Kind.CREATE, dataset, 0);
   }
 
   @Override
   public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
-    return command(Wish.Kind.RETAIN, dataset, retentionMillis);
+    return command(AdminCommand.Kind.RETAIN, dataset, retentionMillis);
   }
 
   @Override
   public CompletableFuture<Long> delete(String dataset) {
-    return command(Wish.Kind.DELETE, dataset, 0);
+    return command(AdminCommand.Kind.DELETE, dataset, 0);
   }
 
   @Override
   public CompletableFuture<Long> drain(String node) {
-    return command(Wish.Kind.DRAIN, node, 0);
+    return command(AdminCommand.Kind.DRAIN, node, 0);
   }
 
   @Override
   public CompletableFuture<Long> cancelDrain(String node) {
-    return command(Wish.Kind.CANCEL_DRAIN, node, 0);
+    return command(AdminCommand.Kind.CANCEL_DRAIN, node, 0);
   }
 
   @Override
@@ -153,7 +153,8 @@ final class NodeService implements Service {
         });
   }
 
-  private CompletableFuture<Long> command(Wish.Kind kind, String name, long retentionMillis) {
+  private CompletableFuture<Long> command(
+      AdminCommand.Kind kind, String name, long retentionMillis) {
     return onLoop((node, done) -> node.roles.commands.run(kind, name, retentionMillis, done));
   }
 

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
-import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -74,8 +74,8 @@ class AdminCommandsTest {
   private void delayCommands(long nanos) {
     world
         .network()
-        .setDelay(
-            (from, _, message) -> from.equals(slow.host()) && message instanceof Wish ? nanos : 0);
+        .setDelay((from, _, message) ->
+            from.equals(slow.host()) && message instanceof AdminCommand ? nanos : 0);
   }
 
   private List<Service.DatasetInfo> datasetsLater() {

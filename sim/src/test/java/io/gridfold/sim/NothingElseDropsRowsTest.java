@@ -64,7 +64,7 @@ class NothingElseDropsRowsTest {
     scene.awaitTrim();
     boolean[] sent = {false};
     scene.swallow((to, message) -> {
-      sent[0] |= message instanceof LeaderMessage.Wish;
+      sent[0] |= message instanceof LeaderMessage.AdminCommand;
       return sent[0]
           && to.equals(gateway.host())
           && (message instanceof LedgerMessage.Entries

@@ -4,7 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
-import io.gridfold.ledger.LeaderMessage.Wish;
+import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.NodeInfo.Drain;
 import io.gridfold.ledger.Tile;
@@ -17,17 +17,17 @@ import java.util.Objects;
 /**
  * Runs admin commands on the leader: creating, retaining and deleting datasets, and draining nodes.
  */
-final class WishGranter implements Policy {
+final class CommandRunner implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
-  private final Map<String, Wish> commands = new LinkedHashMap<>();
+  private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
 
-  WishGranter(Context context, LastHeartbeats heartbeats) {
+  CommandRunner(Context context, LastHeartbeats heartbeats) {
     this.context = context;
     this.heartbeats = heartbeats;
   }
 
-  void onWish(Wish command) {
+  void onCommand(AdminCommand command) {
     if (command.seenCut() >= context.map().header().commandCut()) {
       commands.put(command.name(), command);
     }
@@ -42,12 +42,14 @@ final class WishGranter implements Policy {
                 || AdminCommands.obstacle(command, draft.map) != null);
     Clocks clocks = Clocks.read(draft.map, heartbeats);
     // Its sender repeats it, by when a new leader will have heard the clocks.
-    commands.values().removeIf(command -> clocks == null && command.kind() == Wish.Kind.RETAIN);
+    commands
+        .values()
+        .removeIf(command -> clocks == null && command.kind() == AdminCommand.Kind.RETAIN);
     if (commands.isEmpty()) {
       return;
     }
     var placement = Placement.withTiles(context, heartbeats);
-    for (Wish command : commands.values()) {
+    for (AdminCommand command : commands.values()) {
       Dataset dataset = draft.map.dataset(command.name());
       switch (command.kind()) {
         case CREATE -> {
@@ -74,7 +76,8 @@ final class WishGranter implements Policy {
           NodeInfo node = placement.info(new NodeId(command.name()));
           if (draft.nodes.isEmpty()) {
             Drain begun = node.drainPaused() ? Drain.PAUSED : Drain.ON;
-            draft.nodes.add(node.with(command.kind() == Wish.Kind.DRAIN ? begun : Drain.NONE));
+            draft.nodes.add(
+                node.with(command.kind() == AdminCommand.Kind.DRAIN ? begun : Drain.NONE));
           }
         }
       }
