@@ -39,6 +39,11 @@ final class LocalRun implements Run {
       description = "Mount a tmpfs of this size, such as 1g, for each node to fill. Needs root.")
   @Nullable String diskSize;
 
+  @Option(
+      names = "--founders-together",
+      description = "Declare the three founders to be one machine, which lose-founders destroys.")
+  boolean foundersTogether;
+
   @Option(names = "--secure", description = "Use TLS and tokens.")
   boolean secure;
 
@@ -80,6 +85,7 @@ final class LocalRun implements Run {
             setting.launcher(),
             setting.dir(),
             nodes,
+            foundersTogether,
             setting.port(),
             setting.memory(),
             diskSize,

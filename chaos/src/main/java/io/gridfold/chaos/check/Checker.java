@@ -1,6 +1,7 @@
 package io.gridfold.chaos.check;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.history.Event;
@@ -41,6 +42,10 @@ public final class Checker {
     List<Request> requests = only(Request.class, events);
     var order = new CutOrder(requests.stream().map(Request::call).toList());
     order.check(verdict);
+    ClusterCheck.check(
+        only(Event.ClusterNamed.class, events),
+        requests.stream().map(request -> request.call().node()).collect(toSet()),
+        verdict);
     only(Write.class, events).forEach(write -> ReplyCheck.checkWrite(write, verdict));
     ReplyCheck.checkReads(only(Read.class, events), verdict);
     only(Duty.class, events).forEach(duty -> DutyCheck.check(duty, requests, verdict));

@@ -30,7 +30,9 @@ final class DutyCheck {
     switch (duty.owed()) {
       case ANSWER_QUERIES -> begun.forEach(request -> checkAnswered(duty, request, verdict));
       case TAKE_WRITES -> checkWritesGoOn(duty, requests, verdict);
-      case REFUSE_ALL -> begun.forEach(request -> checkRefused(duty, request, verdict));
+      case REFUSE_ALL -> checkRefused(Promise.CUT_OFF_NODES_REFUSE, duty, begun, verdict);
+      case WAIT_TO_JOIN -> checkRefused(Promise.ONE_CLUSTER_ANSWERS, duty, begun, verdict);
+      case WAIT_FOR_NAME -> checkRefused(Promise.ONE_PROCESS_HAS_A_NAME, duty, begun, verdict);
       case SHED_WRITES -> begun.forEach(request -> checkShed(duty, request, verdict));
       case FIND_ROOM -> begun.forEach(request -> checkRoomFound(duty, request, verdict));
     }
@@ -62,16 +64,19 @@ final class DutyCheck {
     }
   }
 
-  private static void checkRefused(Duty duty, Request request, Verdict verdict) {
-    Call call = request.call();
-    if (call.endMicros() <= duty.toMicros()) {
-      verdict.check(Promise.CUT_OFF_NODES_REFUSE, !call.answered(), evidence(duty, request));
-    }
-    if (call.startMicros() + LIMIT_MICROS <= duty.toMicros()) {
-      verdict.check(
-          Promise.REFUSALS_TAKE_FIVE_SECONDS_AT_MOST,
-          call.endMicros() - call.startMicros() <= LIMIT_MICROS,
-          evidence(duty, request));
+  private static void checkRefused(
+      Promise promise, Duty duty, List<Request> requests, Verdict verdict) {
+    for (Request request : requests) {
+      Call call = request.call();
+      if (call.endMicros() <= duty.toMicros()) {
+        verdict.check(promise, !call.answered(), evidence(duty, request));
+      }
+      if (call.startMicros() + LIMIT_MICROS <= duty.toMicros()) {
+        verdict.check(
+            Promise.REFUSALS_TAKE_FIVE_SECONDS_AT_MOST,
+            call.endMicros() - call.startMicros() <= LIMIT_MICROS,
+            evidence(duty, request));
+      }
     }
   }
 

@@ -63,8 +63,15 @@ public sealed interface Event {
   /** One attempt to take a backup. What it holds is recorded as reads, if it is restored. */
   record Backup(Call call) implements Request {}
 
-  /** One attempt to drain a node. */
+  /** One attempt to drain a node, or to cancel that. */
   record Drain(Call call, String node) implements Request {}
+
+  /**
+   * The cluster that a node's replies name from now on.
+   *
+   * @param id empty if it answered and named none
+   */
+  record ClusterNamed(long atMicros, String node, String id) implements Event {}
 
   /** A step of the nemesis. */
   record Fault(long atMicros, String text) implements Event {}
@@ -81,6 +88,8 @@ public sealed interface Event {
     ANSWER_QUERIES,
     TAKE_WRITES,
     REFUSE_ALL,
+    WAIT_TO_JOIN,
+    WAIT_FOR_NAME,
     SHED_WRITES,
     FIND_ROOM
   }

@@ -3,6 +3,7 @@ package io.gridfold.chaos.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.History;
 import io.gridfold.chaos.history.Promise;
 import java.io.IOException;
@@ -17,6 +18,8 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -46,6 +49,7 @@ public final class Api implements AutoCloseable {
   private final History history;
   private final HttpClient client;
   private final @Nullable String token;
+  private final Map<Target, String> clusterIds = new ConcurrentHashMap<>();
 
   public Api(History history, @Nullable String token, @Nullable Path caFile)
       throws IOException, GeneralSecurityException {
@@ -113,6 +117,7 @@ public final class Api implements AutoCloseable {
     String error = "";
     try {
       var response = client.send(built, HttpResponse.BodyHandlers.ofInputStream());
+      noteCluster(node, response);
       try (var body = new WatchedStream(response.body(), STREAM_PATIENCE)) {
         if (response.statusCode() == 200) {
           cut = reader.read(response, body);
@@ -132,6 +137,17 @@ public final class Api implements AutoCloseable {
       malformed(built.uri() + ": " + e);
     }
     return new Call(node.name(), startMicros, history.nowMicros(), status, cut, error);
+  }
+
+  /** A node in no cluster names none, but it may then only refuse, or tell of itself. */
+  private void noteCluster(Target node, HttpResponse<?> response) {
+    String id = response.headers().firstValue("Gridfold-Cluster").orElse("");
+    boolean isAnswer =
+        (response.statusCode() == 200 || response.statusCode() == 404)
+            && response.uri().getPath().startsWith("/v1/datasets");
+    if ((isAnswer || !id.isEmpty()) && !id.equals(clusterIds.put(node, id))) {
+      history.add(new Event.ClusterNamed(history.nowMicros(), node.name(), id));
+    }
   }
 
   /** Closes its connections. */

@@ -28,7 +28,16 @@ public record Operator(Api api, History history) {
   }
 
   public boolean drain(Target node, String name) {
-    var request = api.request(node, "/v1/nodes/" + name + "/drain").POST(BodyPublishers.noBody());
+    return changeDrain("POST", node, name);
+  }
+
+  public boolean cancelDrain(Target node, String name) {
+    return changeDrain("DELETE", node, name);
+  }
+
+  private boolean changeDrain(String method, Target node, String name) {
+    var request =
+        api.request(node, "/v1/nodes/" + name + "/drain").method(method, BodyPublishers.noBody());
     Call call = api.json(node, request).call();
     history.add(new Event.Drain(call, name));
     return call.ok();

@@ -2,6 +2,7 @@ package io.gridfold.chaos.load;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The body of {@code GET /v1/status}. It is missing, and not fresh, if the request failed. */
@@ -28,6 +29,21 @@ public record Status(JsonNode body) {
         && leaders.size() == 1
         && named("ledger", "member").stream().filter(up::contains).count() >= copies - 1
         && tiles().stream().allMatch(tile -> tile.path("healthy").size() >= copies);
+  }
+
+  /** Whether the ledger and every tile have so many healthy copies on other nodes than these. */
+  public boolean hasCopiesBesides(int copies, Collection<String> names) {
+    Stream<Stream<String>> ofTiles =
+        tiles().stream().map(tile -> tile.path("healthy").valueStream().map(JsonNode::asString));
+    Stream<String> ofLedger =
+        Stream.concat(named("ledger", "leader").stream(), named("ledger", "member").stream());
+    return isFresh()
+        && Stream.concat(Stream.of(ofLedger), ofTiles)
+            .allMatch(holders -> holders.filter(name -> !names.contains(name)).count() >= copies);
+  }
+
+  public boolean warns(String text) {
+    return body.path("warnings").valueStream().anyMatch(line -> line.asString().contains(text));
   }
 
   /** The status without its healthy tiles. */

@@ -28,13 +28,23 @@ public enum Fault {
   BRIMMING_DISK,
   JOIN,
   HAND_OVER,
-  DRAIN;
+  DRAIN,
+  CANCEL_DRAIN,
+  LOSS_AMID_DRAIN,
+  UNMOUNTED,
+  LOSE_FOUNDERS,
+  COPY,
+  CLONE;
 
   boolean isPossibleOn(LocalCluster cluster) {
     return switch (this) {
       case FULL_DISKS, BRIMMING_DISK -> cluster.plan.diskSize() != null;
       case JOIN -> cluster.canJoin();
-      case DRAIN, HAND_OVER -> cluster.members.size() > 3;
+      case DRAIN, HAND_OVER, CANCEL_DRAIN, LOSS_AMID_DRAIN -> cluster.machines() > 3;
+      case LOSE_FOUNDERS ->
+          cluster.plan.foundersTogether()
+              && cluster.machines() >= 3
+              && cluster.founders().size() == LocalCluster.FOUNDERS;
       default -> true;
     };
   }
@@ -52,8 +62,14 @@ public enum Fault {
       case KILL_TWO -> ProcessFaults.killTwo(stage);
       case SECOND_FAULT -> ProcessFaults.secondFault(stage);
       case JOIN -> ProcessFaults.join(stage);
-      case DRAIN -> ProcessFaults.drain(stage);
-      case HAND_OVER -> ProcessFaults.handOver(stage);
+      case DRAIN -> DrainFaults.drain(stage);
+      case HAND_OVER -> DrainFaults.handOver(stage);
+      case CANCEL_DRAIN -> DrainFaults.cancel(stage);
+      case LOSS_AMID_DRAIN -> DrainFaults.loseAnother(stage);
+      case UNMOUNTED -> IdentityFaults.unmounted(stage);
+      case LOSE_FOUNDERS -> IdentityFaults.loseFounders(stage);
+      case COPY -> IdentityFaults.twin(stage, true);
+      case CLONE -> IdentityFaults.twin(stage, false);
       case ISOLATE -> NetworkFaults.cutOff(stage, true, true);
       case MUTE -> NetworkFaults.cutOff(stage, true, false);
       case DEAFEN -> NetworkFaults.cutOff(stage, false, true);

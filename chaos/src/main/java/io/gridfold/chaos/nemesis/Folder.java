@@ -38,6 +38,12 @@ record Folder(Path disk, Path copy) {
     Shell.run("cp", "-a", data(), copy);
   }
 
+  /** Leaves an empty folder in its place until {@link #rollBack}. The node must be stopped. */
+  void setAside() throws IOException {
+    remember();
+    empty();
+  }
+
   void rollBack() throws IOException {
     Shell.run("rm", "-r", data());
     Shell.run("mv", copy, data());

@@ -1,6 +1,6 @@
 package io.gridfold.chaos.nemesis;
 
-import static java.util.stream.Collectors.joining;
+import static io.gridfold.chaos.nemesis.NodeCommands.name;
 
 import io.gridfold.chaos.history.History;
 import io.gridfold.chaos.load.Target;
@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,34 +25,15 @@ public final class LocalCluster implements Closeable {
   /** The most nodes that a run starts, those that join included. */
   public static final int MAX_NODES = 8;
 
-  /** A run uses this many ports from its first. */
-  public static final int PORTS = MAX_NODES * (MAX_NODES + 2);
+  static final int FOUNDERS = 3;
+
+  /** A run uses this many ports from its first: the nodes', their proxies', and a twin's. */
+  public static final int PORTS = MAX_NODES * (MAX_NODES + 2) + 2 + FOUNDERS;
 
   static final long RESERVE_BYTES = 64 << 20;
   static final int GIVE_UP_SECONDS = 10;
 
   static final String HOST = "127.0.0.1";
-  private static final int FOUNDERS = 3;
-
-  /** So small that a minute of light load splits, moves, seals, trims and snapshots. */
-  private static final Map<String, String> THRESHOLDS =
-      Map.ofEntries(
-          Map.entry("give-up", GIVE_UP_SECONDS + "s"),
-          Map.entry("checkpoint", "2s"),
-          Map.entry("retile", "3s"),
-          Map.entry("snapshot-every", "300"),
-          Map.entry("tile-rows-per-second", "200"),
-          Map.entry("fan-out", "3"),
-          Map.entry("tile-max-rows", "50000"),
-          Map.entry("prefix-rows-per-second", "2000"),
-          Map.entry("buffer-bytes", Integer.toString(64 << 20)),
-          Map.entry("log-file-bytes", Integer.toString(1 << 20)),
-          Map.entry("reserve-bytes", Long.toString(RESERVE_BYTES)),
-          Map.entry("page-bytes", Integer.toString(64 << 10)),
-          Map.entry("leaf-rows", "64"),
-          Map.entry("tail-rows", "256"),
-          Map.entry("slab-rows", "4096"),
-          Map.entry("segment-rows", "32768"));
 
   /**
    * How to start the nodes.
@@ -66,6 +46,7 @@ public final class LocalCluster implements Closeable {
       Path launcher,
       Path dir,
       int nodes,
+      boolean foundersTogether,
       int firstPort,
       String memory,
       @Nullable String diskSize,
@@ -74,6 +55,7 @@ public final class LocalCluster implements Closeable {
 
   final Links links = new Links();
   final Plan plan;
+  final NodeCommands commands;
 
   /** The nodes that have joined and have not been drained, running or not. */
   final List<NodeProcess> members = new ArrayList<>();
@@ -81,10 +63,12 @@ public final class LocalCluster implements Closeable {
   private final Targets targets;
   private final History history;
   private final List<NodeProcess> created = new CopyOnWriteArrayList<>();
+  private final List<NodeProcess> twins = new CopyOnWriteArrayList<>();
   private final List<Folder> mounted = new CopyOnWriteArrayList<>();
 
   public LocalCluster(Plan plan, Targets targets, History history) {
     this.plan = plan;
+    commands = new NodeCommands(plan);
     this.targets = targets;
     this.history = history;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -100,7 +84,7 @@ public final class LocalCluster implements Closeable {
   void start() throws IOException {
     for (int from = 0; from < MAX_NODES; from++) {
       for (int to = 0; to < MAX_NODES; to++) {
-        links.add(from, to, proxyPort(from, to), peerPort(to));
+        links.add(from, to, commands.proxyPort(from, to), commands.peerPort(to));
       }
     }
     while (members.size() < plan.nodes()) {
@@ -122,15 +106,52 @@ public final class LocalCluster implements Closeable {
       mounted.add(folder);
     }
     Files.createDirectories(folder.data());
-    String scheme = plan.security() == null ? "http" : "https";
-    var target = new Target(name, scheme + "://" + HOST + ":" + (plan.firstPort() + index));
-    Path log = plan.dir().resolve(name + ".log");
-    var node = new NodeProcess(index, target, folder, command(index, folder), log, history);
+    int seed = members.isEmpty() ? index : members.getFirst().index;
+    List<String> command = commands.member(index, index, folder.data(), seed);
+    NodeProcess node = start(index, commands.target(name, index), folder, command);
     created.add(node);
     members.add(node);
+    return node;
+  }
+
+  /**
+   * Copies a node's folder and starts a second process on the copy, which clients use too. A trial
+   * is given other peers, and a clone the same.
+   */
+  NodeProcess twin(NodeProcess original, boolean trial) throws IOException {
+    String name = original + "-twin";
+    var folder = new Folder(plan.dir().resolve(name), original.folder.copy());
+    Files.createDirectories(folder.data());
+    original.pause();
+    original.folder.remember();
+    original.resume();
+    folder.rollBack();
+    int index = original.index;
+    int seed = members.get(members.getFirst().equals(original) ? 1 : 0).index;
+    List<String> command =
+        trial
+            ? commands.trial(index, folder.data())
+            : commands.member(index, NodeCommands.TWIN, folder.data(), seed);
+    NodeProcess twin = start(index, commands.target(name, NodeCommands.TWIN), folder, command);
+    twins.add(twin);
+    return twin;
+  }
+
+  private NodeProcess start(int index, Target target, Folder folder, List<String> command)
+      throws IOException {
+    Path log = plan.dir().resolve(target.name() + ".log");
+    var node = new NodeProcess(index, target, folder, command, log, history);
     node.start();
     targets.add(target);
     return node;
+  }
+
+  long machines() {
+    return members.stream().map(node -> commands.machine(node.index)).distinct().count();
+  }
+
+  List<NodeProcess> founders() {
+    return members.stream().filter(node -> node.index < FOUNDERS).toList();
   }
 
   void remove(NodeProcess node) {
@@ -138,51 +159,10 @@ public final class LocalCluster implements Closeable {
     targets.remove(node.target);
   }
 
-  private List<String> command(int index, Folder folder) {
-    List<String> command = new ArrayList<>(List.of(plan.launcher().toString(), "node"));
-    command.add("--name=" + name(index));
-    command.add("--machine=machine-" + index);
-    command.add("--dir=" + folder.data());
-    command.add("--bind=" + HOST);
-    command.add("--advertise=" + HOST);
-    command.add("--port=" + (plan.firstPort() + index));
-    command.add("--peer-port=" + peerPort(index));
-    command.add("--memory=" + plan.memory());
-    command.add(
-        index < FOUNDERS
-            ? IntStream.range(0, FOUNDERS)
-                .mapToObj(founder -> name(founder) + "=" + HOST + ":" + peerPort(founder))
-                .collect(joining(",", "--founders=", ""))
-            : "--seed=" + HOST + ":" + proxyPort(index, members.getFirst().index));
-    for (int peer = 0; peer < MAX_NODES; peer++) {
-      if (peer != index) {
-        command.add("--peer-address=" + name(peer) + "=" + HOST + ":" + proxyPort(index, peer));
-      }
-    }
-    if (plan.security() != null) {
-      command.add("--security=" + plan.security().resolve("nodes").resolve(name(index)));
-    }
-    Map<String, String> settings = new LinkedHashMap<>(THRESHOLDS);
-    settings.putAll(plan.settings());
-    settings.forEach((key, value) -> command.add("--set=" + key + "=" + value));
-    return command;
-  }
-
-  private static String name(int index) {
-    return "node-" + index;
-  }
-
-  private int peerPort(int index) {
-    return plan.firstPort() + MAX_NODES + index;
-  }
-
-  private int proxyPort(int from, int to) {
-    return plan.firstPort() + MAX_NODES * (2 + from) + to;
-  }
-
   @Override
   public synchronized void close() {
     created.forEach(NodeProcess::kill);
+    twins.forEach(NodeProcess::kill);
     links.close();
     try {
       while (!mounted.isEmpty()) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node, which may be running, paused or down. Owned by the nemesis's thread. */
@@ -19,7 +20,7 @@ final class NodeProcess {
   final int index;
   final Target target;
   final Folder folder;
-  private final ProcessBuilder builder;
+  private final List<String> command;
   private final Path log;
   private final History history;
   private volatile @Nullable Process process;
@@ -31,15 +32,17 @@ final class NodeProcess {
     this.folder = folder;
     this.log = log;
     this.history = history;
-    builder =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
-    builder.environment().put("GRIDFOLD_NO_BUILD", "1");
+    this.command = command;
   }
 
-  void start() throws IOException {
+  /** Starts it unless it runs, with these options besides its own. */
+  void start(String... options) throws IOException {
     if (process == null) {
+      var builder =
+          new ProcessBuilder(Stream.concat(command.stream(), Stream.of(options)).toList())
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+      builder.environment().put("GRIDFOLD_NO_BUILD", "1");
       process = builder.start();
     }
   }

@@ -1,14 +1,10 @@
 package io.gridfold.chaos.nemesis;
 
-import io.gridfold.chaos.history.Promise;
-import io.gridfold.chaos.load.Pause;
 import java.io.IOException;
 import java.util.List;
 
-/** Nodes that die, freeze, arrive and leave. */
+/** Nodes that die, freeze and arrive. */
 final class ProcessFaults {
-  private static final String LEDGER_CHANGE = "changing the ledger to voters";
-
   private ProcessFaults() {}
 
   static NodeProcess killOne(Stage stage) {
@@ -80,7 +76,7 @@ final class ProcessFaults {
     disturb(stage, stage.anyOf(stage.cluster.members));
   }
 
-  private static void disturb(Stage stage, NodeProcess node) throws IOException {
+  static void disturb(Stage stage, NodeProcess node) throws IOException {
     stage.oweService(List.of());
     switch (stage.random.nextInt(3)) {
       case 0 -> freeze(stage, node, 5);
@@ -106,59 +102,5 @@ final class ProcessFaults {
       stage.waitSeconds(2, 6);
       disturb(stage, stage.anyOf(stage.cluster.members));
     }
-  }
-
-  static void drain(Stage stage) throws IOException {
-    NodeProcess leaver = stage.victim();
-    boolean begun = beginDrain(stage, leaver);
-    if (stage.random.nextBoolean()) {
-      stage.waitSeconds(0, 2);
-      disturb(stage, stage.anyOf(stage.cluster.members));
-    }
-    endDrain(stage, leaver, begun);
-  }
-
-  /** Drains a ledger member, and kills the leader as it logs one of the swap's four steps. */
-  static void handOver(Stage stage) throws IOException {
-    NodeProcess leader = stage.leader();
-    NodeProcess leaver =
-        stage.inLedger("member").stream().findFirst().orElse(stage.allBut(leader).getFirst());
-    int step = stage.random.nextInt(1, 5);
-    long awaited = leader.logged(LEDGER_CHANGE) + step;
-    boolean begun = beginDrain(stage, leaver);
-    stage.oweService(stage.allBut(leader));
-    // The steps are about a millisecond apart, so this does not sleep.
-    long endMicros = stage.history.nowMicros() + 5_000_000;
-    while (leader.logged(LEDGER_CHANGE) < awaited && stage.history.nowMicros() < endMicros) {
-      Thread.onSpinWait();
-    }
-    leader.kill();
-    stage.note(
-        "killed " + leader + " after step " + (leader.logged(LEDGER_CHANGE) - awaited + step));
-    stage.waitSeconds(6, 12);
-    leader.start();
-    endDrain(stage, leaver, begun);
-  }
-
-  private static boolean beginDrain(Stage stage, NodeProcess leaver) {
-    stage.oweService(stage.allBut(leaver));
-    stage.note("drain " + leaver);
-    stage.cluster.remove(leaver);
-    return Pause.until(
-        Stage.HEAL_LIMIT,
-        () -> stage.operator.drain(stage.cluster.members.getLast().target, leaver.toString()));
-  }
-
-  private static void endDrain(Stage stage, NodeProcess leaver, boolean begun) throws IOException {
-    String name = leaver.toString();
-    if (!begun
-        || !Pause.until(
-            Stage.HEAL_LIMIT, () -> stage.status().named("health", "drained").contains(name))) {
-      stage.history.incident(
-          Promise.THE_CLUSTER_HEALS, name + " was never drained: " + stage.status().troubles());
-    }
-    stage.note("remove " + leaver + " and its data");
-    leaver.kill();
-    leaver.folder.empty();
   }
 }

@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /**
  * What a fault is played on: it picks victims, tells the record what the nodes owe meanwhile, and
@@ -89,6 +90,14 @@ final class Stage {
     return operator.status(cluster.members.getFirst().target);
   }
 
+  /** Waits until this node's status passes the test, and records it if that never happens. */
+  void expect(Promise promise, String what, NodeProcess asked, Predicate<Status> test) {
+    if (!Pause.until(HEAL_LIMIT, () -> test.test(operator.status(asked.target)))) {
+      history.incident(
+          promise, scene + ": expected " + what + "; " + operator.status(asked.target).troubles());
+    }
+  }
+
   /** From now on exactly these nodes owe this, whoever owed it before. */
   void owe(Owed owed, List<NodeProcess> nodes) {
     long nowMicros = history.nowMicros();
@@ -156,7 +165,7 @@ final class Stage {
         && status().isWhole(names(cluster.members));
   }
 
-  private static List<String> names(List<NodeProcess> nodes) {
+  static List<String> names(List<NodeProcess> nodes) {
     return nodes.stream().map(NodeProcess::toString).toList();
   }
 }

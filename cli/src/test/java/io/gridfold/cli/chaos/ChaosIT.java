@@ -28,7 +28,9 @@ class ChaosIT {
             .succeeded();
 
     for (String check :
-        new String[] {"saved-data-is-never-lost", "answers-are-exact", "queries-go-on"}) {
+        new String[] {
+          "saved-data-is-never-lost", "answers-are-exact", "queries-go-on", "one-cluster-answers"
+        }) {
       assertTrue(report.matches("(?s).*\nkept +" + check + " .*"), report);
     }
   }
