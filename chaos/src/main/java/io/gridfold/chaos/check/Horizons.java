@@ -139,8 +139,9 @@ final class Horizons {
       put(cut, new Bounds(lowMs, highMs));
     }
     put(listing.cut(), new Bounds(kept.horizonMs(), kept.horizonMs()));
-    // Two slow clocks take a horizon back with them.
-    boolean slowed = start.skewMs() > 0 && kept.horizonMs() < last.horizonMs();
+    // Two slow clocks take a horizon back with them, but only if they can be off by over a step.
+    boolean slowed =
+        2 * start.skewMs() > stepMs(kept.retentionMs()) && kept.horizonMs() < last.horizonMs();
     long lowestMs = slowed ? lowestMs(listing, kept.retentionMs()) : Long.MAX_VALUE;
     mayFall |= slowed;
     last = kept;
@@ -165,8 +166,7 @@ final class Horizons {
     boolean falls = changes.stream().anyMatch(one -> lengthens(one, changes));
     mayFall |= falls;
     long risenMs = highestMs(listing, last.retentionMs());
-    boolean stepped =
-        risenMs - last.horizonMs() >= Math.clamp(last.retentionMs() / 100, 1_000, 600_000);
+    boolean stepped = risenMs - last.horizonMs() >= stepMs(last.retentionMs());
     var terms = new ArrayList<Term>();
     terms.add(
         new Term(
@@ -186,6 +186,10 @@ final class Horizons {
               new Bounds(lowMs, highestMs(listing, retentionMs))));
     }
     return terms;
+  }
+
+  private static long stepMs(long retentionMs) {
+    return Math.clamp(retentionMs / 100, 1_000, 600_000);
   }
 
   private boolean lengthens(Command change, List<Command> changes) {

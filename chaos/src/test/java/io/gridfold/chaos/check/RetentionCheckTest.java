@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.chaos.fleet.Batch;
 import io.gridfold.chaos.history.Event;
+import io.gridfold.chaos.history.History;
 import io.gridfold.chaos.history.Promise;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,7 +86,21 @@ class RetentionCheckTest {
   }
 
   @Test
-  void norWhenTheSameRetentionIsSetAgain() {
+  void norBecauseClocksMayDifferALittle() {
+    allowSkew(100);
+    story.listing(4, DAY_MS, NOW_MS - DAY_MS - 1);
+    assertBroken(Promise.RETENTION_HAPPENS_AT_A_CUT);
+  }
+
+  @Test
+  void itMayFallWithWrongClocks() {
+    allowSkew(900_000);
+    story.listing(4, DAY_MS, NOW_MS - DAY_MS - 800_000);
+    assertBroken();
+  }
+
+  @Test
+  void itMayNotFallWhenTheSameRetentionIsSetAgain() {
     story.events.add(new Event.Retain(story.call(200, 4), DATASET, DAY_MS));
     story.listing(4, DAY_MS, NOW_MS - DAY_MS - 1);
     assertBroken(Promise.RETENTION_HAPPENS_AT_A_CUT);
@@ -104,6 +119,10 @@ class RetentionCheckTest {
     retain(5, DAY_MS);
     story.listing(6, 60_000, NOW_MS - 60_000);
     assertBroken(Promise.RETENTION_HAPPENS_AT_A_CUT);
+  }
+
+  private void allowSkew(long skewMs) {
+    story.events.set(0, new Event.Start(History.FORMAT, 7, NOW_MS, skewMs));
   }
 
   private void retain(long cut, long retentionMs) {
