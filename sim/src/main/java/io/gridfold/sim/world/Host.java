@@ -173,6 +173,7 @@ public final class Host {
   public void skewWallClock(long millis) {
     world.trace(() -> "SKEW " + label + " by " + millis + " ms");
     wallSkewMillis = millis;
+    world.everSkewed.add(this);
     world.hadWrongClocks = true;
     world.largestSkewMillis = Math.max(world.largestSkewMillis, millis);
   }

@@ -3,9 +3,11 @@ package io.gridfold.sim.world;
 import io.gridfold.env.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -57,6 +59,7 @@ public final class World {
 
   long largestSkewMillis;
   boolean hadWrongClocks;
+  final Set<Host> everSkewed = new HashSet<>();
 
   public World(long seed) {
     this.seed = seed;
@@ -122,6 +125,11 @@ public final class World {
   /** No host's wall clock has shown a later time than this. */
   public long latestClockMillis() {
     return nowMillis() + largestSkewMillis;
+  }
+
+  /** How many hosts' wall clocks have ever been set wrong. */
+  public int skewedClocks() {
+    return everSkewed.size();
   }
 
   public boolean hadWrongClocks() {
