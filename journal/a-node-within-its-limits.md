@@ -24,6 +24,7 @@ the same for connections that have not greeted.
 
 Past the limit, the newest connections used to be closed unheard, a liveness probe's among them. Now the oldest of the
 128 in excess makes room. With 4,200 silent clients on a loaded node, it held 2,002 files at the most, and answered each probe.
+Clients that were connected went on; one that needed another connection got 429.
 
 ## Cores, memory and the temp folder
 

@@ -37,3 +37,4 @@ would stay connected.
 Three nodes of 1 GiB on one busy machine took 80,000 readings and 400 queries a second over TLS, with their names
 removed from the hosts file. In 30 seconds they were given five renewals, ten changes of tokens and four changes of
 `ca.pem`. No query was missed, and all 1,548 checked answers were exact. The slowest write took 717 ms, against a p99 of 27.
+Twenty changes of `ca.pem` in 35 seconds, at 1,500 queries a second, missed none either.

@@ -91,6 +91,12 @@ record StopReason(String cause, String advice, boolean needsTrace) {
               false);
       case OutOfMemoryError _ ->
           new StopReason(failure.toString(), "Start it again with more --memory", true);
+      case UnsatisfiedLinkError _ ->
+          new StopReason(
+              message,
+              "It cannot load its libraries in lib/native. They need Linux with glibc on x86-64 or"
+                  + " AArch64, and a mount that is not noexec",
+              true);
       default -> null;
     };
   }

@@ -41,6 +41,12 @@ class StopReasonTest {
   }
 
   @Test
+  void aLibraryThatCannotBeLoadedIsNoBug() {
+    var failure = new ExceptionInInitializerError(new UnsatisfiedLinkError("failed to map"));
+    assertTrue(StopReason.of(failure).advice().contains("noexec"));
+  }
+
+  @Test
   void aFailedMappingIsNoLackOfHeap() {
     var error = new IOException("Map failed", new OutOfMemoryError("Map failed"));
     assertTrue(of(error).advice().contains("vm.max_map_count"));
