@@ -2,7 +2,9 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Seats;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param middleMillis the later one, if only two are up
  */
 record Clocks(long earliestMillis, long middleMillis) {
+  /** Well above the age that the heartbeat of a node that is up can have. */
+  private static final long OFF_MILLIS = 30_000;
+
   /** Null until a majority has been heard. */
   static @Nullable Clocks read(ClusterMap map, LastHeartbeats heartbeats) {
     List<NodeId> voters = map.header().seats().current();
@@ -28,6 +33,27 @@ record Clocks(long earliestMillis, long middleMillis) {
     return clocks.length < Seats.majority(voters.size())
         ? null
         : new Clocks(clocks[0], clocks[clocks.length / 2]);
+  }
+
+  /** A node with a wrong clock works, but its {@code now} selects the wrong readings. */
+  static List<String> warnings(ClusterMap map, LastHeartbeats heartbeats) {
+    var warnings = new ArrayList<String>();
+    if (read(map, heartbeats) instanceof Clocks clocks) {
+      for (NodeInfo node : map.nodes()) {
+        if (map.isUp(node.id()) && heartbeats.last(node.id()) instanceof Heartbeat beat) {
+          long aheadMillis = beat.wallMillis() - clocks.middleMillis;
+          if (Math.abs(aheadMillis) > OFF_MILLIS) {
+            warnings.add(
+                "The clock of node %s is %d seconds %s the cluster's, so they differ on what 'now' is in a query."
+                    .formatted(
+                        node.id(),
+                        Math.abs(aheadMillis) / 1_000,
+                        aheadMillis > 0 ? "ahead of" : "behind"));
+          }
+        }
+      }
+    }
+    return warnings;
   }
 
   /** A horizon below this keeps more than the retention asks. */

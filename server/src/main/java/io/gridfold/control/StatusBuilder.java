@@ -207,6 +207,7 @@ final class StatusBuilder {
               + " once three zones have nodes that are up.");
     }
     warnings.addAll(Retention.warnings(map, heartbeats));
+    warnings.addAll(Clocks.warnings(map, heartbeats));
     return warnings;
   }
 
