@@ -75,7 +75,7 @@ class NamesakeTest {
   }
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("namesake.seeds", 60));
+    return LongStream.rangeClosed(1, 60);
   }
 
   /**
