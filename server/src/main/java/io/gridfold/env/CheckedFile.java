@@ -24,13 +24,13 @@ public final class CheckedFile {
     return body;
   }
 
-  /** Says whether there was room. */
+  /** Says whether there was room, and nobody deleted its draft. */
   public static boolean write(Disk disk, String path, byte[] body) {
     var file = ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body);
     try {
       AtomicFile.write(disk, path, file.array());
       return true;
-    } catch (DiskFullException _) {
+    } catch (DiskFullException | DamagedFileException _) {
       return false;
     }
   }
