@@ -71,6 +71,7 @@ members. So `RaftRing` moves the ring first. `OldAgeTest` runs a ledger at entry
 | 40,000 storms, and 40,000 aimed at swaps, with 348,972 damaged disks; 2,000 turnovers | none failed |
 | the steps drill's first whole run, of 5,256 trials | 51 failed, all with a node lost for good. In 45 a draining node was needed again but got no tiles or chunks; some of those acknowledged a chunk on one machine. In 6 the drill counted a lost node as running |
 | its first sample | a draining voter gave up its machine's only seat, and the pair of a repair lasted 130 ms |
+| the whole drill at b8c07aa, once such a drain pauses | 4,692 trials, none failed; writes paused for 893 ms at most |
 | four processes upgraded from 0.3.1 under writes, with a member drained before its turn | the swap waited for the last upgrade, and its last three entries were then sent within 16 ms. All 1,020 writes were counted |
 
 Of five bugs planted in the joint step, two escaped at first. A fifth voter that repeats any vote elects a
