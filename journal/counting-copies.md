@@ -22,10 +22,12 @@ The same idea serves freshness. A client shows a stale answer only if it asks ju
 
 About 100 more were planted across the server, and run against the related tests and about 100 seeds. Some 20 got through. Nearly all removed a guard against a narrow race, such as a vote in a forgotten term or a heartbeat of an earlier start, or moved a limit by one unit. Random runs are poor at both, so those got unit tests.
 
-Four still get through, and are not in the list:
+Six still get through, and are not in the list:
 
 - a node with an old map copies a tile that has since been narrowed;
 - it uses slices that were cut by a newer map;
+- a start does not compare the cuts in its folder with the ledger, only its streams and tiles;
+- a late request of an earlier start registers it again;
 - a 404 for an admin command is given before its cut is confirmed;
 - a gateway takes the horizons at cuts that a snapshot skipped for known.
 

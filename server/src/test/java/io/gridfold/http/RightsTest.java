@@ -33,7 +33,9 @@ class RightsTest {
       PUT /v1/datasets/{name}/retention admin
       DELETE /v1/datasets/{name} admin
       POST /v1/nodes/{name}/drain admin
+      DELETE /v1/nodes/{name}/drain admin
       POST /v1/drills/pause-merging admin
+      POST /v1/bootstrap admin
       GET /v1/backup admin
       GET /healthz open
       GET /readyz open
