@@ -138,8 +138,9 @@ test("it fits a phone", async () => {
 });
 
 test("a view is not live before its own answer, and its old figures are grey", async () => {
-  const page = await visit(`${url}/#view=cluster`);
+  const page = await visit("about:blank");
   await page.clock.install();
+  await page.goto(`${url}/#view=cluster`);
   await shows(page, "#freshness", "Live");
   await page.click("#tab-map");
   await shows(page, "#legend", "Average speed");
