@@ -160,6 +160,41 @@ class BatchWriterTest {
     }
   }
 
+  /** The listener holds one batch, which the node has stored, until the other has failed. */
+  @Test
+  void aBatchThatEndsWellAfterAnotherHasFailedDoesNotHideThat() throws Exception {
+    var listening = new CompletableFuture<Thread>();
+    var failed = new CompletableFuture<Void>();
+    StubNode.Script refusingOne =
+        (exchange, request) -> {
+          if (request.body().contains(good(0).sensor())) {
+            listening.join();
+            StubNode.reply(403, "{}").answer(exchange, request);
+          } else {
+            store(exchange, request);
+          }
+        };
+    Settings settings =
+        lingering(2, 2)
+            .withOnRejected((reading, why) -> {
+              listening.complete(Thread.currentThread());
+              failed.join();
+            });
+    try (var refusing = new StubNode(refusingOne)) {
+      BatchWriter writer = Gridfold.at(List.of(refusing.url())).build().writer("speed", settings);
+      assertThrows(
+          GridfoldException.class,
+          () -> {
+            List.of(good(2), bad(3), good(0), good(1)).forEach(writer::add);
+            writer.flush();
+          });
+      failed.complete(null);
+      // A failed writer's threads end with their batches.
+      listening.join().join();
+      assertEquals(403, assertThrows(GridfoldException.class, writer::close).status());
+    }
+  }
+
   @Test
   void eachOfManyThreadsFindsItsReadingsStoredAfterItsFlush() {
     try (BatchWriter writer = client.writer("speed", lingering(7, 3))) {

@@ -155,6 +155,13 @@ class AccessTest {
           localhost:8400 | Origin: null | 403
           rebound.example:8400 | Sec-Fetch-Site: same-origin | 403
           127.0.0.1.example | Accept: */* | 403
+          example.127.0.0.1 | Accept: */* | 403
+          localhost.example:8400 | Origin: http://localhost.example:8400 | 403
+          notlocalhost:8400 | Origin: http://notlocalhost:8400 | 403
+          local:8400 | Sec-Fetch-Site: same-origin | 403
+          localhost:8400 | Origin: http://localhost:8400.example | 403
+          localhost:8400 | Origin: http://localhost:840 | 403
+          localhost:8400 | Origin: http://notlocalhost:8400 | 403
           """)
   void withoutTokensOtherSitesAreRefused(String host, String header, int status)
       throws IOException {

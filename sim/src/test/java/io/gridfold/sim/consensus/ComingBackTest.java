@@ -149,6 +149,9 @@ final class ComingBackTest {
 
     world.network().isolate(List.of(third));
     CompletableFuture<Boolean> result = cluster.propose(leader);
+    // The leader counts the copies again when it syncs a later entry.
+    world.runFor(20 * MILLIS);
+    var _ = cluster.propose(leader);
     world.runFor(5 * SECONDS);
 
     assertFalse(result.getNow(false));

@@ -5,6 +5,9 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Service;
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
@@ -13,6 +16,7 @@ import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.SimNetwork.Weather;
 import io.gridfold.sim.world.World;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +76,42 @@ class NamesakeTest {
     assertEquals(2, original.host().starts());
     assertEquals(1, replacement.host().starts());
     scene.assertServe(List.of(replacement));
+  }
+
+  /**
+   * One seat stores the leader's entries but hears of no commit, so it still makes a majority with
+   * the original. The leader must not make another with the replacement.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void twoProcessesOfOneNameAreNeverBothInAMajority(int seed) {
+    var scene = new Scene(seed, 3);
+    scene.rig.health().await();
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    Member original = scene.rig.health().inLedger("member").getFirst();
+    Member unaware = scene.rig.health().inLedger("member").getLast();
+    Member replacement = scene.twin(original, "b", null, scene.contacts(""));
+    Set<Host> oldSide = Set.of(original.host(), unaware.host());
+    Set<Host> link = Set.of(leader.host(), unaware.host());
+    var network = scene.world.network();
+    network.setFilter((from, to, message) ->
+        oldSide.contains(from) == oldSide.contains(to)
+            || (link.containsAll(List.of(from, to)) && !(message instanceof LedgerMessage)));
+    network.setWrapper((to, message) ->
+        to.equals(unaware.host()) && message instanceof RaftAppend append
+            ? new RaftAppend(append.term(), append.previous(), append.entries(), 0, append.ticket())
+            : message);
+
+    for (int i = 0; i < 100; i++) {
+      List.of(leader, replacement, unaware).forEach(scene.rig.client()::listDatasets);
+      scene.world.runFor(50 * MILLIS);
+    }
+
+    scene.call(unaware, Service::datasets).join();
+    scene.rig.history().check();
+    network.setFilter((_, _, _) -> true);
+    network.setWrapper((_, message) -> message);
+    scene.assertServe(List.of(replacement, unaware));
   }
 
   static LongStream seeds() {
