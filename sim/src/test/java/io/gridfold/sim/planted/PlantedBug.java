@@ -27,9 +27,13 @@ import javax.tools.ToolProvider;
  * </pre>
  */
 record PlantedBug(String name, List<String> tests, List<Edit> edits) {
-  record Edit(String file, String text, String replacement) {}
+  record Edit(String file, String text, String replacement) {
+    Path original() {
+      String module = file.startsWith("client/") ? "client" : "server";
+      return Path.of(module, "src/main/java/io/gridfold", file);
+    }
+  }
 
-  private static final Path SOURCES = Path.of("server/src/main/java/io/gridfold");
   private static final Pattern BUG =
       Pattern.compile("# ([a-z0-9-]+)\n.+\ntests: (.+)\n((?:in: .+\n- .+\n\\+.*\n)+)\n?");
   private static final Pattern EDIT = Pattern.compile("in: (.+)\n- (.+)\n\\+ ?(.*)\n");
@@ -58,7 +62,7 @@ record PlantedBug(String name, List<String> tests, List<Edit> edits) {
     var sources = new LinkedHashMap<Path, String>();
     for (Edit edit : edits) {
       Path copy = folder.resolve("sources").resolve(edit.file);
-      Path original = SOURCES.resolve(edit.file);
+      Path original = edit.original();
       if (!Files.exists(original)) {
         throw new IllegalStateException(original + " is gone");
       }
