@@ -40,13 +40,13 @@ price is that a seat which dies in those milliseconds holds up rounds until it i
 
 **Syncs.** A registration closes the name's streams, so it is enough to check the process against the map.
 
-`NamesakeTest` splits the cluster so that each twin has one peer. Of 60 seeds, a cut went back in:
+`NamesakeTest` splits the cluster so that each twin has one peer. Of 60 seeds, these fail:
 
 | left out | seeds |
 | --- | --- |
-| numbered starts | 20 |
-| the check against the map | 16 |
-| the new seat's wait | 10 |
+| numbered starts | 22 |
+| the new seat's wait | 9 |
+| the check against the map | none, since the old process soon learns and stops. A staged test keeps the news from it |
 
 ## Addresses
 

@@ -1,35 +1,31 @@
 package io.gridfold.sim.audit;
 
-import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Seats;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.cluster.Member;
-import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * Follows the cut that a majority of the seats know. No reply may have a later cut, since a crash
  * could hide it from the next request. No request that starts now may get an earlier one, since any
- * node could have confirmed it. The world owns it.
+ * node could have confirmed it. A seat that has restarted can confirm nothing until the others know
+ * of that, so until then the second rule goes by what its earlier process knew. The world owns it.
  */
 public final class FreshnessAudit implements Member.Watcher {
+  private record Restart(long incarnation, long knewBefore) {}
+
   private final World world;
   private final History history;
   private final Map<NodeId, Long> knownCuts = new HashMap<>();
+  private final Map<NodeId, Restart> restarts = new HashMap<>();
   private final Map<Long, NodeId> nodesByBoot = new HashMap<>();
-  private final Map<NodeId, Host> hosts = new HashMap<>();
-
-  /** A round may hear from the process of such a name that knows less. */
-  private final Set<NodeId> sharedNames = new HashSet<>();
-
   private Seats seats = Seats.NONE;
   private long newestCut;
   private long clusterId;
@@ -38,14 +34,6 @@ public final class FreshnessAudit implements Member.Watcher {
   public FreshnessAudit(World world, History history) {
     this.world = world;
     this.history = history;
-  }
-
-  @Override
-  public void onStart(Member member, Env env) {
-    var name = new NodeId(member.name());
-    if (!hosts.computeIfAbsent(name, _ -> member.host()).equals(member.host())) {
-      sharedNames.add(name);
-    }
   }
 
   @Override
@@ -65,17 +53,46 @@ public final class FreshnessAudit implements Member.Watcher {
                   + confirmableCut));
     }
     knownCuts.merge(
-        nodesByBoot.computeIfAbsent(view.bootNonce(), _ -> owner(view)), view.cut(), Math::max);
+        nodesByBoot.computeIfAbsent(view.bootNonce(), _ -> register(view)), view.cut(), Math::max);
     if (view.cut() > newestCut) {
       newestCut = view.cut();
       seats = view.map().header().seats();
     }
-    long floor = Long.MAX_VALUE;
+    long floorCut = Long.MAX_VALUE;
     for (List<NodeId> group : seats.groups()) {
-      confirmableCut = Math.max(confirmableCut, knownToMost(group, Set.of()));
-      floor = Math.min(floor, knownToMost(group, sharedNames));
+      confirmableCut = Math.max(confirmableCut, ofMost(group, this::known));
+      floorCut = Math.min(floorCut, ofMost(group, seat -> confirmable(seat, group)));
     }
-    history.seeCut("the seats", 0, floor);
+    history.seeCut("the seats", 0, floorCut);
+  }
+
+  private NodeId register(LedgerView view) {
+    NodeId node = owner(view);
+    if (view.map().header().seats().contains(node)) {
+      restarts.merge(
+          node,
+          new Restart(view.incarnation(), known(node)),
+          (last, next) ->
+              isKnownToOthers(node, last, seats.current())
+                  ? next
+                  : new Restart(next.incarnation, last.knewBefore));
+    }
+    return node;
+  }
+
+  private long known(NodeId node) {
+    return knownCuts.getOrDefault(node, 0L);
+  }
+
+  private long confirmable(NodeId seat, List<NodeId> group) {
+    return restarts.get(seat) instanceof Restart restart && !isKnownToOthers(seat, restart, group)
+        ? restart.knewBefore
+        : known(seat);
+  }
+
+  private boolean isKnownToOthers(NodeId seat, Restart restart, List<NodeId> group) {
+    return group.stream()
+        .allMatch(other -> other.equals(seat) || known(other) >= restart.incarnation);
   }
 
   private static NodeId owner(LedgerView view) {
@@ -86,12 +103,8 @@ public final class FreshnessAudit implements Member.Watcher {
         .id();
   }
 
-  private long knownToMost(List<NodeId> group, Set<NodeId> ignored) {
-    long[] cuts =
-        group.stream()
-            .mapToLong(node -> ignored.contains(node) ? 0 : knownCuts.getOrDefault(node, 0L))
-            .sorted()
-            .toArray();
+  private static long ofMost(List<NodeId> group, ToLongFunction<NodeId> cut) {
+    long[] cuts = group.stream().mapToLong(cut).sorted().toArray();
     return cuts[(cuts.length - 1) / 2];
   }
 }

@@ -3,11 +3,19 @@ package io.gridfold.sim.identity;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.ledger.LedgerMessage;
+import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.env.Message;
+import io.gridfold.intake.IntakeMessage.ChunkStored;
+import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.ledger.LedgerMessage.Entries;
+import io.gridfold.ledger.LedgerMessage.LedgerImage;
+import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
@@ -15,10 +23,13 @@ import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.SimNetwork.Weather;
 import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +123,40 @@ class NamesakeTest {
     network.setFilter((_, _, _) -> true);
     network.setWrapper((_, message) -> message);
     scene.assertServe(List.of(replacement, unaware));
+  }
+
+  @Test
+  void theSyncsOfAProcessThatHasNotLearnedOfItsReplacementCountForNothing() {
+    var scene = new Scene(1, 3);
+    Member original = scene.nodes.getLast();
+    Member replacement = scene.twin(original, "b", null, scene.contacts(""));
+    scene.world.network().isolate(List.of(original.host()));
+    scene.assertServe(List.of(replacement));
+    scene.stop(replacement);
+
+    // Only the original gets chunks, and it gets no news.
+    var confirmed = new ArrayList<Message>();
+    scene.world.network().heal();
+    scene
+        .world
+        .network()
+        .setFilter((_, to, message) ->
+            switch (message) {
+              case StoreChunk _ -> to.equals(original.host());
+              case ChunkStored _ -> confirmed.add(message);
+              case Entries _, LedgerImage _, ConsensusMessage _ -> !to.equals(original.host());
+              default -> true;
+            });
+    var acknowledged = new ArrayList<Boolean>();
+    for (int i = 0; i < 30; i++) {
+      var reading = new Reading("bus", scene.world.nowMillis(), 0, 0, 1);
+      var batch = scene.rig.history().dataset("d").newBatch(List.of(reading));
+      scene.rig.client().write(scene.nodes.get(i % 2), batch, acknowledged::add);
+      scene.world.runFor(100 * MILLIS);
+    }
+    scene.world.runFor(5 * SECONDS);
+    assertFalse(confirmed.isEmpty());
+    assertEquals(Collections.nCopies(30, false), acknowledged);
   }
 
   static LongStream seeds() {
