@@ -89,6 +89,9 @@ final class Link {
     lane.tasks()
         .execute(() -> {
           connections.prefer(itsProcess);
+          // A dial to the earlier process may hang for long, if that is paused.
+          dialling = false;
+          failures = 0;
           noteAddress("");
           choose();
         });

@@ -113,7 +113,8 @@ public final class PeerNetwork implements Network {
   @Override
   public void prefer(NodeId node, long itsProcess) {
     small.link(node).prefer(itsProcess);
-    bulk.link(node).prefer(itsProcess);
+    // After the small lane, which notes the address that the bulk lane will then dial.
+    small.tasks().execute(() -> bulk.link(node).prefer(itsProcess));
   }
 
   @Override

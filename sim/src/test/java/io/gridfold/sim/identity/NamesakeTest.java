@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
-import io.gridfold.consensus.ConsensusMessage.RaftAppend;
-import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.consensus.ConsensusMessage;
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.env.Message;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
 import io.gridfold.sim.check.Reading;
