@@ -114,7 +114,7 @@ public final class BenchCommand implements Callable<Integer> {
       workload.fleet.seed = meeting.agree(workload.fleet.seed);
       Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
       String dataset = "kestrel-" + plan.startMillis();
-      log.printf("seed %d, dataset %s%n", plan.world().seed(), dataset);
+      log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
       Access access = remote.access(urls, dataset);
       try (var target = new HttpTarget(access, remote.connections);
           var api = new Api(access)) {

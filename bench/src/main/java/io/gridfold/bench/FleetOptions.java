@@ -1,9 +1,14 @@
 package io.gridfold.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.gridfold.bench.load.Feed;
+import io.gridfold.bench.workload.Values;
+import io.gridfold.bench.workload.Workload;
 import io.gridfold.bench.workload.World;
 import java.security.SecureRandom;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that shape the cars and their requests. */
@@ -15,6 +20,32 @@ public final class FleetOptions {
       paramLabel = "N",
       description = "The seed of the cities, cars and saved boxes (a fresh one).")
   public long seed = new SecureRandom().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--draw",
+      description =
+          "Draw the whole workload from the seed, in place of Kestrel's. Other options override the draw.")
+  private boolean draw;
+
+  @Option(names = "--crowd", description = "A third of the cars are in one district throughout.")
+  private boolean crowd;
+
+  @Option(names = "--decimals", paramLabel = "N", description = "The values' decimals, 0 to 6 (1).")
+  private @Nullable Integer decimals;
+
+  @Option(
+      names = "--rising",
+      arity = "0..1",
+      paramLabel = "BOOLEAN",
+      description = "Values rise with time and place (false).")
+  private @Nullable Boolean rising;
+
+  @Option(
+      names = "--delay",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "Every reading is up to this late (0).")
+  private @Nullable Duration delay;
 
   @Option(
       names = "--cities",
@@ -41,14 +72,14 @@ public final class FleetOptions {
       names = "--late",
       paramLabel = "SHARE",
       description = "The share of readings that are late (0.01).")
-  private double late = 0.01;
+  private @Nullable Double late;
 
   @Option(
       names = "--late-by",
       converter = DurationConverter.class,
       paramLabel = "TIME",
       description = "How late they are at most (1m).")
-  Duration lateBy = Duration.ofMinutes(1);
+  private @Nullable Duration lateBy;
 
   @Option(
       names = "--repeats",
@@ -70,9 +101,27 @@ public final class FleetOptions {
     return (int) Math.round(scale * KESTREL_CARS);
   }
 
+  /** The workload before any option changes it. */
+  Workload base() {
+    return draw ? Workload.drawn(seed) : Workload.kestrel(seed);
+  }
+
   World.Settings world(double scale) {
-    int count = cities != 0 ? cities : scale >= 10 ? 400 : 40;
-    return new World.Settings(seed, count, late, lateBy.toMillis(), rotateIds.toMillis());
+    World.Settings base = base().world();
+    int count = cities != 0 ? cities : scale >= 10 ? 400 : base.cities();
+    var values =
+        new Values(
+            requireNonNullElse(decimals, base.values().decimals()),
+            requireNonNullElse(rising, base.values().rising()));
+    return new World.Settings(
+        seed,
+        count,
+        values,
+        delay == null ? base.delayMillis() : delay.toMillis(),
+        requireNonNullElse(late, base.lateShare()),
+        lateBy == null ? base.lateByMillis() : lateBy.toMillis(),
+        rotateIds.toMillis(),
+        crowd);
   }
 
   Feed.Settings feed(int nodes, boolean keepsReceipts) {

@@ -3,19 +3,22 @@ package io.gridfold.bench;
 import io.gridfold.bench.load.Traffic;
 import io.gridfold.bench.run.Plan;
 import io.gridfold.bench.run.Step;
-import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that shape a benchmark's load, whatever store takes it. */
 public final class WorkloadOptions {
   private static final double KESTREL_QUERIES_PER_SECOND = 2_000;
+  private static final Duration KESTREL_PRELOAD = Duration.ofMinutes(19);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(6);
 
   @Mixin public FleetOptions fleet = new FleetOptions();
+  @Mixin private QueryOptions queries = new QueryOptions();
 
   @Option(
       names = "--scale",
@@ -41,8 +44,8 @@ public final class WorkloadOptions {
       names = "--preload",
       converter = DurationConverter.class,
       paramLabel = "TIME",
-      description = "How much of the feed is stored first (19m).")
-  Duration preload = Duration.ofMinutes(19);
+      description = "How much of the feed is stored first (19m, or a draw's longest series).")
+  private @Nullable Duration preload;
 
   @Option(
       names = "--history",
@@ -79,32 +82,6 @@ public final class WorkloadOptions {
   Duration duration = Duration.ofMinutes(1);
 
   @Option(
-      names = "--window",
-      converter = DurationConverter.class,
-      paramLabel = "TIME",
-      description = "The trailing window (10m).")
-  Duration window = Duration.ofMinutes(10);
-
-  @Option(
-      names = "--mix",
-      split = ",",
-      paramLabel = "WEIGHT",
-      description = "The weights of street, district, city and region boxes (50,35,14,1).")
-  private List<Double> mix = new ArrayList<>();
-
-  @Option(
-      names = "--saved",
-      paramLabel = "SHARE",
-      description = "The share of queries on saved boxes (0.7).")
-  private double saved = 0.7;
-
-  @Option(
-      names = "--series",
-      paramLabel = "SHARE",
-      description = "The share of queries that are sliding series (0.1).")
-  private double series = 0.1;
-
-  @Option(
       names = "--check",
       paramLabel = "N",
       description = "About how many answers of each step are checked (100).")
@@ -118,14 +95,16 @@ public final class WorkloadOptions {
   Duration writeTimeout = Duration.ofSeconds(2);
 
   public Plan plan(int nodes, long startMillis) {
+    Workload base = fleet.base();
+    var workload =
+        new Workload(fleet.world(scale), queries.over(base.queries()), base.sharesCores());
+    long reachMillis = Math.max(KESTREL_PRELOAD.toMillis(), base.queries().longestSpanMillis());
     return new Plan(
-        fleet.world(scale),
-        new QueryMix.Settings(
-            mix.isEmpty() ? List.of(50.0, 35.0, 14.0, 1.0) : mix, saved, series, window.toMillis()),
+        workload,
         fleet.feed(nodes, true),
         FleetOptions.cars(scale),
         startMillis,
-        preload,
+        preload == null ? Duration.ofMillis(reachMillis) : preload,
         history,
         Math.round(historyReadings > 0 ? historyReadings : 1e9 * scale),
         settle,
@@ -145,9 +124,9 @@ public final class WorkloadOptions {
             "--feed %.0f is below the %.0f readings a second of --scale %s"
                 .formatted(feed, plan.readingsPerSecond(), scale));
       }
-      for (double queries :
+      for (double rate :
           queryRates.isEmpty() ? List.of(KESTREL_QUERIES_PER_SECOND * scale) : queryRates) {
-        steps.add(new Step("step", queries, feed, Step.Event.waiting(duration)));
+        steps.add(new Step("step", rate, feed, Step.Event.waiting(duration)));
       }
     }
     return steps;
@@ -155,7 +134,7 @@ public final class WorkloadOptions {
 
   /** At the first step's query rate and the plan's own feed rate. */
   public Step warmUp(Plan plan) {
-    double queries = steps(plan).getFirst().queriesPerSecond();
-    return new Step("warm-up", queries, plan.readingsPerSecond(), Step.Event.waiting(warmUp));
+    double rate = steps(plan).getFirst().queriesPerSecond();
+    return new Step("warm-up", rate, plan.readingsPerSecond(), Step.Event.waiting(warmUp));
   }
 }

@@ -21,7 +21,9 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class BenchCommandTest {
@@ -66,6 +68,31 @@ class BenchCommandTest {
       assertTrue(report.summary().endsWith("WRONG"), report.summary());
       assertEquals(
           flaw == Flaw.ANSWERS_STALE, report.verdict().examples().getFirst().contains("stale"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--seed 1",
+        "--seed 2 --crowd",
+        "--seed 3 --decimals 6 --rising --delay 15s",
+        "--seed 4 --decimals 0"
+      })
+  void aRightStorePassesOnADrawnFleet(String options) throws IOException {
+    try (var store = new ListStore(Flaw.NONE)) {
+      Report report = bench(store, " --draw --heat-maps 0.3 --past 0.3 --past-by 2m " + options, 0);
+      assertTrue(report.verdict().exact() > 0, report.summary());
+      assertTrue(report.steps().getFirst().latency(Tally.HEAT_MAPS).count() > 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KEEPS_FIVE_DECIMALS, --decimals 6", "SWAPS_COLUMNS_AND_ROWS, --heat-maps 1"})
+  void aFlawThatOnlyOtherFleetsShowFailsTheirRuns(Flaw flaw, String options) throws IOException {
+    try (var store = new ListStore(flaw)) {
+      Report report = bench(store, " " + options, 1);
+      assertTrue(report.verdict().examples().getFirst().contains("expected"), report.summary());
     }
   }
 

@@ -20,8 +20,9 @@ import java.util.StringJoiner;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The write and aggregate endpoints over a plain list, with a flaw to order. */
+/** The write, aggregate and grid endpoints over a plain list, with a flaw to order. */
 final class ListStore implements AutoCloseable {
   enum Flaw {
     NONE,
@@ -32,12 +33,14 @@ final class ListStore implements AutoCloseable {
     HIDES_EARLY_WRITES,
     DROPS_ROWS,
     KEEPS_REPEATS,
+    KEEPS_FIVE_DECIMALS,
+    SWAPS_COLUMNS_AND_ROWS,
     ANSWERS_STALE,
     REFUSES_QUERIES,
     WANTS_TOKEN
   }
 
-  private record Row(long timeMillis, long latE7, long lonE7, long tenths, long cut) {}
+  private record Row(long timeMillis, long latE7, long lonE7, long valueE6, long cut) {}
 
   private final Flaw flaw;
   private final HttpServer server;
@@ -110,7 +113,13 @@ final class ListStore implements AutoCloseable {
         String[] field = line.split(",", -1);
         long timeMillis = Instant.parse(field[1]).toEpochMilli();
         rows.add(
-            new Row(timeMillis, fixed(field[2], 7), fixed(field[3], 7), fixed(field[4], 1), cut));
+            new Row(
+                timeMillis,
+                fixed(field[2], 7),
+                fixed(field[3], 7),
+                fixed(field[4], flaw == Flaw.KEEPS_FIVE_DECIMALS ? 5 : 6)
+                    * (flaw == Flaw.KEEPS_FIVE_DECIMALS ? 10 : 1),
+                cut));
       }
     }
     return cut;
@@ -136,37 +145,66 @@ final class ListStore implements AutoCloseable {
             .filter(row -> row.lonE7 <= box[2] && row.latE7 <= box[3])
             .toList();
     long now = System.currentTimeMillis();
-    long length = millis(asked.getOrDefault("window", asked.get("from")));
+    long start = now - millis(asked.get("from"));
+    long end = now - millis("0" + asked.get("to"));
+    if (asked.containsKey("cols")) {
+      return "{\"cut\": %d, %s, \"cells\": [%s]}"
+          .formatted(at, times(start, end), cells(during(inBox, start, end), box));
+    }
+    long length = millis(asked.getOrDefault("window", end - start + "ms"));
     long step = millis(asked.getOrDefault("step", "1ms"));
     var windows = new StringJoiner(",", "{\"cut\": " + at + ", \"windows\": [", "]}");
-    for (long from = now - millis(asked.get("from")); from + length <= now; from += step) {
-      windows.add(window(inBox, from, from + length));
+    for (long from = start; from + length <= end; from += step) {
+      long to = from + length;
+      windows.add("{%s, %s}".formatted(times(from, to), totals(during(inBox, from, to))));
     }
     return windows.toString();
   }
 
-  private static String window(List<Row> inBox, long from, long to) {
-    LongSummaryStatistics all =
-        inBox.stream()
-            .filter(row -> row.timeMillis >= from && row.timeMillis < to)
-            .mapToLong(Row::tenths)
-            .summaryStatistics();
+  private String cells(List<Row> inBox, long[] box) {
+    String place =
+        flaw == Flaw.SWAPS_COLUMNS_AND_ROWS
+            ? "\"row\": %d, \"col\": %d"
+            : "\"col\": %d, \"row\": %d";
+    return inBox.stream()
+        .collect(
+            Collectors.groupingBy(row ->
+                place.formatted(
+                    linesPassed(row.lonE7, box[0], box[2]),
+                    linesPassed(row.latE7, box[1], box[3]))))
+        .entrySet()
+        .stream()
+        .map(cell -> "{%s, %s}".formatted(cell.getKey(), totals(cell.getValue())))
+        .collect(Collectors.joining(","));
+  }
+
+  private static long linesPassed(long place, long first, long last) {
+    return IntStream.range(1, 64).filter(k -> place >= first + (last - first) * k / 64.0).count();
+  }
+
+  private static List<Row> during(List<Row> rows, long from, long to) {
+    return rows.stream().filter(row -> row.timeMillis >= from && row.timeMillis < to).toList();
+  }
+
+  private static String times(long from, long to) {
+    return "\"from\": \"%s\", \"to\": \"%s\""
+        .formatted(Instant.ofEpochMilli(from), Instant.ofEpochMilli(to));
+  }
+
+  private static String totals(List<Row> rows) {
+    LongSummaryStatistics all = rows.stream().mapToLong(Row::valueE6).summaryStatistics();
     boolean empty = all.getCount() == 0;
-    return """
-    {"from": "%s", "to": "%s", "count": %d, "sum": %s, "avg": %s, "min": %s, "max": %s}\
-    """
+    return "\"count\": %d, \"sum\": %s, \"avg\": %s, \"min\": %s, \"max\": %s"
         .formatted(
-            Instant.ofEpochMilli(from),
-            Instant.ofEpochMilli(to),
             all.getCount(),
-            BigDecimal.valueOf(all.getSum(), 1),
-            empty ? null : all.getAverage() / 10,
-            empty ? null : BigDecimal.valueOf(all.getMin(), 1),
-            empty ? null : BigDecimal.valueOf(all.getMax(), 1));
+            BigDecimal.valueOf(all.getSum(), 6),
+            empty ? null : all.getAverage() / 1e6,
+            empty ? null : BigDecimal.valueOf(all.getMin(), 6),
+            empty ? null : BigDecimal.valueOf(all.getMax(), 6));
   }
 
   private static long fixed(String decimal, int places) {
-    return new BigDecimal(decimal).movePointRight(places).longValueExact();
+    return new BigDecimal(decimal).movePointRight(places).longValue();
   }
 
   private static long millis(String duration) {

@@ -122,7 +122,7 @@ final class Loader {
     Text text =
         lines.get(late ? Shards.TABLES + table : table).put(late ? LATE : RAW).number(table);
     text.put(ID).number((int) (reading.sensor() >>> 33)).put(LAT).number(reading.latE7());
-    text.put(LON).number(reading.lonE7()).put(SPEED).number(reading.speedTenths());
+    text.put(LON).number(reading.lonE7()).put(SPEED).number(reading.valueE6() / Sql.TENTH_E6);
     if (late) {
       millis(text.put(MICROS), reading.timeMillis()).digits(0, 3);
     }

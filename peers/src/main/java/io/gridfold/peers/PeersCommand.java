@@ -17,6 +17,8 @@ import io.gridfold.bench.run.Report;
 import io.gridfold.bench.run.Run;
 import io.gridfold.bench.run.Step;
 import io.gridfold.bench.run.StepResult;
+import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.Values;
 import io.gridfold.bench.workload.World;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -122,6 +124,13 @@ public final class PeersCommand implements Callable<Integer> {
       Plan plan = workload.plan(PRELOAD_NODES, Clock.millis());
       if (plan.world().cities() > 40) {
         throw new IllegalArgumentException("QuestDB's rollups here need 40 cities or fewer");
+      }
+      QueryMix.Settings mix = plan.workload().queries();
+      if (!plan.world().values().equals(Values.SPEEDS)
+          || mix.heatMapShare() > 0
+          || mix.windows().pastShare() > 0) {
+        throw new IllegalArgumentException(
+            "QuestDB here takes speeds with one decimal, no heat maps and only windows that end now");
       }
       var shards = new Shards(new World(plan.world()), plan.startMillis());
       var target = new QuestDbTarget(server, shards, clients);

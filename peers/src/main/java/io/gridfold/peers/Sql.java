@@ -20,6 +20,9 @@ import java.util.StringJoiner;
  * that the rollup serves all of its windows.
  */
 final class Sql {
+  /** The tables hold speeds as whole tenths. */
+  static final int TENTH_E6 = 100_000;
+
   private static final int CELL_LAT_E7 = 100_000;
   private static final int CELL_LON_E7 = 160_000;
   private static final long BUCKET_MILLIS = 10_000;
@@ -164,7 +167,11 @@ final class Sql {
     long step = query.series() ? row.getLong(1) : 0;
     int at = query.series() ? 2 : 1;
     var part =
-        new Totals(row.getLong(at), row.getLong(at + 1), row.getLong(at + 2), row.getLong(at + 3));
+        new Totals(
+            row.getLong(at),
+            row.getLong(at + 1) * TENTH_E6,
+            row.getLong(at + 2) * TENTH_E6,
+            row.getLong(at + 3) * TENTH_E6);
     for (int k = 0; k < totals.length && k <= step; k++) {
       if (part.count() > 0 && (step - k) * Query.STEP_MILLIS < query.windowMillis()) {
         totals[k] = totals[k].plus(part);

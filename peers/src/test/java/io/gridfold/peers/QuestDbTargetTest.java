@@ -11,6 +11,9 @@ import io.gridfold.bench.oracle.Oracle;
 import io.gridfold.bench.oracle.Verdict;
 import io.gridfold.bench.workload.Fleet;
 import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.Shapes;
+import io.gridfold.bench.workload.Windows;
+import io.gridfold.bench.workload.Workload;
 import io.gridfold.bench.workload.World;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,10 +34,13 @@ class QuestDbTargetTest {
   @Test
   void rollupsAndRimsAddUpToBruteForce() throws Exception {
     long now = Clock.millis();
-    var world = new World(new World.Settings(5, 40, 0.01, 60_000, 0));
+    var world = new World(Workload.kestrel(5).world());
     var mix =
         new QueryMix(
-            world, new QueryMix.Settings(List.of(1.0, 1.0, 2.0, 1.0), 0, 0.5, 600_000), now);
+            world,
+            new QueryMix.Settings(
+                List.of(1.0, 1.0, 2.0, 1.0), Shapes.SQUARES, Windows.trailing(600_000), 0, 0.5, 0),
+            now);
     try (var server = new QuestDbServer(freePort(), freePort(), null, List.of())) {
       var target = new QuestDbTarget(server, new Shards(world, now), 0);
       Duration minute = Duration.ofMinutes(1);

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * One event loop owns them, and any thread may send.
  */
 final class Connections {
-  private static final int MOST_REPLY_BYTES = 1 << 20;
+  private static final int MOST_REPLY_BYTES = 1 << 22;
   private static final int MOST_WAITING = 100_000;
   private static final int WAIT_MILLIS = 10_000;
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.gridfold.bench.workload.Batch;
 import io.gridfold.bench.workload.Reading;
 import io.gridfold.bench.workload.Text;
+import io.gridfold.bench.workload.Values;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 
@@ -21,16 +22,21 @@ final class Csv {
   ByteBuffer format(Batch batch) {
     text.clear();
     text.put(HEADER);
-    batch.forEach(this::row);
+    Values values = batch.world().settings().values();
+    batch.forEach(reading -> row(reading, values));
     return text.bytes();
   }
 
-  private void row(Reading reading) {
+  private void row(Reading reading, Values values) {
     text.id(reading.sensor()).put(',');
     time(reading.timeMillis());
     degrees(reading.latE7());
     degrees(reading.lonE7());
-    text.number(reading.speedTenths() / 10).put('.').digits(reading.speedTenths(), 1).put('\n');
+    text.number(reading.valueE6() / 1_000_000);
+    if (values.decimals() > 0) {
+      text.put('.').digits(reading.valueE6() / values.unitE6(), values.decimals());
+    }
+    text.put('\n');
   }
 
   private void time(long timeMillis) {

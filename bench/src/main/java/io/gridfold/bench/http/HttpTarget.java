@@ -100,17 +100,32 @@ public final class HttpTarget implements Target, AutoCloseable {
 
   @Override
   public CompletableFuture<Reply> query(int node, Query query, Duration timeout) {
-    String series =
-        query.series()
-            ? "&window=" + query.windowMillis() + "ms&step=" + Query.STEP_MILLIS + "ms"
-            : "";
-    String range = "&from=now-" + query.spanMillis() + "ms&to=now";
-    String path = access.path("aggregate?bbox=" + query.box().bbox() + range + series);
     return queries
         .to(node)
-        .send(HttpMethod.GET, path, () -> Unpooled.EMPTY_BUFFER, timeout)
-        .thenApply(HttpTarget::reply)
+        .send(HttpMethod.GET, access.path(endpoint(query)), () -> Unpooled.EMPTY_BUFFER, timeout)
+        .thenApply(response -> answer(response, query))
         .exceptionally(HttpTarget::silent);
+  }
+
+  private static String endpoint(Query query) {
+    long agoMillis = query.endsAgoMillis();
+    String range =
+        "?bbox="
+            + query.box().bbox()
+            + ("&from=now-" + (agoMillis + query.spanMillis()) + "ms")
+            + (agoMillis == 0 ? "&to=now" : "&to=now-" + agoMillis + "ms");
+    if (query.heatMap()) {
+      return "grid" + range + "&cols=" + Query.GRID_SIDE + "&rows=" + Query.GRID_SIDE;
+    }
+    return query.series()
+        ? "aggregate"
+            + range
+            + "&window="
+            + query.windowMillis()
+            + "ms&step="
+            + Query.STEP_MILLIS
+            + "ms"
+        : "aggregate" + range;
   }
 
   private static ByteBuf csv(Batch batch) {
@@ -120,7 +135,7 @@ public final class HttpTarget implements Target, AutoCloseable {
 
   private static Reply acknowledgement(Connections.Response response, Batch batch) {
     if (response.status() != 200) {
-      return reply(response);
+      return refusal(response);
     }
     var written = Json.MAPPER.readTree(response.body());
     if (written.required("accepted").longValue() != batch.rows()) {
@@ -130,11 +145,18 @@ public final class HttpTarget implements Target, AutoCloseable {
     return new Reply.Done(cut, written.path("earliest_cut").asLong(cut), List::of);
   }
 
-  private static Reply reply(Connections.Response response) {
+  private static Reply answer(Connections.Response response, Query query) {
+    if (response.status() != 200) {
+      return refusal(response);
+    }
     byte[] body = response.body();
-    return response.status() == 200
-        ? new Reply.Done(Json.number(body, "cut"), () -> Json.windows(body))
-        : new Reply.Failed(response.status(), response.status() + " " + new String(body, UTF_8));
+    return new Reply.Done(
+        Json.number(body, "cut"), () -> query.heatMap() ? Json.cells(body) : Json.windows(body));
+  }
+
+  private static Reply refusal(Connections.Response response) {
+    String cause = response.status() + " " + new String(response.body(), UTF_8);
+    return new Reply.Failed(response.status(), cause);
   }
 
   private static Reply silent(Throwable failure) {

@@ -2,8 +2,11 @@ package io.gridfold.bench.http;
 
 import io.gridfold.bench.oracle.Answer;
 import io.gridfold.bench.oracle.Totals;
+import io.gridfold.bench.workload.Query;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationFeature;
@@ -41,25 +44,47 @@ public final class Json {
     return MAPPER.readTree(body).required("windows").valueStream().map(Json::window).toList();
   }
 
+  /** Every cell of a heat map, the empty ones too, row by row from the south-west. */
+  static List<Answer.Window> cells(byte[] body) {
+    JsonNode map = MAPPER.readTree(body);
+    int side = Query.GRID_SIDE;
+    var cells = new Answer.Window[side * side];
+    var empty = new Answer.Window(millis(map, "from"), millis(map, "to"), Totals.EMPTY);
+    Arrays.fill(cells, empty);
+    for (JsonNode cell : map.required("cells")) {
+      int at =
+          Objects.checkIndex(cell.required("row").intValue(), side) * side
+              + Objects.checkIndex(cell.required("col").intValue(), side);
+      Totals totals = totals(cell);
+      if (totals.count() == 0 || !cells[at].equals(empty)) {
+        throw new IllegalArgumentException("a cell is empty or listed twice: " + cell);
+      }
+      cells[at] = new Answer.Window(empty.fromMillis(), empty.toMillis(), totals);
+    }
+    return List.of(cells);
+  }
+
   private static Answer.Window window(JsonNode json) {
+    return new Answer.Window(millis(json, "from"), millis(json, "to"), totals(json));
+  }
+
+  private static Totals totals(JsonNode json) {
     long count = json.required("count").longValue();
-    long sumTenths = tenths(json, "sum");
+    long sumE6 = millionths(json, "sum");
     JsonNode average = json.required("avg");
-    double exact = sumTenths / 10.0 / count;
+    double exact = sumE6 / 1e6 / count;
     if (count == 0 ? !average.isNull() : Math.abs(average.doubleValue() - exact) > exact * 1e-12) {
       throw new IllegalArgumentException("avg is not sum / count in " + json);
     }
-    var totals =
-        new Totals(
-            count,
-            sumTenths,
-            json.required("min").isNull() ? Totals.EMPTY.minTenths() : tenths(json, "min"),
-            json.required("max").isNull() ? Totals.EMPTY.maxTenths() : tenths(json, "max"));
-    return new Answer.Window(millis(json, "from"), millis(json, "to"), totals);
+    return new Totals(
+        count,
+        sumE6,
+        json.required("min").isNull() ? Totals.EMPTY.minE6() : millionths(json, "min"),
+        json.required("max").isNull() ? Totals.EMPTY.maxE6() : millionths(json, "max"));
   }
 
-  private static long tenths(JsonNode json, String name) {
-    return json.required(name).decimalValue().movePointRight(1).longValueExact();
+  private static long millionths(JsonNode json, String name) {
+    return json.required(name).decimalValue().movePointRight(6).longValueExact();
   }
 
   private static long millis(JsonNode json, String name) {

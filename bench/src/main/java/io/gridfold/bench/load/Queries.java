@@ -88,14 +88,18 @@ public final class Queries {
     if (counted > SLOW_NANOS) {
       lastSlowEndNanos.accumulateAndGet(Clock.nanos(), Math::max);
     }
+    String[] names =
+        query.heatMap()
+            ? new String[] {Tally.QUERIES, nodeNames.get(node), Tally.HEAT_MAPS}
+            : new String[] {
+              Tally.QUERIES,
+              nodeNames.get(node),
+              query.size().name().toLowerCase(Locale.ROOT),
+              query.saved() ? Tally.SAVED_BOXES : Tally.NEW_BOXES,
+              query.series() ? "series" : "plain"
+            };
     for (Tally tally : tallies) {
-      tally.time(
-          counted,
-          Tally.QUERIES,
-          query.size().name().toLowerCase(Locale.ROOT),
-          query.saved() ? "saved" : "new",
-          query.series() ? "series" : "plain",
-          nodeNames.get(node));
+      tally.time(counted, names);
     }
   }
 

@@ -10,12 +10,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
- * Keeps a random sample of one step's answers for every size of box, plain and series, and as many
+ * Keeps a random sample of one step's answers for every size of box and kind of query, and as many
  * again from moments of trouble, so that rare kinds and faults are checked too. Any thread may use
  * it.
  */
 public final class Sampler {
-  private record Stratum(Query.Size size, boolean series, boolean troubled) {}
+  private record Stratum(
+      Query.Size size, boolean series, boolean heatMap, boolean past, boolean troubled) {}
 
   private static final class Reservoir {
     final List<Supplier<Answer>> kept = new ArrayList<>();
@@ -37,10 +38,13 @@ public final class Sampler {
           case CITY -> 0.18;
           case REGION -> 0.04;
         };
-    long room = (long) Math.ceil(budget * sizeShare * (query.series() ? 0.25 : 0.75));
+    boolean past = query.endsAgoMillis() > 0;
+    double kindShare = query.heatMap() ? 0.15 : query.series() ? 0.25 : 0.75;
+    long room = (long) Math.ceil(budget * sizeShare * kindShare * (past ? 0.1 : 1));
     Reservoir reservoir =
         reservoirs.computeIfAbsent(
-            new Stratum(query.size(), query.series(), troubled), _ -> new Reservoir());
+            new Stratum(query.size(), query.series(), query.heatMap(), past, troubled),
+            _ -> new Reservoir());
     long place = ThreadLocalRandom.current().nextLong(++reservoir.seen);
     if (reservoir.kept.size() < room) {
       reservoir.kept.add(answer);

@@ -11,6 +11,9 @@ import org.HdrHistogram.Histogram;
 /** Named latencies and counts, which add up over load machines. Any thread may use it. */
 public final class Tally {
   public static final String QUERIES = "all";
+  public static final String NEW_BOXES = "new";
+  public static final String SAVED_BOXES = "saved";
+  public static final String HEAT_MAPS = "heat map";
   public static final String ACKS = "ack";
   public static final String ACK_GAPS = "ack gap";
   public static final String SEND_DELAYS = "send delay";

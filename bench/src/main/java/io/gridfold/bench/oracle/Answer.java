@@ -7,6 +7,7 @@ import java.util.List;
  * What a store said.
  *
  * @param askedMillis the client's clock when it asked
+ * @param windows for a heat map, its one window in each cell, row by row from the south-west
  */
 public record Answer(Query query, long askedMillis, long cut, List<Window> windows) {
   /** Nodes read {@code now} from their own clocks, which may be this far from the client's. */
@@ -17,17 +18,17 @@ public record Answer(Query query, long askedMillis, long cut, List<Window> windo
 
   /** Whether these are the windows that the query asked for. */
   boolean fitsQuery() {
-    if (windows.size() != query.windows()) {
+    if (windows.size() != (query.heatMap() ? Query.GRID_SIDE * Query.GRID_SIDE : query.windows())) {
       return false;
     }
     for (int k = 0; k < windows.size(); k++) {
-      long from = fromMillis() + k * Query.STEP_MILLIS;
+      long from = fromMillis() + (query.heatMap() ? 0 : k * Query.STEP_MILLIS);
       Window window = windows.get(k);
       if (window.fromMillis() != from || window.toMillis() != from + query.windowMillis()) {
         return false;
       }
     }
-    return Math.abs(toMillis() - askedMillis) <= CLOCK_SKEW_MILLIS;
+    return Math.abs(toMillis() + query.endsAgoMillis() - askedMillis) <= CLOCK_SKEW_MILLIS;
   }
 
   long fromMillis() {

@@ -1,75 +1,43 @@
 package io.gridfold.bench.oracle;
 
+import io.gridfold.bench.workload.Box;
+import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.Reading;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * What one answer should have been: the readings that must be in its cut, and apart from them each
- * request that may be. One thread owns it at a time.
+ * request that may be. A part is one of the answer's windows or cells. One thread owns it at a
+ * time.
  */
 final class Expectation {
   private record RequestKey(long firstCar, int request) {}
 
-  /** Running totals for each window of the answer. */
-  private final class Sums {
-    private final long[] counts = new long[fromMillis.length];
-    private final long[] sums = new long[fromMillis.length];
-    private final long[] mins = new long[fromMillis.length];
-    private final long[] maxes = new long[fromMillis.length];
-
-    Sums() {
-      Arrays.fill(mins, Totals.EMPTY.minTenths());
-      Arrays.fill(maxes, Totals.EMPTY.maxTenths());
-    }
-
-    void add(Reading reading) {
-      long time = reading.timeMillis();
-      int speed = reading.speedTenths();
-      for (int k = 0; k < fromMillis.length; k++) {
-        if (time >= fromMillis[k] && time < toMillis[k]) {
-          add(k, 1, speed, speed, speed);
-        }
-      }
-    }
-
-    private void add(int k, long count, long sum, long min, long max) {
-      counts[k] += count;
-      sums[k] += sum;
-      mins[k] = Math.min(mins[k], min);
-      maxes[k] = Math.max(maxes[k], max);
-    }
-
-    Sums absorb(Sums other) {
-      for (int k = 0; k < counts.length; k++) {
-        add(k, other.counts[k], other.sums[k], other.mins[k], other.maxes[k]);
-      }
-      return this;
-    }
-
-    List<Totals> totals() {
-      var totals = new ArrayList<Totals>();
-      for (int k = 0; k < counts.length; k++) {
-        totals.add(new Totals(counts[k], sums[k], mins[k], maxes[k]));
-      }
-      return totals;
-    }
-  }
-
   private final Answer answer;
   private final long[] fromMillis;
   private final long[] toMillis;
-  private final Sums certain;
-  private final Map<RequestKey, Sums> doubtful = new HashMap<>();
+  private final long[] counts;
+  private final long[] sums;
+  private final long[] mins;
+  private final long[] maxes;
+  private final Map<RequestKey, Map<Integer, Totals>> doubtful = new HashMap<>();
 
   Expectation(Answer answer) {
     this.answer = answer;
-    fromMillis = answer.windows().stream().mapToLong(Answer.Window::fromMillis).toArray();
-    toMillis = answer.windows().stream().mapToLong(Answer.Window::toMillis).toArray();
-    certain = new Sums();
+    List<Answer.Window> windows = answer.windows().subList(0, answer.query().windows());
+    fromMillis = windows.stream().mapToLong(Answer.Window::fromMillis).toArray();
+    toMillis = windows.stream().mapToLong(Answer.Window::toMillis).toArray();
+    int parts = answer.windows().size();
+    counts = new long[parts];
+    sums = new long[parts];
+    mins = new long[parts];
+    maxes = new long[parts];
+    Arrays.fill(mins, Totals.EMPTY.minE6());
+    Arrays.fill(maxes, Totals.EMPTY.maxE6());
   }
 
   Answer answer() {
@@ -79,24 +47,67 @@ final class Expectation {
   /** Counts a reading in the box, if the answer's cut holds or may hold its slot. */
   void add(Reading reading, Receipts receipts, long slot) {
     int request = receipts.request(slot);
-    if (request < 0 || receipts.cuts()[request] <= answer.cut()) {
-      certain.add(reading);
-    } else if (receipts.earliestCuts()[request] <= answer.cut()) {
-      var key = new RequestKey(receipts.fleet().firstCar(), request);
-      doubtful.computeIfAbsent(key, _ -> new Sums()).add(reading);
+    boolean certain = request < 0 || receipts.cuts()[request] <= answer.cut();
+    if (!certain && receipts.earliestCuts()[request] > answer.cut()) {
+      return;
+    }
+    long value = reading.valueE6();
+    for (int k = 0; k < fromMillis.length; k++) {
+      if (reading.timeMillis() >= fromMillis[k] && reading.timeMillis() < toMillis[k]) {
+        int part = answer.query().heatMap() ? cell(reading) : k;
+        if (certain) {
+          add(part, 1, value, value, value);
+        } else {
+          doubt(
+              new RequestKey(receipts.fleet().firstCar(), request),
+              part,
+              new Totals(1, value, value, value));
+        }
+      }
     }
   }
 
+  private void add(int part, long count, long sum, long min, long max) {
+    counts[part] += count;
+    sums[part] = Math.addExact(sums[part], sum);
+    mins[part] = Math.min(mins[part], min);
+    maxes[part] = Math.max(maxes[part], max);
+  }
+
+  private void doubt(RequestKey request, int part, Totals totals) {
+    doubtful.computeIfAbsent(request, _ -> new HashMap<>()).merge(part, totals, Totals::plus);
+  }
+
+  private int cell(Reading reading) {
+    Box box = answer.query().box();
+    return strip(reading.latE7(), box.southE7(), box.northE7()) * Query.GRID_SIDE
+        + strip(reading.lonE7(), box.westE7(), box.eastE7());
+  }
+
+  /** A place on an inner line is in the higher strip, and one on the far edge in the last. */
+  private static int strip(long place, long first, long last) {
+    return (int) Math.min((place - first) * Query.GRID_SIDE / (last - first), Query.GRID_SIDE - 1);
+  }
+
   void absorb(Expectation other) {
-    certain.absorb(other.certain);
-    other.doubtful.forEach((key, sums) -> doubtful.merge(key, sums, Sums::absorb));
+    for (int part = 0; part < counts.length; part++) {
+      add(part, other.counts[part], other.sums[part], other.mins[part], other.maxes[part]);
+    }
+    other.doubtful.forEach(
+        (request, parts) -> parts.forEach((part, totals) -> doubt(request, part, totals)));
   }
 
   List<Totals> certain() {
-    return certain.totals();
+    return parts().mapToObj(k -> new Totals(counts[k], sums[k], mins[k], maxes[k])).toList();
   }
 
   List<List<Totals>> doubtful() {
-    return doubtful.values().stream().map(Sums::totals).toList();
+    return doubtful.values().stream()
+        .map(request -> parts().mapToObj(k -> request.getOrDefault(k, Totals.EMPTY)).toList())
+        .toList();
+  }
+
+  private IntStream parts() {
+    return IntStream.range(0, counts.length);
   }
 }

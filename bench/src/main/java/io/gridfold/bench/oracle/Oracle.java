@@ -70,7 +70,8 @@ public final class Oracle {
     Box box = answer.query().box();
     long sentTicks = Math.ceilDiv(receipts.sentSlots() - index, fleet.cars());
     int first = Math.clamp(fleet.tickAt(answer.fromMillis()), 0, byTick.length);
-    long end = Math.min(fleet.tickAt(answer.toMillis()) + fleet.lateTicks(world) + 1, sentTicks);
+    long end =
+        Math.min(fleet.tickAt(answer.toMillis()) + fleet.mostTicksLate(world) + 1, sentTicks);
     for (int tick = first; tick < end; tick++) {
       Reading reading = byTick[tick];
       if (reading == null) {
@@ -101,11 +102,12 @@ public final class Oracle {
       case WRONG -> {
         int k = Arrays.mismatch(got.toArray(), certain.toArray());
         yield Verdict.wrong(
-            "bbox=%s&from=%d&to=%d at cut %d: got %s, expected %s and any of %d doubtful requests"
+            "bbox=%s&from=%d&to=%d%s at cut %d: got %s, expected %s and any of %d doubtful requests"
                 .formatted(
                     answer.query().box().bbox(),
                     answer.windows().get(k).fromMillis(),
                     answer.windows().get(k).toMillis(),
+                    answer.query().heatMap() ? ", cell " + k : "",
                     answer.cut(),
                     got.get(k),
                     certain.get(k),

@@ -12,6 +12,7 @@ import java.util.Set;
  */
 final class Subsets {
   private static final int MOST_STATES = 50_000;
+  private static final int MOST_TOTALS = 500_000;
 
   enum Finding {
     EXACT,
@@ -22,7 +23,7 @@ final class Subsets {
 
   private Subsets() {}
 
-  /** Each list of totals has one entry for each window. */
+  /** Each list of totals has one entry for each window or cell. */
   static Finding explain(List<Totals> answer, List<Totals> certain, List<List<Totals>> doubtful) {
     var fromHereOn = new ArrayList<List<Totals>>();
     fromHereOn.add(Collections.nCopies(answer.size(), Totals.EMPTY));
@@ -39,7 +40,7 @@ final class Subsets {
       if (states.isEmpty() || i == doubtful.size()) {
         return Finding.WRONG;
       }
-      if (states.size() > MOST_STATES) {
+      if (states.size() > Math.min(MOST_STATES, MOST_TOTALS / answer.size())) {
         return Finding.WITHIN_BOUNDS;
       }
       for (List<Totals> state : List.copyOf(states)) {

@@ -14,7 +14,16 @@ import java.util.Map;
 public final class Lines {
   static final String LEGEND = "latencies are p50/p99/p99.9/max in ms";
   private static final List<String> KINDS =
-      List.of("new", "saved", "plain", "series", "street", "district", "city", "region");
+      List.of(
+          "new",
+          "saved",
+          "plain",
+          "series",
+          "street",
+          "district",
+          "city",
+          "region",
+          Tally.HEAT_MAPS);
   private static final int WORST_NODES = 3;
 
   private Lines() {}

@@ -1,7 +1,7 @@
 package io.gridfold.bench.run;
 
 import io.gridfold.bench.load.Feed;
-import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.Workload;
 import io.gridfold.bench.workload.World;
 import java.time.Duration;
 
@@ -16,8 +16,7 @@ import java.time.Duration;
  *     trouble
  */
 public record Plan(
-    World.Settings world,
-    QueryMix.Settings mix,
+    Workload workload,
     Feed.Settings feed,
     int cars,
     long startMillis,
@@ -27,6 +26,10 @@ public record Plan(
     Duration settle,
     int checksPerStep) {
   public static final long PERIOD_MILLIS = 5_000;
+
+  public World.Settings world() {
+    return workload.world();
+  }
 
   public double readingsPerSecond() {
     return cars * 1e3 / PERIOD_MILLIS;

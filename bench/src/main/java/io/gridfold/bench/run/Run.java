@@ -62,7 +62,7 @@ public final class Run {
     this.meeting = meeting;
     this.log = log;
     this.world = new World(plan.world());
-    this.mix = new QueryMix(world, plan.mix(), plan.startMillis());
+    this.mix = new QueryMix(world, plan.workload().queries(), plan.startMillis());
     this.fleets = new Fleets(traffic, world, meeting);
   }
 

@@ -9,10 +9,10 @@ public record Box(int westE7, int southE7, int eastE7, int northE7) {
 
   static final double LAT_E7_PER_METRE = 1e7 / 111_320;
 
-  /** The square with this centre and side. */
-  static Box around(int latE7, int lonE7, double sideMetres) {
-    int halfLat = (int) (sideMetres / 2 * LAT_E7_PER_METRE);
-    int halfLon = (int) (sideMetres / 2 * lonE7PerMetre(latE7));
+  /** The box with this centre and these sides. */
+  static Box around(int latE7, int lonE7, double widthMetres, double heightMetres) {
+    int halfLat = (int) (heightMetres / 2 * LAT_E7_PER_METRE);
+    int halfLon = (int) (widthMetres / 2 * lonE7PerMetre(latE7));
     return new Box(lonE7 - halfLon, latE7 - halfLat, lonE7 + halfLon, latE7 + halfLat);
   }
 

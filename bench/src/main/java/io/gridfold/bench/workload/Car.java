@@ -69,8 +69,8 @@ public final class Car {
       y += (Hash.bits(noise, 20, 10) - Hash.bits(noise, 30, 10)) / 100.0;
     }
     City city = route.city();
-    return new Reading(
-        sensor(timeMillis), timeMillis, city.latE7(x, y), city.lonE7(x, y), speedTenths);
+    int valueE6 = world.settings().values().valueE6(speedTenths, timeMillis, x, y, noise);
+    return new Reading(sensor(timeMillis), timeMillis, city.latE7(x, y), city.lonE7(x, y), valueE6);
   }
 
   /** One square of 512 m in eight is jammed, each for four minutes from a time of its own. */

@@ -39,8 +39,12 @@ public record Fleet(long firstCar, int cars, long periodMillis, long originMilli
     return Math.floorDiv(timeMillis - originMillis, periodMillis);
   }
 
-  /** The most ticks by which a reading is late. */
-  public long lateTicks(World world) {
+  /** No reading is late by more ticks than this. */
+  public long mostTicksLate(World world) {
+    return lateTicks(world) + Math.ceilDiv(world.settings().delayMillis(), periodMillis) + 2;
+  }
+
+  private long lateTicks(World world) {
     return Math.clamp(world.settings().lateByMillis() / periodMillis, 1, periodMillis - 2);
   }
 
@@ -53,17 +57,22 @@ public record Fleet(long firstCar, int cars, long periodMillis, long originMilli
     return reading(car(world, index), slot / cars, index);
   }
 
-  /**
-   * A late reading falls between two earlier ticks, at an offset that no other tick within {@link
-   * #lateTicks} uses, so it never equals another reading.
-   */
   public Reading reading(Car car, long tick, int index) {
+    World world = car.world();
     long timeMillis = dueMillis(tick, index);
     long draw = Hash.of(~car.hash(), tick);
-    if (Hash.bits(draw, 0, 24) < car.world().settings().lateShare() * (1 << 24)) {
-      long ticksBack = 1 + Hash.bits(draw, 24, 30) % lateTicks(car.world());
-      long offsetMillis = 1 + (tick + Hash.bits(car.hash(), 20, 30)) % (periodMillis - 1);
-      timeMillis += offsetMillis - ticksBack * periodMillis;
+    long turn = tick + Hash.bits(car.hash(), 20, 30);
+    if (Hash.bits(draw, 0, 24) < world.settings().lateShare() * (1 << 24)) {
+      // It falls between two earlier ticks, at an offset that no other tick in reach uses.
+      long ticksBack = 1 + Hash.bits(draw, 24, 30) % lateTicks(world);
+      timeMillis += 1 + turn % (periodMillis - 1) - ticksBack * periodMillis;
+    }
+    long delayMillis = world.settings().delayMillis();
+    if (delayMillis > 0) {
+      // The time's remainder tells the ticks in reach apart, so no two of them share a time.
+      long remainders = mostTicksLate(world) + 1;
+      timeMillis -= Hash.bits(Hash.mix(draw), 0, 30) % Math.max(1, delayMillis - remainders);
+      timeMillis -= Math.floorMod(timeMillis - turn, remainders);
     }
     return car.at(timeMillis);
   }

@@ -1,13 +1,23 @@
 package io.gridfold.bench.workload;
 
 /**
- * An aggregate over the trailing window.
+ * An aggregate over a box and a window, or a heat map of them.
  *
  * @param saved whether the box is one that dashboards ask for again and again
  * @param windows 1, or the length of a series whose windows start {@link #STEP_MILLIS} apart
+ * @param endsAgoMillis how long before now the last window ends
+ * @param heatMap whether the box is divided into {@link #GRID_SIDE} columns and as many rows
  */
-public record Query(Box box, Size size, boolean saved, long windowMillis, int windows) {
+public record Query(
+    Box box,
+    Size size,
+    boolean saved,
+    long windowMillis,
+    int windows,
+    long endsAgoMillis,
+    boolean heatMap) {
   public static final long STEP_MILLIS = 60_000;
+  public static final int GRID_SIDE = 64;
 
   /** A class of boxes, by the length of their sides. */
   public enum Size {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * Draws queries. The size is drawn first and a saved box among those of that size, so that one
- * popular box cannot bend the mix. Immutable.
+ * popular box cannot bend the mix. A saved box keeps its window's length. Immutable.
  */
 public final class QueryMix {
   private static final int SAVED_BOXES = 3_000;
@@ -21,7 +21,12 @@ public final class QueryMix {
    * @param sizeWeights how often each {@link Size} is drawn, in any unit
    */
   public record Settings(
-      List<Double> sizeWeights, double savedShare, double seriesShare, long windowMillis) {
+      List<Double> sizeWeights,
+      Shapes shapes,
+      Windows windows,
+      double savedShare,
+      double seriesShare,
+      double heatMapShare) {
     public Settings {
       if (sizeWeights.size() != Size.values().length
           || sizeWeights.stream().anyMatch(weight -> weight < 0)
@@ -30,9 +35,14 @@ public final class QueryMix {
             "the mix needs four weights (street, district, city, region), not " + sizeWeights);
       }
     }
+
+    /** How far back the longest series that ends now reaches. */
+    public long longestSpanMillis() {
+      return windows.longestMillis() + (SERIES_WINDOWS - 1) * Query.STEP_MILLIS;
+    }
   }
 
-  private record SizeClass(Size size, double share, List<Box> saved, Zipf popularity) {}
+  private record SizeClass(Size size, double share, List<Query> saved, Zipf popularity) {}
 
   private final World world;
   private final Settings settings;
@@ -47,15 +57,16 @@ public final class QueryMix {
     var weights = settings.sizeWeights().iterator();
     for (Size size : Size.values()) {
       double share = weights.next() / total;
-      List<Box> saved =
+      List<Query> saved =
           Stream.generate(() -> box(size, false, nowMillis, random))
+              .map(box ->
+                  new Query(box, size, true, settings.windows().lengthMillis(random), 1, 0, false))
               .limit((long) Math.ceil(SAVED_BOXES * share - 1e-9))
               .toList();
       if (!saved.isEmpty()) {
         classes.add(new SizeClass(size, share, saved, new Zipf(saved.size())));
       }
-      saved.forEach(
-          box -> savedQueries.add(new Query(box, size, true, settings.windowMillis(), 1)));
+      savedQueries.addAll(saved);
     }
   }
 
@@ -65,15 +76,21 @@ public final class QueryMix {
   }
 
   public Query next(long nowMillis, RandomGenerator random) {
+    long windowMillis = settings.windows().lengthMillis(random);
+    long endsAgoMillis = settings.windows().endsAgoMillis(random);
+    if (random.nextDouble() < settings.heatMapShare()) {
+      return new Query(overACity(random), Size.CITY, false, windowMillis, 1, endsAgoMillis, true);
+    }
     SizeClass drawn = sizeClass(random.nextDouble());
-    boolean followsCrowd = nowMillis >= world.crowdFromMillis() && random.nextBoolean();
-    boolean saved = !followsCrowd && random.nextDouble() < settings.savedShare();
-    Box box =
-        saved
-            ? drawn.saved().get(drawn.popularity().rank(random.nextDouble()))
-            : box(drawn.size(), followsCrowd, nowMillis, random);
     int windows = random.nextDouble() < settings.seriesShare() ? SERIES_WINDOWS : 1;
-    return new Query(box, drawn.size(), saved, settings.windowMillis(), windows);
+    boolean followsCrowd = nowMillis >= world.crowdFromMillis() && random.nextBoolean();
+    if (!followsCrowd && random.nextDouble() < settings.savedShare()) {
+      Query saved = drawn.saved().get(drawn.popularity().rank(random.nextDouble()));
+      return new Query(
+          saved.box(), saved.size(), true, saved.windowMillis(), windows, endsAgoMillis, false);
+    }
+    Box box = box(drawn.size(), followsCrowd, nowMillis, random);
+    return new Query(box, drawn.size(), false, windowMillis, windows, endsAgoMillis, false);
   }
 
   private SizeClass sizeClass(double quantile) {
@@ -87,15 +104,22 @@ public final class QueryMix {
     return classes.getLast();
   }
 
-  /** A square of log-uniform side, centred where some car is. */
+  /** A box that is centred where some car is. */
   private Box box(Size size, boolean inCrowd, long nowMillis, RandomGenerator random) {
     Car car;
     do {
       car = new Car(world, random.nextInt(Integer.MAX_VALUE));
     } while (car.joinsCrowd() != inCrowd);
-    Reading centre = car.at(nowMillis);
-    double side =
-        size.leastMetres * StrictMath.pow(size.mostMetres / size.leastMetres, random.nextDouble());
-    return Box.around(centre.latE7(), centre.lonE7(), side);
+    return settings.shapes().around(car.at(nowMillis), size, random);
+  }
+
+  /** A square near a city's centre that holds from about half to nearly all of its cars. */
+  private Box overACity(RandomGenerator random) {
+    City city = world.city(random.nextInt(1 << 16));
+    double spread = city.spreadMetres();
+    return city.around(
+        random.nextDouble(-spread, spread) / 2,
+        random.nextDouble(-spread, spread) / 2,
+        Shapes.logUniform(1.5 * spread, 4 * spread, random));
   }
 }

@@ -13,11 +13,20 @@ public final class World {
   /**
    * What defines a world.
    *
-   * @param lateShare the share of readings that are sent late, by up to {@code lateByMillis}
+   * @param delayMillis every reading is sent late by up to this long
+   * @param lateShare the share of readings that are later still, by up to {@code lateByMillis}
    * @param rotateIdsMillis how long a car keeps its id; 0 is for ever
+   * @param crowded whether the crowd of {@link #crowdFrom} has always been there
    */
   public record Settings(
-      long seed, int cities, double lateShare, long lateByMillis, long rotateIdsMillis) {
+      long seed,
+      int cities,
+      Values values,
+      long delayMillis,
+      double lateShare,
+      long lateByMillis,
+      long rotateIdsMillis,
+      boolean crowded) {
     public Settings {
       if (cities < 1 || lateShare < 0 || lateShare > 1) {
         throw new IllegalArgumentException(
@@ -25,14 +34,20 @@ public final class World {
                 .formatted(cities, lateShare));
       }
     }
+
+    public Settings withCrowd() {
+      return new Settings(
+          seed, cities, values, delayMillis, lateShare, lateByMillis, rotateIdsMillis, true);
+    }
   }
 
   private final Settings settings;
   private final City[] cityByDraw = new City[1 << 16];
-  private volatile long crowdFromMillis = Long.MAX_VALUE;
+  private volatile long crowdFromMillis;
 
   public World(Settings settings) {
     this.settings = settings;
+    crowdFromMillis = settings.crowded() ? Long.MIN_VALUE : Long.MAX_VALUE;
     var random = new Random(settings.seed());
     var cities = new City[settings.cities()];
     for (int rank = 0; rank < cities.length; rank++) {
@@ -52,8 +67,8 @@ public final class World {
    * Moves a third of the cars into one district, for good. Call it once, with a time that no
    * reading has reached yet, so that every reading stays what it was when it was sent.
    */
-  public void crowdFrom(long timeMillis) {
-    crowdFromMillis = timeMillis;
+  public synchronized void crowdFrom(long timeMillis) {
+    crowdFromMillis = Math.min(crowdFromMillis, timeMillis);
   }
 
   public long crowdFromMillis() {

@@ -1,6 +1,6 @@
 /**
- * The Kestrel workload: cities, cars and boxes. A reading is a pure function of the seed, the car
- * and the tick, so nothing that was sent has to be kept.
+ * The workloads: cities, cars and boxes. A reading is a pure function of the seed, the car and the
+ * tick, so nothing that was sent has to be kept.
  */
 @NullMarked
 package io.gridfold.bench.workload;

@@ -6,6 +6,7 @@ import io.gridfold.bench.workload.Box;
 import io.gridfold.bench.workload.Fleet;
 import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.Reading;
+import io.gridfold.bench.workload.Values;
 import io.gridfold.bench.workload.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class OracleTest {
   private static final long ORIGIN = 1_800_000_000_000L;
   private static final long END = ORIGIN + 300_000;
-  private static final World WORLD = new World(new World.Settings(3, 40, 0.3, 60_000, 0));
+  private static final World WORLD =
+      new World(new World.Settings(3, 40, Values.SPEEDS, 0, 0.3, 60_000, 0, false));
   private static final Fleet FLEET = new Fleet(0, 100, 5_000, ORIGIN);
 
   /** The second request was slow, and the last was never acknowledged. */
@@ -28,13 +30,13 @@ class OracleTest {
           FLEET, 5_000, 100, new long[] {10, 15, 14, Receipts.NEVER}, new long[] {10, 11, 14, 13});
 
   private static Answer answer(long cut, LongPredicate holdsSlot) {
-    var query = new Query(Box.EVERYWHERE, Query.Size.REGION, false, 120_000, 3);
+    var query = new Query(Box.EVERYWHERE, Query.Size.REGION, false, 120_000, 3, 0, false);
     var windows = new ArrayList<Answer.Window>();
     for (long from = END - query.spanMillis(); windows.size() < 3; from += Query.STEP_MILLIS) {
       Totals totals = Totals.EMPTY;
       for (long slot : LongStream.range(0, 5_400).filter(holdsSlot).toArray()) {
         Reading reading = FLEET.reading(WORLD, slot);
-        int speed = reading.speedTenths();
+        int speed = reading.valueE6();
         if (reading.timeMillis() >= from && reading.timeMillis() < from + 120_000) {
           totals = totals.plus(new Totals(1, speed, speed, speed));
         }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class WorkloadTest {
   private static final long NOW = 1_800_000_000_000L;
-  private static final World.Settings KESTREL = new World.Settings(7, 40, 0.01, 60_000, 0);
+  private static final World.Settings KESTREL = Workload.kestrel(7).world();
 
   private static List<Reading> readings(World world, Fleet fleet, long slots) {
     return LongStream.range(0, slots).mapToObj(slot -> fleet.reading(world, slot)).toList();
@@ -31,13 +31,13 @@ class WorkloadTest {
     var fleet = new Fleet(0, 100, 5_000, NOW);
     List<Reading> first = readings(new World(KESTREL), fleet, 1_000);
     assertEquals(first, readings(new World(KESTREL), fleet, 1_000));
-    var other = new World(new World.Settings(8, 40, 0.01, 60_000, 0));
+    var other = new World(Workload.kestrel(8).world());
     assertNotEquals(first, readings(other, fleet, 1_000));
   }
 
   @Test
   void noCarReportsTwiceAtOneInstantEvenWhenMostReadingsAreLate() {
-    var world = new World(new World.Settings(7, 40, 0.9, 600_000, 0));
+    var world = new World(new World.Settings(7, 40, Values.SPEEDS, 0, 0.9, 600_000, 0, false));
     List<Reading> all = readings(world, new Fleet(0, 20, 5_000, NOW), 200_000);
     var instants = all.stream().map(reading -> List.of(reading.sensor(), reading.timeMillis()));
     assertEquals(all.size(), instants.distinct().count());
@@ -60,7 +60,7 @@ class WorkloadTest {
     var world = new World(KESTREL);
     List<Car> cars = IntStream.range(0, 200_000).mapToObj(car -> new Car(world, car)).toList();
     Predicate<Car> parked =
-        car -> IntStream.range(0, 5).allMatch(k -> car.at(NOW + k).speedTenths() == 0);
+        car -> IntStream.range(0, 5).allMatch(k -> car.at(NOW + k).valueE6() == 0);
     assertEquals(0.1, share(cars, parked), 0.005);
     var carsByPoint =
         cars.stream()
@@ -72,7 +72,7 @@ class WorkloadTest {
 
   @Test
   void aCarNeverLeavesItsReach() {
-    var world = new World(new World.Settings(7, 400, 0, 0, 0));
+    var world = new World(new World.Settings(7, 400, Values.SPEEDS, 0, 0, 0, 0, false));
     world.crowdFrom(NOW + 1_500_000);
     for (int number = 0; number < 5_000; number++) {
       var car = new Car(world, number);
@@ -87,7 +87,7 @@ class WorkloadTest {
   @Test
   void aCarRotatesItsIdOnlyIfAsked() {
     for (long rotateMillis : new long[] {0, 60_000}) {
-      var world = new World(new World.Settings(7, 40, 0, 0, rotateMillis));
+      var world = new World(new World.Settings(7, 40, Values.SPEEDS, 0, 0, 0, rotateMillis, false));
       List<Reading> tenMinutes = readings(world, new Fleet(0, 1, 5_000, NOW), 121);
       long ids = tenMinutes.stream().map(Reading::sensor).distinct().count();
       assertEquals(rotateMillis == 0 ? 1 : 11, ids);
@@ -96,7 +96,7 @@ class WorkloadTest {
 
   @Test
   void queriesComeInTheStatedMix() {
-    var settings = new QueryMix.Settings(List.of(50.0, 35.0, 14.0, 1.0), 0.7, 0.1, 600_000);
+    var settings = Workload.kestrel(7).queries();
     var mix = new QueryMix(new World(KESTREL), settings, NOW);
     var random = new Random(1);
     List<Query> all = Stream.generate(() -> mix.next(NOW, random)).limit(100_000).toList();
