@@ -27,3 +27,19 @@ What this taught:
 - **Acknowledging after one copy passes three seeds in four**, even though the check looks at the disks at each acknowledgement: the second copy is usually synced while the cut commits. Waiting for an actual loss would be rarer still, which is why the simulated disks report what each sync makes durable.
 - **The first vote patch was a bad one.** It let a member vote before it had heard from the others at all, and 177 of 200 seeds failed with `HEALS`. That proves nothing about rollbacks. The patch now keeps the wait and drops only the refusal to vote in an old term or for a shorter log, and it produces stale and wrong answers.
 - The double slice is caught so often because keeping repeats also miscounts the readings that clients repeat. The double slice alone changes nothing, by design.
+
+## Twenty bugs planted blind
+
+Twenty model-written bugs were chosen from the product's source alone, and listed before any test was read or run. Each was then planted by itself on 73e1a85. **The first count was 17 caught of 20,** against an aim of 19. A catch counted only if its test passed unplanted.
+
+| survivor | why it passed | what catches it now |
+| --- | --- | --- |
+| `a-later-batch-hides-a-failure` | the only failing batch in any test had no other beside it | `BatchWriterTest` holds one batch until another has failed |
+| `a-host-may-start-with-localhost` | no test sent a host that only looks like `localhost` | `AccessTest` tries near misses of the host and of the origin |
+| `count-a-seat-on-probation` | only `NamesakeTest` failed, and on that commit it failed unplanted too, in 14 seeds of 60, because the audit's floor for cuts was too high | its random seeds, with the floor corrected, and a staged split in which each process of a name has a seat on its side |
+
+The first count includes one weak catch. `count-an-unsettled-copy-at-the-next-sync` passed the test of that very rule, which proposed only one entry, and failed `TurnoverTest` only for lack of progress. The first of those now proposes a second.
+
+Eight of the twenty proved to be in the list already, so the tests had been tried against them: `take-a-reply-to-an-old-round`, `acknowledge-an-unconfirmed-cut`, `two-copies-on-one-machine`, `confirm-a-chunk-on-its-way`, `trim-one-cut-too-far`, `overlap-layers-by-a-millisecond`, `forget-filters-of-unsealed-rows` and `keep-totals-across-a-restart`. Of the twelve that were new to it, nine were caught. Besides the four named above, they are `commit-on-one-stayer`, `found-past-a-silent-seed`, `one-kernel-two-machines`, `a-successor-starts-empty`, `remember-a-slab-across-an-edge`, `chunks-share-a-falling-cut`, `salvage-dropped-chunks` and `ignore-a-zones-name-in-a-repeated-hour`.
+
+Two survivors lay outside the simulation, where only examples guard the code. All twenty are caught now, but that is no second measurement: it would take twenty more.
