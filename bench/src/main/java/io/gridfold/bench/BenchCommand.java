@@ -11,6 +11,7 @@ import io.gridfold.bench.http.Json;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Traffic;
 import io.gridfold.bench.oracle.Verdict;
+import io.gridfold.bench.run.Capacity;
 import io.gridfold.bench.run.Drills;
 import io.gridfold.bench.run.Goal;
 import io.gridfold.bench.run.Meeting;
@@ -40,8 +41,11 @@ import picocli.CommandLine.Spec;
     name = "bench",
     sortOptions = false,
     abbreviateSynopsis = true,
-    description = "Measure a cluster under the Kestrel workload, and check its answers.")
+    description = "Measure a cluster under a car fleet's load, and check its answers.")
 public final class BenchCommand implements Callable<Integer> {
+  private static final Duration QUERY_SEARCH_STEP = Duration.ofSeconds(15);
+  private static final Duration FEED_SEARCH_STEP = Duration.ofSeconds(30);
+
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private WorkloadOptions workload = new WorkloadOptions();
   @Mixin private DrillOptions drill = new DrillOptions();
@@ -52,6 +56,11 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--search",
       description = "Find the highest query rate with p99 <= 50 ms and p99.9 <= 200 ms.")
   private boolean search;
+
+  @Option(
+      names = "--search-feed",
+      description = "Find the highest reading rate with the usual queries at p99 <= 200 ms.")
+  private boolean searchFeed;
 
   @Option(
       names = "--part",
@@ -105,8 +114,12 @@ public final class BenchCommand implements Callable<Integer> {
     if (!ownCluster && drill.drills.stream().anyMatch(Drills.Drill::needsLocalCluster)) {
       throw new IllegalArgumentException("the kill, pause and empty drills cannot take --url");
     }
+    if ((search || searchFeed) && !workload.hasSteps()) {
+      throw new IllegalArgumentException("a search needs a --duration above 0");
+    }
     try (Meeting meeting = meeting(ownCluster);
-        LocalCluster cluster = ownCluster ? local.start() : null) {
+        LocalCluster cluster =
+            ownCluster ? local.start(workload.fleet.base().sharesCores(), log) : null) {
       List<URI> urls = cluster == null ? remote.urls : cluster.awaitNodes();
       if (local.loadCores != null) {
         Processes.pinSelf(local.loadCores);
@@ -146,12 +159,18 @@ public final class BenchCommand implements Callable<Integer> {
     Run.Preload preload = run.preload();
     var timeline = new Timeline(traffic, monitor, timelineEvery, log);
     if (workload.warmUp.isPositive()) {
-      run.step(workload.warmUp(plan));
+      run.warmUp(workload.warmUp(plan));
     }
-    var steps = new ArrayList<StepResult>();
+    var capacity = new Capacity(run::attempt, rates.getFirst());
     if (search) {
-      steps.addAll(run.search(rates.getFirst(), Goal.KESTREL, List.of()));
-    } else if (workload.duration.isPositive()) {
+      capacity.findQueries(workload.stepLength(QUERY_SEARCH_STEP));
+    }
+    if (searchFeed) {
+      capacity.findReadings(
+          preload.readings() / preload.seconds(), workload.stepLength(FEED_SEARCH_STEP));
+    }
+    var steps = new ArrayList<>(capacity.steps());
+    if (!search && !searchFeed && workload.hasSteps()) {
       for (Step step : rates) {
         steps.add(run.step(step));
       }
@@ -170,14 +189,16 @@ public final class BenchCommand implements Callable<Integer> {
     return new Report(
         Report.FORMAT,
         plan.world().seed(),
+        plan.workload().toString(),
         traffic.target().nodes(),
         plan.cars(),
-        Goal.KESTREL,
+        searchFeed && !search ? Goal.FEED : Goal.KESTREL,
         preload,
         steps,
         drilled,
         moments,
         verdict,
-        Clock.secondsSince(checkNanos));
+        Clock.secondsSince(checkNanos),
+        capacity.found());
   }
 }

@@ -2,9 +2,12 @@ package io.gridfold.bench;
 
 import io.gridfold.bench.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -13,7 +16,8 @@ public final class ClusterOptions {
   @Option(
       names = "--launcher",
       paramLabel = "PATH",
-      description = "The bin/gridfold that starts the cluster, to measure another checkout.")
+      description =
+          "The bin/gridfold that starts the cluster, to measure another checkout or release.")
   private @Nullable Path launcher;
 
   @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start (3).")
@@ -35,6 +39,13 @@ public final class ClusterOptions {
   public @Nullable String cores;
 
   @Option(
+      names = "--share-cores",
+      arity = "0..1",
+      paramLabel = "BOOLEAN",
+      description = "Let every node use all of those cores (false, or as drawn).")
+  private @Nullable Boolean shareCores;
+
+  @Option(
       names = "--load-cores",
       paramLabel = "LIST",
       description = "The load generator's cores, as in 12-19.")
@@ -46,15 +57,39 @@ public final class ClusterOptions {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   private List<String> settings = new ArrayList<>();
 
-  LocalCluster start() throws IOException {
+  /** The one range that a list of adjoining ranges makes up. */
+  static String joined(String ranges) {
+    if (!ranges.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
+      throw new IllegalArgumentException("--cores looks like 0-3,4-7,8-11, not " + ranges);
+    }
+    var all = new BitSet();
+    for (String range : ranges.split(",", -1)) {
+      String[] ends = range.split("-", -1);
+      IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+          .forEach(all::set);
+    }
+    int first = all.nextSetBit(0);
+    if (all.cardinality() != all.length() - first) {
+      throw new IllegalArgumentException(
+          "nodes that share their cores need adjoining ones, not "
+              + ranges
+              + "; or give --share-cores false");
+    }
+    return first + "-" + (all.length() - 1);
+  }
+
+  LocalCluster start(boolean sharedByDefault, PrintWriter log) throws IOException {
     var options = new ArrayList<>(List.of("--nodes", "" + nodes, "--port", "" + port));
     if (cores != null) {
-      options.addAll(List.of("--cores", cores));
+      boolean shared = shareCores == null ? sharedByDefault : shareCores;
+      options.addAll(List.of("--cores", shared ? joined(cores) : cores));
     }
     if (memory != null) {
       options.addAll(List.of("--memory", memory));
     }
     settings.forEach(setting -> options.addAll(List.of("--set", setting)));
+    log.printf(
+        "%s local %s%n", launcher == null ? "gridfold" : launcher, String.join(" ", options));
     if (launcher != null) {
       return new LocalCluster(launcher.toAbsolutePath(), true, dir, options);
     }

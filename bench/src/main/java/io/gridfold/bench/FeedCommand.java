@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,7 +71,7 @@ public final class FeedCommand implements Callable<Integer> {
     long originMillis = Clock.millis() - preload.toMillis();
     var fleet = new Fleet(0, FleetOptions.cars(scale), Plan.PERIOD_MILLIS, originMillis);
     try (var target = new HttpTarget(remote.access(urls, dataset), remote.connections)) {
-      var traffic = new Traffic(target, new Traffic.Patience(TIMEOUT, TIMEOUT));
+      var traffic = new Traffic(target, new Traffic.Patience(TIMEOUT, TIMEOUT, Optional.empty()));
       var feed = new Feed(traffic, world, fleet, cars.feed(urls.size(), false));
       if (!quiet) {
         out.printf(

@@ -7,6 +7,7 @@ import io.gridfold.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Option;
 public final class WorkloadOptions {
   private static final double KESTREL_QUERIES_PER_SECOND = 2_000;
   private static final Duration KESTREL_PRELOAD = Duration.ofMinutes(19);
+  private static final Duration STEP = Duration.ofMinutes(1);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(6);
 
   @Mixin public FleetOptions fleet = new FleetOptions();
@@ -78,8 +80,9 @@ public final class WorkloadOptions {
       names = "--duration",
       converter = DurationConverter.class,
       paramLabel = "TIME",
-      description = "The timed length of each step (1m); 0 leaves only the drills.")
-  Duration duration = Duration.ofMinutes(1);
+      description =
+          "The timed length of each step (1m; 15s in --search, 30s in --search-feed); 0 leaves only the drills.")
+  private @Nullable Duration duration;
 
   @Option(
       names = "--check",
@@ -93,6 +96,14 @@ public final class WorkloadOptions {
       paramLabel = "TIME",
       description = "When a write is sent to another node (2s).")
   Duration writeTimeout = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--slow-write",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description =
+          "For a build without earliest_cut: a write this slow may count before its cut (never).")
+  private @Nullable Duration slowWrite;
 
   public Plan plan(int nodes, long startMillis) {
     Workload base = fleet.base();
@@ -111,8 +122,16 @@ public final class WorkloadOptions {
         checks);
   }
 
+  Duration stepLength(Duration byDefault) {
+    return duration == null ? byDefault : duration;
+  }
+
+  boolean hasSteps() {
+    return stepLength(STEP).isPositive();
+  }
+
   public Traffic.Patience patience() {
-    return new Traffic.Patience(QUERY_TIMEOUT, writeTimeout);
+    return new Traffic.Patience(QUERY_TIMEOUT, writeTimeout, Optional.ofNullable(slowWrite));
   }
 
   /** A step for each pair of a feed rate and a query rate. */
@@ -126,7 +145,7 @@ public final class WorkloadOptions {
       }
       for (double rate :
           queryRates.isEmpty() ? List.of(KESTREL_QUERIES_PER_SECOND * scale) : queryRates) {
-        steps.add(new Step("step", rate, feed, Step.Event.waiting(duration)));
+        steps.add(new Step("step", rate, feed, Step.Event.waiting(stepLength(STEP))));
       }
     }
     return steps;

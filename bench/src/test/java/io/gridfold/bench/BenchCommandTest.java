@@ -97,6 +97,25 @@ class BenchCommandTest {
   }
 
   @Test
+  void aBuildThatHidesEarlyWritesPassesWhereSlowOnesAreExcused() throws IOException {
+    try (var store = new ListStore(Flaw.HIDES_EARLY_WRITES)) {
+      assertTrue(bench(store, " --mix 0,0,1,1 --slow-write 25ms", 0).verdict().exact() > 0);
+    }
+  }
+
+  @Test
+  void aSearchEndsInOneLineOfFigures() throws IOException {
+    try (var store = new ListStore(Flaw.NONE)) {
+      String options = SMALL.replace("--duration 1s", "--duration 250ms");
+      Outcome outcome = run(new BenchCommand(), store, options + " --search --check 4");
+      String last = outcome.output().lines().toList().getLast();
+      assertTrue(
+          last.matches("result: queries_s=[0-9.]+( [a-z0-9_]+=[0-9.]+)+ wrong=0"),
+          outcome.output());
+    }
+  }
+
+  @Test
   void aRefusedQueryCountsAsATimeOut() throws IOException {
     try (var store = new ListStore(Flaw.REFUSES_QUERIES)) {
       StepResult step = bench(store, "", 0).steps().getFirst();

@@ -23,6 +23,7 @@ import io.gridfold.bench.workload.World;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,12 +42,12 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     description = "Compares QuestDB with Gridfold under the Kestrel workload.")
 public final class PeersCommand implements Callable<Integer> {
-  private static final Goal RELAXED = new Goal(200, Double.POSITIVE_INFINITY);
+  private static final Goal RELAXED = Goal.p99(200);
 
   /**
    * Its largest queries alone can miss the other goals, at any rate. This one shows its capacity.
    */
-  private static final Goal ANSWERING = new Goal(2_000, Double.POSITIVE_INFINITY);
+  private static final Goal ANSWERING = Goal.p99(2_000);
 
   private static final List<Goal> GOALS = List.of(ANSWERING, RELAXED, Goal.KESTREL);
 
@@ -171,6 +172,7 @@ public final class PeersCommand implements Callable<Integer> {
     return new Report(
         Report.FORMAT,
         seed,
+        plan.workload().toString(),
         1,
         plan.cars(),
         RELAXED,
@@ -179,7 +181,8 @@ public final class PeersCommand implements Callable<Integer> {
         List.of(),
         List.of(),
         verdict,
-        checkSeconds);
+        checkSeconds,
+        Map.of());
   }
 
   private static List<StepResult> search(Run run, Step first) throws Exception {

@@ -65,12 +65,14 @@ final class QuestDbTarget implements Target {
   }
 
   @Override
-  public CompletableFuture<Reply> write(int node, Batch batch, Duration timeout) {
+  public CompletableFuture<Reply> write(int node, Batch batch, Duration timeout, Runnable taken) {
+    taken.run();
     return loader.add(batch);
   }
 
   @Override
-  public CompletableFuture<Reply> query(int node, Query query, Duration timeout) {
+  public CompletableFuture<Reply> query(int node, Query query, Duration timeout, Runnable taken) {
+    taken.run();
     var asked = new Asked(query, new CompletableFuture<>());
     if (!waiting.offer(asked)) {
       asked.reply().complete(new Reply.Failed(429, "too many queries wait"));

@@ -21,6 +21,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +45,7 @@ class QuestDbTargetTest {
     try (var server = new QuestDbServer(freePort(), freePort(), null, List.of())) {
       var target = new QuestDbTarget(server, new Shards(world, now), 0);
       Duration minute = Duration.ofMinutes(1);
-      var traffic = new Traffic(target, new Traffic.Patience(minute, minute));
+      var traffic = new Traffic(target, new Traffic.Patience(minute, minute, Optional.empty()));
       var fleet = new Fleet(0, 2_000, 5_000, now - 1_200_000);
       var feed = new Feed(traffic, world, fleet, new Feed.Settings(1, 1_000, 500, 0.1, true));
       feed.loadHistory(() -> now);

@@ -17,6 +17,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads a cluster's figures from {@code /metrics} and {@code /v1/status}. */
 public final class Probe implements Monitor {
+  public static final String SEARCH_CORES = "search_cores";
+  public static final String LAG_NOW = "lag_now_ms";
+  private static final String SEARCH = "gridfold_tile_query_seconds_sum";
   static final String CPU = "process_cpu_seconds_total";
   private static final String CONNECTIONS = "gridfold_peer_connections";
   private static final double MIB = 1 << 20;
@@ -90,6 +93,10 @@ public final class Probe implements Monitor {
   private static void addCosts(
       Map<String, Double> figures, Collection<Spent> nodes, double seconds) {
     figures.put("cores", nodes.stream().mapToDouble(n -> n.gained().value(CPU)).sum() / seconds);
+    if (nodes.stream().anyMatch(n -> n.now().values().containsKey(SEARCH))) {
+      figures.put(
+          SEARCH_CORES, nodes.stream().mapToDouble(n -> n.gained().value(SEARCH)).sum() / seconds);
+    }
     figures.put("max_cores", most(nodes, n -> n.gained().value(CPU)) / seconds);
     figures.put(
         "max_anon_mib", most(nodes, n -> n.now().value("gridfold_memory_anonymous_bytes")) / MIB);
@@ -116,7 +123,7 @@ public final class Probe implements Monitor {
         figures.put("leader_conns", leader.now().value(CONNECTIONS));
       }
     }
-    figures.put("lag_now_ms", status.path("merge_lag_ms").asDouble(Double.NaN));
+    figures.put(LAG_NOW, status.path("merge_lag_ms").asDouble(Double.NaN));
     figures.put("buffer_mib", status.path("buffer_bytes").asDouble(Double.NaN) / MIB);
     figures.put("tiles", status.path("tile_count").asDouble(Double.NaN));
     figures.put("bytes_a_reading", sealedBytes / sealedRows);

@@ -109,9 +109,10 @@ final class Connections {
    * starts then, since it says when to try another node; a query's includes the wait.
    */
   CompletableFuture<Response> send(
-      HttpMethod method, String path, Supplier<ByteBuf> body, Duration timeout) {
+      HttpMethod method, String path, Supplier<ByteBuf> body, Duration timeout, Runnable taken) {
     var response = new CompletableFuture<Response>();
     loop.execute(() -> {
+      taken.run();
       boolean write = method.equals(HttpMethod.POST);
       if (!write) {
         expire(response, timeout);

@@ -31,12 +31,12 @@ import java.util.stream.Stream;
  */
 public final class HttpTarget implements Target, AutoCloseable {
   private static final ThreadLocal<Csv> CSV = ThreadLocal.withInitial(Csv::new);
-  private static final int MOST_LOOPS = 8;
+  private static final int MOST_LOOPS = 12;
 
   /** The event loops for one kind of request, and their connections to each node. */
   private record Lanes(EventLoopGroup group, List<List<Connections>> byNode) {
     static Lanes open(String name, Access access, int connectionsPerNode) {
-      int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_LOOPS);
+      int loops = Math.min(Runtime.getRuntime().availableProcessors(), MOST_LOOPS);
       var group =
           new MultiThreadIoEventLoopGroup(
               loops, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
@@ -90,19 +90,24 @@ public final class HttpTarget implements Target, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Reply> write(int node, Batch batch, Duration timeout) {
+  public CompletableFuture<Reply> write(int node, Batch batch, Duration timeout, Runnable taken) {
     return writes
         .to(node)
-        .send(HttpMethod.POST, access.path("readings"), () -> csv(batch), timeout)
+        .send(HttpMethod.POST, access.path("readings"), () -> csv(batch), timeout, taken)
         .thenApply(response -> acknowledgement(response, batch))
         .exceptionally(HttpTarget::silent);
   }
 
   @Override
-  public CompletableFuture<Reply> query(int node, Query query, Duration timeout) {
+  public CompletableFuture<Reply> query(int node, Query query, Duration timeout, Runnable taken) {
     return queries
         .to(node)
-        .send(HttpMethod.GET, access.path(endpoint(query)), () -> Unpooled.EMPTY_BUFFER, timeout)
+        .send(
+            HttpMethod.GET,
+            access.path(endpoint(query)),
+            () -> Unpooled.EMPTY_BUFFER,
+            timeout,
+            taken)
         .thenApply(response -> answer(response, query))
         .exceptionally(HttpTarget::silent);
   }

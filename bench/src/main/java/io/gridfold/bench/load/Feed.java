@@ -68,7 +68,12 @@ public final class Feed {
   public void loadHistory(LongSupplier untilMillis) throws InterruptedException {
     while (fleet.dueMillis(nextSlot + settings.bulkRows()) < untilMillis.getAsLong()) {
       bulkRoom.acquire();
-      start(nextWrite(settings.bulkRows(), BULK_TIMEOUT), settings.bulkRows(), bulkRoom, _ -> {});
+      start(
+          nextWrite(settings.bulkRows(), BULK_TIMEOUT),
+          settings.bulkRows(),
+          Clock.nanos(),
+          bulkRoom,
+          _ -> {});
       historySlots = nextSlot;
     }
   }
@@ -89,7 +94,11 @@ public final class Feed {
       liveRoom.acquire();
       Write write = nextWrite(settings.rows(), traffic.patience().write());
       start(
-          write, settings.rows(), liveRoom, receipt(write).andThen(_ -> write.timeSince(dueNanos)));
+          write,
+          settings.rows(),
+          dueNanos,
+          liveRoom,
+          receipt(write).andThen(_ -> write.timeSince(dueNanos)));
     }
   }
 
@@ -98,7 +107,7 @@ public final class Feed {
     while (fleet.dueMillis(nextSlot + settings.rows()) < untilMillis) {
       bulkRoom.acquire();
       Write write = nextWrite(settings.rows(), BULK_TIMEOUT);
-      start(write, settings.rows(), bulkRoom, receipt(write));
+      start(write, settings.rows(), Clock.nanos(), bulkRoom, receipt(write));
     }
   }
 
@@ -146,12 +155,13 @@ public final class Feed {
     return acknowledgement -> book.acknowledged(request, acknowledgement);
   }
 
-  private void start(Write write, int slots, Semaphore room, Consumer<Write.Acknowledgement> then) {
+  private void start(
+      Write write, int slots, long dueNanos, Semaphore room, Consumer<Write.Acknowledgement> then) {
     long firstSlot = nextSlot;
     nextSlot = firstSlot + slots;
     var _ =
         write
-            .send()
+            .send(dueNanos)
             .whenComplete((acknowledgement, failure) -> {
               if (failure == null) {
                 repeats.acknowledged(firstSlot, slots);

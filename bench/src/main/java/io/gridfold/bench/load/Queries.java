@@ -45,12 +45,15 @@ public final class Queries {
     int node = traffic.balancer().pick();
     long floorCut = traffic.highestCut();
     long sentNanos = Clock.nanos();
-    tallies.forEach(tally -> tally.time(sentNanos - dueNanos, Tally.SEND_DELAYS));
     unanswered.incrementAndGet();
     var _ =
         traffic
             .target()
-            .query(node, query, traffic.patience().query())
+            .query(
+                node,
+                query,
+                traffic.patience().query(),
+                () -> Tally.timeSince(dueNanos, Tally.SEND_DELAYS, tallies))
             .thenAccept(reply -> {
               long nanos = Clock.nanos() - dueNanos;
               switch (reply) {

@@ -3,6 +3,7 @@ package io.gridfold.bench.load;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.DataFormatException;
@@ -17,6 +18,7 @@ public final class Tally {
   public static final String ACKS = "ack";
   public static final String ACK_GAPS = "ack gap";
   public static final String SEND_DELAYS = "send delay";
+  public static final String WRITE_DELAYS = "write delay";
   public static final String ROWS = "rows";
   public static final String MISSES = "misses";
   public static final String RETRIES = "retries";
@@ -36,12 +38,28 @@ public final class Tally {
     }
   }
 
+  static void timeSince(long startNanos, String name, List<Tally> tallies) {
+    long nanos = Clock.nanos() - startNanos;
+    for (Tally tally : tallies) {
+      tally.time(nanos, name);
+    }
+  }
+
   public synchronized void add(String name, long amount) {
     counts.merge(name, amount, Long::sum);
   }
 
   public synchronized long count(String name) {
     return counts.getOrDefault(name, 0L);
+  }
+
+  /** How many of a latency's times were over a limit. */
+  public synchronized long countOver(String name, double millis) {
+    Histogram micros = histogram(name);
+    return millis * 1e3 >= micros.getMaxValue()
+        ? 0
+        : micros.getCountBetweenValues(
+            micros.nextNonEquivalentValue((long) (millis * 1e3)), micros.getMaxValue());
   }
 
   public synchronized Map<String, Long> counts() {

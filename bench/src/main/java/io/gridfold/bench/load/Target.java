@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A store under load. Any thread may call it, no call blocks, and every future completes normally
- * at about its time-out at the latest.
+ * at about its time-out at the latest. It runs {@code taken} when a request has stopped waiting for
+ * this machine's threads, so that any further wait is the store's doing.
  */
 public interface Target {
   int nodes();
@@ -17,7 +18,7 @@ public interface Target {
     return Duration.ZERO;
   }
 
-  CompletableFuture<Reply> write(int node, Batch batch, Duration timeout);
+  CompletableFuture<Reply> write(int node, Batch batch, Duration timeout, Runnable taken);
 
-  CompletableFuture<Reply> query(int node, Query query, Duration timeout);
+  CompletableFuture<Reply> query(int node, Query query, Duration timeout, Runnable taken);
 }

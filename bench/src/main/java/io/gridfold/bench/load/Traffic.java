@@ -3,6 +3,7 @@ package io.gridfold.bench.load;
 import io.gridfold.bench.oracle.Verdict;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,8 +23,9 @@ public final class Traffic {
    *
    * @param query a query that fails counts as having taken this long
    * @param write after this long a live write is sent to another node
+   * @param slowWrite a write that takes this long may count before its cut without saying so
    */
-  public record Patience(Duration query, Duration write) {}
+  public record Patience(Duration query, Duration write, Optional<Duration> slowWrite) {}
 
   private final Target target;
   private final Patience patience;

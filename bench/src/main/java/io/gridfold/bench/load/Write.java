@@ -45,9 +45,9 @@ final class Write {
   }
 
   /** Fails if the store says that the request itself is wrong, or if it is abandoned. */
-  CompletableFuture<Acknowledgement> send() {
+  CompletableFuture<Acknowledgement> send(long dueNanos) {
     traffic.unfinished().add(this);
-    attempt();
+    attempt(() -> Tally.timeSince(dueNanos, Tally.WRITE_DELAYS, tallies));
     return outcome.whenComplete((_, _) -> traffic.unfinished().remove(this));
   }
 
@@ -58,18 +58,18 @@ final class Write {
   /** Counts the time until now, unless part of it was spent on a node that a drill had hit. */
   void timeSince(long dueNanos) {
     if (!metDrill) {
-      long nanos = Clock.nanos() - dueNanos;
-      tallies.forEach(tally -> tally.time(nanos, Tally.ACKS));
+      Tally.timeSince(dueNanos, Tally.ACKS, tallies);
     }
   }
 
-  private void attempt() {
+  private void attempt(Runnable taken) {
     if (abandoned.getAsBoolean()) {
       outcome.completeExceptionally(new IllegalStateException("a write was given up"));
       return;
     }
     int node = traffic.balancer().pick();
-    var _ = traffic.target().write(node, batch, timeout).thenAccept(reply -> ended(node, reply));
+    var _ =
+        traffic.target().write(node, batch, timeout, taken).thenAccept(reply -> ended(node, reply));
   }
 
   private void ended(int node, Reply reply) {
@@ -78,6 +78,9 @@ final class Write {
       case Reply.Done done -> {
         traffic.sawCut("a write", node, floorCut, done.cut());
         traffic.acknowledged(batch.slots());
+        var took = Duration.ofNanos(Clock.nanos() - sentNanos);
+        inDoubt |=
+            traffic.patience().slowWrite().filter(slow -> took.compareTo(slow) >= 0).isPresent();
         outcome.complete(
             new Acknowledgement(done.cut(), inDoubt ? floorCut + 1 : done.earliestCut()));
       }
@@ -92,7 +95,7 @@ final class Write {
         failures++;
         inDoubt |= !failed.overloaded();
         CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS)
-            .execute(this::attempt);
+            .execute(() -> attempt(() -> {}));
       }
     }
   }

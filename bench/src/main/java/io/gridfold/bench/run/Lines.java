@@ -14,16 +14,7 @@ import java.util.Map;
 public final class Lines {
   static final String LEGEND = "latencies are p50/p99/p99.9/max in ms";
   private static final List<String> KINDS =
-      List.of(
-          "new",
-          "saved",
-          "plain",
-          "series",
-          "street",
-          "district",
-          "city",
-          "region",
-          Tally.HEAT_MAPS);
+      List.of("plain", "series", "street", "district", "city", "region", Tally.HEAT_MAPS);
   private static final int WORST_NODES = 3;
 
   private Lines() {}
@@ -60,18 +51,36 @@ public final class Lines {
 
   static String step(StepResult step) {
     Double lag = step.cluster().get("lag_p99_ms");
-    return "%s: %s q/s %s, %d missed; %s rows/s%s ack %s, stall %s%s%s"
+    return "%s: %s q/s %s, %d missed%s%s; %s rows/s%s ack %s, stall %s%s%s"
         .formatted(
             step.name(),
             number(step.answeredPerSecond()),
             spread(step.latency(Tally.QUERIES)),
             step.count(Tally.MISSES),
+            boxes(step.latency(Tally.NEW_BOXES), step.latency(Tally.SAVED_BOXES)),
+            step.searchMicros().map(micros -> "; search " + number(micros) + " us").orElse(""),
             number(step.acknowledgedPerSecond()),
             step.heldFeed() ? "" : " (of " + number(step.feedRate()) + ")",
             spread(step.latency(Tally.ACKS)),
             millis(step.latency(Tally.ACK_GAPS).maxMs()),
             lag != null ? "; lag p99 " + number(lag) : "",
             step.note().isEmpty() ? "" : "; " + step.note());
+  }
+
+  static String boxes(Tally.Spread fresh, Tally.Spread saved) {
+    return (fresh.count() == 0 ? "" : ", new " + spread(fresh))
+        + (saved.count() == 0 ? "" : ", saved " + spread(saved));
+  }
+
+  /** One line of names and plain decimals, for programs to read. */
+  static String result(Map<String, Double> figures) {
+    return figures.entrySet().stream()
+        .map(figure -> figure.getKey() + "=" + plain(figure.getValue()))
+        .collect(joining(" ", "result: ", ""));
+  }
+
+  private static String plain(double value) {
+    return value >= 100 ? "" + Math.round(value) : number(value);
   }
 
   static String details(StepResult step) {
@@ -85,13 +94,14 @@ public final class Lines {
             .filter(count -> count.getKey().startsWith(Tally.MISSES + ":"))
             .map(count -> ", " + count.getKey() + " x" + count.getValue())
             .collect(joining());
-    return "  %s\n  %s\n  cluster: %s\n  load: %s cores, send delay %s, %d write retries%s"
+    return "  %s\n  %s\n  cluster: %s\n  load: %s cores, send delay %s, write delay %s, %d write retries%s"
         .formatted(
             kinds,
             nodes(step),
             figures(step.cluster()),
             number(step.loadCores()),
             spread(step.latency(Tally.SEND_DELAYS)),
+            spread(step.latency(Tally.WRITE_DELAYS)),
             step.count(Tally.RETRIES),
             misses);
   }

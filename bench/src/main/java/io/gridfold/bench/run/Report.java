@@ -3,7 +3,9 @@ package io.gridfold.bench.run;
 import io.gridfold.bench.oracle.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -11,10 +13,12 @@ import java.util.Optional;
  *
  * @param format the version of the JSON output
  * @param steps the steps at steady rates, as against the {@code drills}
+ * @param found what the searches found, if there were any
  */
 public record Report(
     int format,
     long seed,
+    String workload,
     int nodes,
     int cars,
     Goal goal,
@@ -23,7 +27,8 @@ public record Report(
     List<StepResult> drills,
     List<Timeline.Moment> timeline,
     Verdict verdict,
-    double checkSeconds) {
+    double checkSeconds,
+    Map<String, Double> found) {
   public static final int FORMAT = 1;
   private static final int MOST_CHARACTERS = 1_950;
 
@@ -39,19 +44,20 @@ public record Report(
   /** Under 2,000 characters; the first steps' lines are left out if they do not fit. */
   public String summary() {
     String head =
-        "seed %d, %d nodes, %s cars; %s\npreload: %s readings in %s s, %s/s\n"
+        "seed %d, %d nodes, %s cars; %s\n%s\npreload: %s readings in %s s, %s/s\n"
             .formatted(
                 seed,
                 nodes,
                 Lines.number(cars),
                 Lines.LEGEND,
+                workload,
                 Lines.number((double) preload.readings()),
                 Lines.number(preload.seconds()),
                 Lines.number(preload.readings() / preload.seconds()));
     var lines = new ArrayList<String>();
     steps.forEach(step -> lines.add(Lines.step(step) + "\n"));
     drills.forEach(drill -> lines.add(Lines.step(drill) + "\n"));
-    String tail = headline() + checked();
+    String tail = headline() + checked() + result();
     for (int leftOut = 0; ; leftOut++) {
       String text =
           head
@@ -77,6 +83,12 @@ public record Report(
             Lines.number(shown.queryRate()),
             Lines.number(shown.feedRate()),
             Lines.details(shown));
+  }
+
+  private String result() {
+    var figures = new LinkedHashMap<>(found);
+    figures.put("wrong", (double) verdict.wrong());
+    return found.isEmpty() ? "" : "\n" + Lines.result(figures);
   }
 
   private String checked() {

@@ -93,6 +93,34 @@ public final class Run {
   }
 
   public StepResult step(Step step) throws Exception {
+    return step(
+        step, step.readingsPerSecond() > plan.readingsPerSecond() ? Goal.FEED : Goal.KESTREL);
+  }
+
+  public void warmUp(Step step) throws Exception {
+    step(step, Goal.NONE);
+  }
+
+  /** A step of this length, which ends early once it cannot meet the goal. */
+  public StepResult attempt(Step step, Duration length, Goal goal) throws Exception {
+    double parts = meeting.parts();
+    var attempt =
+        new Attempt(
+            traffic,
+            goal,
+            length,
+            step.queriesPerSecond() / parts,
+            step.readingsPerSecond() / parts,
+            plan.feed().rows());
+    return step(step.during(attempt), goal);
+  }
+
+  private StepResult step(Step step, Goal goal) throws Exception {
+    boolean rough = step.kind() == Step.Kind.ROUGH;
+    QueryMix asked =
+        step.kind() == Step.Kind.NEW_BOXES
+            ? new QueryMix(world, plan.workload().queries().withoutSavedBoxes(), plan.startMillis())
+            : mix;
     long moreCars = Math.round(step.readingsPerSecond() * Plan.PERIOD_MILLIS / 1e3) - plan.cars();
     long nowMillis = meeting.agree(Clock.millis());
     var senders = new ArrayList<Background>();
@@ -100,10 +128,10 @@ public final class Run {
       Feed more = fleets.add(moreCars, Plan.PERIOD_MILLIS, nowMillis, plan.feed());
       senders.add(new Background("more feed", more::runLive));
     }
-    var sampler = new Sampler(Math.ceilDiv(plan.checksPerStep(), meeting.parts()));
+    var sampler = new Sampler(rough ? 0 : Math.ceilDiv(plan.checksPerStep(), meeting.parts()));
     var queries = new Queries(traffic, sampler);
     double rate = step.queriesPerSecond() / meeting.parts();
-    senders.add(new Background("queries", () -> queries.run(mix, rate)));
+    senders.add(new Background("queries", () -> queries.run(asked, rate)));
     Thread.sleep(plan.settle());
 
     Supplier<Map<String, Double>> spending = monitor.start();
@@ -127,8 +155,8 @@ public final class Run {
     liveFeeds.forEach(Background::throwIfFailed);
     samples.addAll(sampler.sample());
     var share = new Share(tally.encode(), seconds, spent, cores, note);
-    StepResult result = merge(step, meeting.gather(share, Share.class));
-    log.println(Lines.step(result) + "\n" + Lines.details(result));
+    StepResult result = merge(step, meeting.gather(share, Share.class)).judged(goal);
+    log.println(Lines.step(result) + (rough ? "" : "\n" + Lines.details(result)));
     if (result.count(Tally.MISSES) + result.count(Tally.RETRIES) > 0) {
       log.println("  last failure: " + traffic.lastFailure());
     }
@@ -161,10 +189,10 @@ public final class Run {
    */
   public List<StepResult> search(Step first, Goal goal, List<StepResult> known) throws Exception {
     var results = new ArrayList<StepResult>();
-    var search = new Search(first.queriesPerSecond());
+    var search = new Search(first.queriesPerSecond(), first.queriesPerSecond() / Search.MOST_FALL);
     known.forEach(result -> search.record(result.queryRate(), result.meets(goal)));
     while (!search.done()) {
-      results.add(step(first.at(search.rate())));
+      results.add(step(first.at(search.rate()), goal));
       search.record(search.rate(), results.getLast().meets(goal));
     }
     return results;

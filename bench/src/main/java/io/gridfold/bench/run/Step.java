@@ -8,7 +8,23 @@ import java.time.Duration;
  *
  * @param readingsPerSecond the plan's rate, or more, which more cars make up
  */
-public record Step(String name, double queriesPerSecond, double readingsPerSecond, Event event) {
+public record Step(
+    String name, double queriesPerSecond, double readingsPerSecond, Event event, Kind kind) {
+  /** What a step is for. */
+  public enum Kind {
+    USUAL,
+    /** No query is for a saved box. */
+    NEW_BOXES,
+    /**
+     * It only steers a search, so it gets one line, and of its answers only the cuts are checked.
+     */
+    ROUGH
+  }
+
+  public Step(String name, double queriesPerSecond, double readingsPerSecond, Event event) {
+    this(name, queriesPerSecond, readingsPerSecond, event, Kind.USUAL);
+  }
+
   /** What happens during a step, which lasts until it returns. */
   public interface Event {
     /** Gives a note for the report, or nothing. */
@@ -23,6 +39,18 @@ public record Step(String name, double queriesPerSecond, double readingsPerSecon
   }
 
   public Step at(double rate) {
-    return new Step(name, rate, readingsPerSecond, event);
+    return new Step(name, rate, readingsPerSecond, event, kind);
+  }
+
+  Step fed(double rate) {
+    return new Step(name, queriesPerSecond, rate, event, kind);
+  }
+
+  Step as(String otherName, Kind otherKind) {
+    return new Step(otherName, queriesPerSecond, readingsPerSecond, event, otherKind);
+  }
+
+  Step during(Event other) {
+    return new Step(name, queriesPerSecond, readingsPerSecond, other, kind);
   }
 }

@@ -1,7 +1,10 @@
 package io.gridfold.bench.run;
 
+import io.gridfold.bench.cluster.Probe;
 import io.gridfold.bench.load.Tally;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a step measured, on all load machines together.
@@ -22,6 +25,10 @@ public record StepResult(
     Map<String, Double> cluster,
     double loadCores,
     String note) {
+  /** Lateness counts once it takes this share of a limit. */
+  private static final double LATE_SHARE = 0.1;
+
+  private static final double LATE_WRITES_MS = 50;
 
   public Tally.Spread latency(String key) {
     return latencies.getOrDefault(key, new Tally.Spread(0, 0, 0, 0, 0));
@@ -39,11 +46,51 @@ public record StepResult(
     return count(Tally.ROWS) / seconds;
   }
 
+  /** The time that all nodes together spent searching, for each answer. */
+  Optional<Double> searchMicros() {
+    return Optional.ofNullable(cluster.get(Probe.SEARCH_CORES))
+        .map(cores -> cores * 1e6 / answeredPerSecond())
+        .filter(Double::isFinite);
+  }
+
+  /** The few figures by which builds are compared. */
+  Map<String, Double> figures() {
+    var figures = new LinkedHashMap<String, Double>();
+    figures.put("p99_ms", latency(Tally.QUERIES).p99Ms());
+    figures.put("new_p99_ms", latency(Tally.NEW_BOXES).p99Ms());
+    figures.put("saved_p99_ms", latency(Tally.SAVED_BOXES).p99Ms());
+    searchMicros().ifPresent(micros -> figures.put("search_us", micros));
+    return figures;
+  }
+
+  /** With a note that says so, if it is {@link #spoiled}. */
+  StepResult judged(Goal goal) {
+    String warned = (note.isEmpty() ? "" : note + "; ") + "SPOILED: the load generator was late";
+    return spoiled(goal)
+        ? new StepResult(
+            name, queryRate, feedRate, heldFeed, seconds, latencies, counts, cluster, loadCores,
+            warned)
+        : this;
+  }
+
   public boolean meets(Goal goal) {
     Tally.Spread queries = latency(Tally.QUERIES);
     return (queries.count() > 0 || queryRate == 0)
         && queries.p99Ms() <= goal.p99Ms()
         && queries.p999Ms() <= goal.p999Ms()
-        && heldFeed();
+        && heldFeed()
+        && cluster.getOrDefault(Probe.LAG_NOW, 0.0) <= goal.mergeLagMs();
+  }
+
+  /**
+   * Whether the step missed a limit while the generator was itself late, so that the store may not
+   * be to blame. Latencies include that lateness, so a step that meets its goal is never spoiled.
+   */
+  boolean spoiled(Goal goal) {
+    Tally.Spread queries = latency(Tally.QUERIES);
+    Tally.Spread late = latency(Tally.SEND_DELAYS);
+    return (queries.p99Ms() > goal.p99Ms() && late.p99Ms() > LATE_SHARE * goal.p99Ms())
+        || (queries.p999Ms() > goal.p999Ms() && late.p999Ms() > LATE_SHARE * goal.p999Ms())
+        || (!heldFeed && latency(Tally.WRITE_DELAYS).p99Ms() > LATE_WRITES_MS);
   }
 }

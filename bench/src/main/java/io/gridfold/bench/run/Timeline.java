@@ -28,6 +28,8 @@ public final class Timeline {
       double atSeconds,
       double rowsPerSecond,
       Tally.Spread queries,
+      Tally.Spread newBoxes,
+      Tally.Spread savedBoxes,
       long misses,
       Tally.Spread acks,
       Map<String, Double> cluster) {}
@@ -75,6 +77,8 @@ public final class Timeline {
               (interval.endNanos() - startNanos) / 1e9,
               interval.tally().count(Tally.ROWS) / interval.seconds(),
               interval.tally().spread(Tally.QUERIES),
+              interval.tally().spread(Tally.NEW_BOXES),
+              interval.tally().spread(Tally.SAVED_BOXES),
               interval.tally().count(Tally.MISSES),
               interval.tally().spread(Tally.ACKS),
               interval.cluster());
@@ -82,11 +86,12 @@ public final class Timeline {
       var shown = new LinkedHashMap<>(moment.cluster());
       shown.keySet().retainAll(SHOWN);
       out.printf(
-          "%5.0f s: %s q/s %s, %d missed; %s rows/s ack %s; %s%n",
+          "%5.0f s: %s q/s %s, %d missed%s; %s rows/s ack %s; %s%n",
           moment.atSeconds(),
           Lines.number(moment.queries().count() / interval.seconds()),
           Lines.spread(moment.queries()),
           moment.misses(),
+          Lines.boxes(moment.newBoxes(), moment.savedBoxes()),
           Lines.number(moment.rowsPerSecond()),
           Lines.spread(moment.acks()),
           Lines.figures(shown));

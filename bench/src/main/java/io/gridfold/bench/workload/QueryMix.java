@@ -36,6 +36,10 @@ public final class QueryMix {
       }
     }
 
+    public Settings withoutSavedBoxes() {
+      return new Settings(sizeWeights, shapes, windows, 0, seriesShare, heatMapShare);
+    }
+
     /** How far back the longest series that ends now reaches. */
     public long longestSpanMillis() {
       return windows.longestMillis() + (SERIES_WINDOWS - 1) * Query.STEP_MILLIS;

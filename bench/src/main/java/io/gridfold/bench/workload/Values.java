@@ -1,5 +1,7 @@
 package io.gridfold.bench.workload;
 
+import java.math.BigDecimal;
+
 /**
  * What the cars report. No value is negative, and all are below 2,000.
  *
@@ -41,6 +43,8 @@ public record Values(int decimals, boolean rising) {
 
   @Override
   public String toString() {
-    return "%s with %d decimals".formatted(rising ? "rising values" : "speeds", decimals);
+    return (rising ? "rising values" : "speeds")
+        + " in steps of "
+        + BigDecimal.valueOf(1, decimals);
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SearchTest {
   private static double highest(double capacity) {
-    var search = new Search(2_000);
+    var search = new Search(2_000, 125);
     double best = 0;
     while (!search.done()) {
       double rate = search.rate();
@@ -21,9 +21,9 @@ class SearchTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {300, 2_000, 13_579, 100_000})
-  void endsWithinATenthOfTheCapacity(double capacity) {
+  void endsWithinATwentiethOfTheCapacity(double capacity) {
     double best = highest(capacity);
-    assertTrue(best <= capacity && best * 1.1 >= capacity, "found " + best);
+    assertTrue(best <= capacity && best * 1.05 >= capacity, "found " + best);
   }
 
   @Test
