@@ -63,7 +63,7 @@ public final class Relays {
     }
     plannedAt = map.nodesChangedAt();
     // A seed is known here by its address but answers by its name, so its probe would go on and on.
-    contacts.stream().filter(contact -> map.node(contact) == null).forEach(peers::heard);
+    contacts.stream().filter(contact -> map.node(contact) == null).forEach(peers::stopProbing);
     Seats seats = map.header().seats();
     NodeId self = peers.self();
     List<NodeId> relays =

@@ -102,6 +102,11 @@ public final class Peers {
     }
   }
 
+  public void stopProbing(NodeId node) {
+    heard(node);
+    unheardSinceNanos.remove(node);
+  }
+
   public void receive(NodeId from, PeerMessage message) {
     if (message instanceof Ping) {
       send(from, new Pong());
