@@ -33,6 +33,7 @@ public final class Cluster {
   private final List<Member> members = new ArrayList<>();
   private final Set<Member> supervised = new HashSet<>();
   private final Set<Member> heldDown = new HashSet<>();
+  private final Set<Member> unwatched = new HashSet<>();
   private final Copies copies = new Copies();
   private final UnaryOperator<String> zoneOfMachine;
   private Member.Watcher watcher = Member.Watcher.NONE;
@@ -104,7 +105,7 @@ public final class Cluster {
         world.random().nextLong(world.chance(0.5) ? 20 * MILLIS : 600 * MILLIS),
         () -> {
           if (!member.host().isUp() && !heldDown.contains(member) && supervised.contains(member)) {
-            member.start(watcher);
+            member.start(unwatched.contains(member) ? Member.Watcher.NONE : watcher);
           }
         });
   }
@@ -126,6 +127,11 @@ public final class Cluster {
             another.onLedger(view);
           }
         };
+  }
+
+  /** Hides a node's starts from the watchers, from now on. */
+  public void unwatch(Member member) {
+    unwatched.add(member);
   }
 
   /** Keeps a node from starting until it is released. */

@@ -109,8 +109,15 @@ public final class CrowdDrills {
         .setFilter((_, _, message) -> {
           batches.addAndGet(message instanceof IntakeMessage.Append ? 1 : 0);
           asks.addAndGet(message instanceof IntakeMessage.AskRoom ? 1 : 0);
-          return !(message instanceof LeaderMessage.Report);
+          return true;
         });
+    // A filter would let through what a writer that also leads reports to itself.
+    world
+        .network()
+        .setWrapper((_, message) ->
+            message instanceof LeaderMessage.Report
+                ? new LeaderMessage.Report(List.of())
+                : message);
     world.runFor(7 * SECONDS);
     batches.set(0);
     asks.set(0);
@@ -118,7 +125,7 @@ public final class CrowdDrills {
     var report = new Report();
     report.put("batches sent to full writers", batches.get());
     report.put("times that room was asked for", asks.get());
-    world.network().setFilter((_, _, _) -> true);
+    world.network().setWrapper((_, message) -> message);
     fleet.finish(report);
     return report;
   }

@@ -43,7 +43,7 @@ class CopiedFolderTest {
       trial.add(scene.twin(node, "t", image, scene.contacts("t")));
     }
     // The audit follows one history, and the trial has its own.
-    scene.rig.cluster().watch(Member.Watcher.NONE);
+    trial.forEach(scene.rig.cluster()::unwatch);
     for (int starts = 0; starts < 2; starts++) {
       scene.world.runFor(15 * SECONDS);
       trial.forEach(node -> assertEquals(copied > 1, node.isReady()));
