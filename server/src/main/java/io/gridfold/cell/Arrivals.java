@@ -11,6 +11,10 @@ public final class Arrivals {
   private final Rows rows;
   private final int[] hashes;
   private final boolean[] held;
+
+  /** The rows that a filter of the rows in memory, and of the earlier arrivals, has let pass. */
+  private final boolean[] likely;
+
   private final int[] chosen;
   private final Box bounds;
 
@@ -27,13 +31,14 @@ public final class Arrivals {
     this.rows = rows;
     hashes = new int[rows.size()];
     held = new boolean[rows.size()];
+    likely = new boolean[rows.size()];
     chosen = new int[rows.size()];
     early = new int[rows.size()];
-    var extent = new Summary();
     for (int row = 0; row < rows.size(); row++) {
       hashes[row] = Hashes.reading(Hashes.sensor(rows, row), rows, row);
-      extent.cover(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row]);
     }
+    var extent = new Summary();
+    extent.cover(rows, 0, rows.size());
     bounds = extent.bounds();
   }
 
@@ -46,14 +51,21 @@ public final class Arrivals {
    * filter. The filters must hold every row of the parts.
    */
   public void markHeldIn(List<Part> parts, List<Filter> filters) {
-    boolean[] likely = new boolean[size()];
-    filters.forEach(filter -> filter.flagLikely(hashes, likely));
     Filter newest = filters.getLast();
+    newest.addAndFlag(hashes, likely);
+    for (Filter older : filters.reversed().subList(1, filters.size())) {
+      int count = chooseWithin(bounds.during(bounds.fromMillis(), older.untilMillis));
+      count = older.keepLikely(hashes, chosen, count);
+      for (int i = 0; i < count; i++) {
+        likely[chosen[i]] = true;
+      }
+    }
+    newest.untilMillis = Math.max(newest.untilMillis, bounds.untilMillis());
     int count = 0;
     for (int row = 0; row < likely.length; row++) {
-      newest.add(hashes[row]);
-      chosen[count] = row;
-      count += likely[row] ? 1 : 0;
+      if (likely[row]) {
+        chosen[count++] = row;
+      }
     }
     if (count > 0) {
       lookAt(Arrays.copyOf(chosen, count));
@@ -81,6 +93,11 @@ public final class Arrivals {
 
   boolean isHeld(int row) {
     return held[row];
+  }
+
+  /** After {@link #markHeldIn}, whether a row may equal one in memory or an earlier arrival. */
+  boolean isLikely(int row) {
+    return likely[row];
   }
 
   void setHeld(int row) {

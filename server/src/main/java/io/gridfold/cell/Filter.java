@@ -11,6 +11,9 @@ public final class Filter {
 
   private final long[] words;
 
+  /** In a {@link Sieve}, no row that was added to it is as late as this. */
+  long untilMillis = Long.MIN_VALUE;
+
   Filter(int rows) {
     words = new long[Math.ceilDiv(rows, ROWS_PER_WORD)];
   }
@@ -38,28 +41,45 @@ public final class Filter {
 
   /** Keeps, at the front, the rows whose hashes may be held, and returns how many they are. */
   int keepLikely(int[] hashes, int[] rows, int count) {
+    long[] seen = Scratch.get().filterWords;
     int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      rows[kept] = row;
-      kept += mayHold(hashes[row]) ? 1 : 0;
+    for (int from = 0; from < count; from += seen.length) {
+      int some = Math.min(seen.length, count - from);
+      // A loop of its own, in which no store's address waits for a cache miss, lets those overlap.
+      for (int i = 0; i < some; i++) {
+        seen[i] = words[word(hashes[rows[from + i]])];
+      }
+      for (int i = 0; i < some; i++) {
+        int row = rows[from + i];
+        if ((bits(hashes[row]) & ~seen[i]) == 0) {
+          rows[kept++] = row;
+        }
+      }
     }
     return kept;
   }
 
-  /** Flags the hashes that it may hold. */
-  void flagLikely(int[] hashes, boolean[] flags) {
-    for (int row = 0; row < hashes.length; row++) {
-      flags[row] |= mayHold(hashes[row]);
+  /** Adds hashes in order, and flags each that it may have held before its turn. */
+  void addAndFlag(int[] hashes, boolean[] flags) {
+    long[] seen = Scratch.get().filterWords;
+    for (int from = 0; from < hashes.length; from += seen.length) {
+      int some = Math.min(seen.length, hashes.length - from);
+      for (int i = 0; i < some; i++) {
+        seen[i] = words[word(hashes[from + i])];
+      }
+      for (int row = from; row < from + some; row++) {
+        int word = word(hashes[row]);
+        long bits = bits(hashes[row]);
+        if ((bits & ~words[word]) == 0) {
+          flags[row] = true;
+        }
+        words[word] |= bits;
+      }
     }
   }
 
   void add(int hash) {
     words[word(hash)] |= bits(hash);
-  }
-
-  private boolean mayHold(int hash) {
-    return (bits(hash) & ~words[word(hash)]) == 0;
   }
 
   private int word(int hash) {

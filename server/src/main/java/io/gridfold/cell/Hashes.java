@@ -21,7 +21,10 @@ final class Hashes {
     long last = 0;
     if (length >= Long.BYTES) {
       int lastAt = from + length - Long.BYTES;
-      for (int at = from; at < lastAt; at += Long.BYTES) {
+      // Written out, since a loop takes longer to enter than a usual sensor takes to hash.
+      hash = length > 8 ? mix(hash, (long) WORD.get(bytes, from)) : hash;
+      hash = length > 16 ? mix(hash, (long) WORD.get(bytes, from + 8)) : hash;
+      for (int at = from + 16; at < lastAt; at += Long.BYTES) {
         hash = mix(hash, (long) WORD.get(bytes, at));
       }
       last = (long) WORD.get(bytes, lastAt);

@@ -4,64 +4,99 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.Arrays;
 
-/** Distinct rows in order of arrival, from which tails are taken. The tile's writer owns it. */
+/**
+ * Distinct rows in order of arrival, from which tails are taken. Rows with the same leading bits of
+ * hash form a chain, so a row that the {@link Sieve} knows to be new is added without a search. The
+ * tile's writer owns it.
+ */
 public final class RowSet {
   private final RowsBuilder rows;
   private final Summary extent = new Summary();
-  private final HashIndex index = new HashIndex();
+
+  /** For each chain, the number of its newest row plus one. */
+  private int[] heads = {};
+
+  /** For each row, the pair of its hash and the number of the next in its chain plus one. */
+  private long[] links = {};
 
   public RowSet(int expectedRows) {
     rows = new RowsBuilder(expectedRows);
-    index.expect(expectedRows);
+    resize(Math.max(4, expectedRows));
   }
 
   public int size() {
     return rows.size();
   }
 
-  /** Adds the arrivals that are neither marked nor here already. */
+  /** Adds the arrivals that are neither marked nor here already. They have met the sieve. */
   public void addNew(Arrivals arrivals) {
-    Rows offered = arrivals.rows();
-    int count = arrivals.chooseWithin(arrivals.bounds());
-    index.expect(size() + count);
-    warm(arrivals.hashes(), arrivals.chosen(), count);
-    for (int i = 0; i < count; i++) {
-      int row = arrivals.chosen()[i];
-      int hash = arrivals.hashes()[row];
-      int slot = find(offered, row, hash);
-      if (index.number(slot) < 0) {
-        index.put(slot, hash, size());
-        rows.add(offered, row);
-        extent.cover(offered.lonE7()[row], offered.latE7()[row], offered.timeMillis()[row]);
+    int from = 0;
+    for (int row = 0; row < arrivals.size(); row++) {
+      if (arrivals.isHeld(row) || arrivals.isLikely(row)) {
+        append(arrivals, from, row);
+        from = arrivals.isHeld(row) || holds(arrivals, row) ? row + 1 : row;
       }
+    }
+    append(arrivals, from, arrivals.size());
+  }
+
+  private void append(Arrivals arrivals, int from, int until) {
+    if (from == until) {
+      return;
+    }
+    int first = size();
+    if (first + until - from > links.length) {
+      resize(Math.max(first + until - from, 2 * first));
+    }
+    int[] hashes = arrivals.hashes();
+    for (int row = from; row < until; row++) {
+      link(first + row - from, hashes[row]);
+    }
+    rows.add(arrivals.rows(), from, until);
+    extent.cover(arrivals.rows(), from, until);
+  }
+
+  private void resize(int capacity) {
+    links = Arrays.copyOf(links, capacity);
+    heads = new int[Integer.highestOneBit(capacity)];
+    for (int row = 0; row < size(); row++) {
+      link(row, Pairs.high(links[row]));
     }
   }
 
-  /** Reads the slots of some rows with no branches, so that the cache misses overlap. */
+  private void link(int row, int hash) {
+    int chain = chain(hash);
+    links[row] = Pairs.of(hash, heads[chain]);
+    heads[chain] = row + 1;
+  }
+
+  private int chain(int hash) {
+    return hash >>> Integer.numberOfLeadingZeros(heads.length - 1);
+  }
+
+  /** Reads the first links of some rows' chains with no branches, so that cache misses overlap. */
   void warm(int[] hashes, int[] chosen, int count) {
-    int seen = 0;
+    long seen = 0;
     for (int i = 0; i < count; i++) {
-      seen += index.guess(hashes[chosen[i]]);
+      seen += links[Math.max(0, heads[chain(hashes[chosen[i]])] - 1)];
     }
     Scratch.get().touched += seen;
   }
 
   /** The rows so far. */
   public Tail tail() {
-    return new Tail(rows.build(), extent.bounds(), index.bytes(), this);
+    long indexBytes = (long) Integer.BYTES * heads.length + (long) Long.BYTES * links.length;
+    return new Tail(rows.build(), extent.bounds(), indexBytes, this);
   }
 
   boolean holds(Arrivals arrivals, int row) {
-    return index.number(find(arrivals.rows(), row, arrivals.hashes()[row])) >= 0;
-  }
-
-  /** The slot that holds a row, or the empty one where it belongs. */
-  private int find(Rows other, int row, int hash) {
-    int slot = index.first(hash);
-    while (index.number(slot) >= 0 && !equal(index.number(slot), other, row)) {
-      slot = index.next(hash, slot);
+    int hash = arrivals.hashes()[row];
+    for (int own = heads[chain(hash)] - 1; own >= 0; own = Pairs.low(links[own]) - 1) {
+      if (Pairs.high(links[own]) == hash && equal(own, arrivals.rows(), row)) {
+        return true;
+      }
     }
-    return slot;
+    return false;
   }
 
   private boolean equal(int ownRow, Rows other, int row) {

@@ -12,6 +12,7 @@ final class Scratch {
   final Dictionary.Reader sensor = new Dictionary.Reader();
   final long[][] masks = new long[4][Planes.strips(Shape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
   final int[] laneMasks = new int[Shape.MAX_LEAF_ROWS / 2];
+  final long[] filterWords = new long[256];
   final int[] leafRows = new int[Shape.MAX_LEAF_ROWS];
 
   /** Takes what was read only to warm the cache, so that the compiler keeps the reads. */

@@ -8,10 +8,11 @@ import java.util.List;
  * looking for them. One thread uses it.
  */
 final class Sensors {
-  private static final int BATCH = 64;
+  private static final int BATCH = 256;
 
   private final boolean distinct;
   private HashIndex index = new HashIndex();
+  private final int[] guesses = new int[BATCH];
   private int[] offsets = new int[16];
   private byte[] bytes = new byte[128];
   private int size;
@@ -55,11 +56,21 @@ final class Sensors {
     }
   }
 
-  /** Reads what the look-ups will read, with no branches, so that the cache misses overlap. */
+  /**
+   * Reads what the look-ups will read. Each step has a short loop of its own with no branches, so
+   * that the cache misses overlap.
+   */
   private void warm(long[] hashes, int from, int until) {
+    int count = until - from;
+    for (int i = 0; i < count; i++) {
+      guesses[i] = index.guess(Pairs.high(hashes[from + i]));
+    }
+    for (int i = 0; i < count; i++) {
+      guesses[i] = offsets[guesses[i]];
+    }
     int seen = 0;
-    for (int i = from; i < until; i++) {
-      seen += bytes[offsets[index.guess(Pairs.high(hashes[i]))]];
+    for (int i = 0; i < count; i++) {
+      seen += bytes[guesses[i]];
     }
     Scratch.get().touched += seen;
   }

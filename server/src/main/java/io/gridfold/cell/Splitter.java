@@ -18,6 +18,10 @@ final class Splitter {
   private static final VectorSpecies<Long> KEYS = Planes.WORDS;
   private static final VectorSpecies<Integer> ROWS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(KEYS.vectorBitSize() / 2));
+
+  /** Processors with narrower vectors lack {@code compress}, and Java's stand-in is very slow. */
+  private static final boolean COMPRESSES = KEYS.vectorBitSize() >= 256;
+
   private static final int SAMPLE = 63;
   private static final int LON = 0;
   private static final int LAT = 32;
@@ -144,7 +148,7 @@ final class Splitter {
   private int partition(int from, int until, int half, long pivot) {
     int later = 0;
     int i = from;
-    for (; i <= until - KEYS.length(); i += KEYS.length()) {
+    for (; COMPRESSES && i <= until - KEYS.length(); i += KEYS.length()) {
       LongVector someKeys = LongVector.fromArray(KEYS, keys, i);
       IntVector someRows = IntVector.fromArray(ROWS, rows, i);
       VectorMask<Long> late =

@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
 
 /** The inclusive bounds and the totals of a cell that is being built. One thread uses it. */
 final class Summary {
@@ -35,6 +36,19 @@ final class Summary {
   void cover(int lonE7, int latE7, long timeMillis) {
     coverPlace(lonE7, latE7);
     coverTime(timeMillis);
+  }
+
+  /** A loop for each column, which the compiler makes vector code of. */
+  void cover(Rows rows, int from, int until) {
+    int[] lons = rows.lonE7();
+    int[] lats = rows.latE7();
+    long[] times = rows.timeMillis();
+    for (int row = from; row < until; row++) {
+      coverPlace(lons[row], lats[row]);
+    }
+    for (int row = from; row < until; row++) {
+      coverTime(times[row]);
+    }
   }
 
   void coverPlace(int lonE7, int latE7) {

@@ -32,9 +32,7 @@ public record Rows(
             parts.stream().mapToInt(Rows::size).sum(),
             parts.stream().mapToInt(part -> part.sensorOffsets[part.size]).sum());
     for (Rows part : parts) {
-      for (int row = 0; row < part.size; row++) {
-        joined.add(part, row);
-      }
+      joined.add(part, 0, part.size);
     }
     return joined.build();
   }

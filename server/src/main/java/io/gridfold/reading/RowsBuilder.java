@@ -32,13 +32,8 @@ public final class RowsBuilder {
 
   /** Adds a reading whose sensor is a range of UTF-8 bytes. */
   public void add(byte[] sensor, int offset, int length, long time, int lat, int lon, long value) {
-    if (size == timeMillis.length) {
-      grow();
-    }
+    makeRoom(1, length);
     int at = sensorOffsets[size];
-    if (at + length > sensorBytes.length) {
-      sensorBytes = Arrays.copyOf(sensorBytes, 2 * (at + length));
-    }
     System.arraycopy(sensor, offset, sensorBytes, at, length);
     timeMillis[size] = time;
     latE7[size] = lat;
@@ -64,13 +59,39 @@ public final class RowsBuilder {
         rows.valueE6()[row]);
   }
 
+  /** Adds a range of rows, a column at a time. */
+  public void add(Rows rows, int from, int until) {
+    int count = until - from;
+    int[] offsets = rows.sensorOffsets();
+    int length = offsets[until] - offsets[from];
+    makeRoom(count, length);
+    System.arraycopy(rows.timeMillis(), from, timeMillis, size, count);
+    System.arraycopy(rows.latE7(), from, latE7, size, count);
+    System.arraycopy(rows.lonE7(), from, lonE7, size, count);
+    System.arraycopy(rows.valueE6(), from, valueE6, size, count);
+    System.arraycopy(rows.sensorBytes(), offsets[from], sensorBytes, sensorOffsets[size], length);
+    int shift = sensorOffsets[size] - offsets[from];
+    for (int i = 1; i <= count; i++) {
+      sensorOffsets[size + i] = offsets[from + i] + shift;
+    }
+    size += count;
+  }
+
   /** The rows so far, without a copy. Adding more does not change them. */
   public Rows build() {
     return new Rows(size, timeMillis, latE7, lonE7, valueE6, sensorOffsets, sensorBytes);
   }
 
-  private void grow() {
-    int capacity = Math.max(8, 2 * size);
+  private void makeRoom(int moreRows, int moreBytes) {
+    if (size + moreRows > timeMillis.length) {
+      grow(Math.max(size + moreRows, Math.max(8, 2 * size)));
+    }
+    if (sensorOffsets[size] + moreBytes > sensorBytes.length) {
+      sensorBytes = Arrays.copyOf(sensorBytes, 2 * (sensorOffsets[size] + moreBytes));
+    }
+  }
+
+  private void grow(int capacity) {
     timeMillis = Arrays.copyOf(timeMillis, capacity);
     latE7 = Arrays.copyOf(latE7, capacity);
     lonE7 = Arrays.copyOf(lonE7, capacity);
