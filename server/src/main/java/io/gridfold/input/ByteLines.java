@@ -17,9 +17,10 @@ final class ByteLines {
   private long number;
   private boolean afterReturn;
 
-  ByteLines(InputStream in) throws IOException {
+  ByteLines(InputStream in, int bufferBytes, long linesBefore) {
     this.in = in;
-    buffer = new byte[Math.clamp(in.available() + 1L, 256, 65_536)];
+    buffer = new byte[bufferBytes];
+    number = linesBefore;
   }
 
   /** Moves to the next line, if there is one. Lines end in LF, CRLF or CR. */

@@ -4,15 +4,21 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one CSV input twice: its top to learn the layout, then its rows. One thread uses it. */
+/**
+ * Reads one CSV input twice: its top to learn the layout, then its rows. FastCSV takes over at the
+ * first row that is not plain. One thread uses it.
+ */
 final class CsvInput {
   /** Room for the longest line and FastCSV's read-ahead. */
   private static final int BUFFER_CHARS = Input.MAX_LINE_CHARS + 16_384;
@@ -25,6 +31,9 @@ final class CsvInput {
   private final Batches batches;
   private final CsvTop top;
 
+  /** How much lower FastCSV's line numbers are than the input's. */
+  private long linesLeftOut;
+
   CsvInput(InputOptions options, LongSupplier clockMillis, Batches batches) {
     this.options = options;
     this.clockMillis = clockMillis;
@@ -33,26 +42,60 @@ final class CsvInput {
   }
 
   /** For a small input with no byte-order mark, which then needs no stream buffers. */
-  void read(String text) {
-    for (Iterator<String> lines = text.lines().iterator(); lines.hasNext(); ) {
+  void read(byte[] bytes) throws IOException {
+    String all = new String(bytes, StandardCharsets.UTF_8);
+    for (Iterator<String> lines = all.lines().iterator(); lines.hasNext(); ) {
       if (top.take(lines.next())) {
         break;
       }
     }
-    readRows((builder, rows) -> builder.build(rows, text));
+    if (readPlainRows(new ByteArrayInputStream(bytes), bytes.length) instanceof InputStream rest) {
+      String text = new String(rest.readAllBytes(), StandardCharsets.UTF_8);
+      readRows(1, (builder, rows) -> builder.build(rows, text));
+    }
   }
 
   void read(InputStream stream) throws IOException {
     var in = new BufferedInputStream(stream);
     try {
       in.mark(REREAD_BYTES);
+      boolean marked = mayStartMark((byte) in.read());
+      in.reset();
       readTop(in);
       in.reset();
       in.mark(0);
-      readRows((builder, rows) -> builder.build(rows, in));
+      if (marked) {
+        readRows(top.linesAboveRows(), (builder, rows) -> builder.build(rows, in));
+      } else if (readPlainRows(in, Integer.MAX_VALUE) instanceof InputStream rest) {
+        readRows(1, (builder, rows) -> builder.build(rows, rest));
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /** Whether a byte-order mark may start with this byte. */
+  static boolean mayStartMark(byte first) {
+    return first <= 0;
+  }
+
+  /** Returns the other rows, if there are any, below one empty line. */
+  private @Nullable InputStream readPlainRows(InputStream in, int expectedBytes)
+      throws IOException {
+    CsvLayout layout = top.layout();
+    if (layout == null) {
+      return null;
+    }
+    var text = new PlainText(in, expectedBytes);
+    for (int line = 0; line < top.linesAboveRows(); line++) {
+      text.skipLine();
+    }
+    linesLeftOut = top.linesAboveRows() - 1L;
+    if (PlainRow.suits(options, layout.likelyMark())) {
+      var row = new PlainRow(text, options, layout.likelyMark(), clockMillis, batches);
+      linesLeftOut += new PlainCsv(text, row, layout).read();
+    }
+    return text.hasMore() ? text.rest("\n") : null;
   }
 
   private void readTop(InputStream in) throws IOException {
@@ -70,20 +113,21 @@ final class CsvInput {
     }
   }
 
-  private void readRows(BiFunction<CsvReader.CsvReaderBuilder, CsvRows, CsvReader<CsvRows>> open) {
+  private void readRows(
+      int linesAbove, BiFunction<CsvReader.CsvReaderBuilder, CsvRows, CsvReader<CsvRows>> open) {
     CsvLayout layout = top.layout();
     if (layout == null) {
       return;
     }
-    var draft = new RowDraft(options, layout.separator() == ';' ? ',' : '.', clockMillis, batches);
-    var rows = new CsvRows(layout, options, draft);
+    var draft = new RowDraft(options, layout.likelyMark(), clockMillis, batches);
+    var rows = new CsvRows(layout, options, draft, linesLeftOut);
     CsvReader<CsvRows> reader =
         open.apply(
             builder()
                 .fieldSeparator(layout.separator())
                 .trimWhitespacesAroundQuotes(layout.padded()),
             rows);
-    reader.skipLines(top.linesAboveRows());
+    reader.skipLines(linesAbove);
     try {
       for (CsvRows row : reader) {
         row.endRow();

@@ -49,6 +49,11 @@ record CsvLayout(
     return new CsvLayout(separator, fields, named, missing, repeated, padded);
   }
 
+  /** The decimal mark, until a position shows another. */
+  char likelyMark() {
+    return separator == ';' ? ',' : '.';
+  }
+
   /** The column that holds a field, or -1. */
   int column(Field field) {
     for (int column = 0; column < fields.length; column++) {

@@ -14,6 +14,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private final boolean hasHeader;
   private final RowDraft draft;
   private final LaterHeader laterHeader;
+  private final long linesLeftOut;
   private long line;
   private int cells;
   private int filledCells;
@@ -21,7 +22,8 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private boolean afterWholeNumber;
   private boolean maybeSplitNumber;
 
-  CsvRows(CsvLayout layout, InputOptions options, RowDraft draft) {
+  CsvRows(CsvLayout layout, InputOptions options, RowDraft draft, long linesLeftOut) {
+    this.linesLeftOut = linesLeftOut;
     this.layout = layout;
     this.draft = draft;
     hasHeader = options.columns == null;
@@ -35,7 +37,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   @Override
   protected void beginRecord(long startingLine) {
-    line = startingLine;
+    line = linesLeftOut + startingLine;
     laterHeader.beginRow();
     cells = 0;
     filledCells = 0;

@@ -44,6 +44,10 @@ public final class Decimals {
     return scaled;
   }
 
+  static long tenTo(int power) {
+    return TENS[power];
+  }
+
   /** A plain decimal with no exponent and no trailing zeros. The scale is 1 to 18. */
   public static String format(long scaled, int scale) {
     var text = new AsciiBuffer(MAX_CHARS);

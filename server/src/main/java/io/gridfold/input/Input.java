@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -44,14 +43,16 @@ public final class Input {
     int expectedRows = Math.min(body.length / ROW_BYTES + 1, 16_384);
     var batches = new Batches(format, options, expectedRows, Integer.MAX_VALUE, _ -> {});
     OtherFormats.refuse(format, body);
-    // A byte-order mark starts with a byte over 127, or with 0.
-    if (format == InputFormat.CSV && body.length <= SMALL_BYTES && body.length > 0 && body[0] > 0) {
-      new CsvInput(options, () -> nowMillis, batches)
-          .read(new String(body, StandardCharsets.UTF_8));
-      return batches.current();
-    }
     try {
-      read(format, options, new ByteArrayInputStream(body), () -> nowMillis, batches);
+      if (format == InputFormat.CSV
+          && body.length <= SMALL_BYTES
+          && body.length > 0
+          && !CsvInput.mayStartMark(body[0])) {
+        new CsvInput(options, () -> nowMillis, batches).read(body);
+      } else {
+        read(
+            format, options, new ByteArrayInputStream(body), body.length, () -> nowMillis, batches);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -75,17 +76,24 @@ public final class Input {
     byte[] head = whole.readNBytes(OtherFormats.HEAD_BYTES);
     OtherFormats.refuse(format, head);
     whole.unread(head);
-    read(format, options, whole, clockMillis, batches);
+    read(format, options, whole, Integer.MAX_VALUE, clockMillis, batches);
     sink.accept(batches.current());
   }
 
   private static void read(
-      InputFormat format, InputOptions options, InputStream in, LongSupplier clock, Batches batches)
+      InputFormat format,
+      InputOptions options,
+      InputStream in,
+      int expectedBytes,
+      LongSupplier clock,
+      Batches batches)
       throws IOException {
     switch (format) {
       case CSV -> new CsvInput(options, clock, batches).read(in);
-      case NDJSON -> new JsonInput(options, clock, batches).readLines(in);
-      case JSON -> new JsonInput(options, clock, batches).readArray(in);
+      case NDJSON ->
+          new JsonInput(options, clock, batches).readLines(new PlainText(in, expectedBytes));
+      case JSON ->
+          new JsonInput(options, clock, batches).readArray(new PlainText(in, expectedBytes));
     }
   }
 }

@@ -19,7 +19,8 @@ import tools.jackson.core.json.JsonFactory;
 
 /**
  * Reads one JSON array or NDJSON input. Numbers are taken as their digits, so a 64-bit id or a long
- * decimal never passes through a double. One thread uses it.
+ * decimal never passes through a double. Jackson takes over at the first row that is not plain. One
+ * thread uses it.
  */
 final class JsonInput {
   private static final JsonFactory JSON =
@@ -42,24 +43,32 @@ final class JsonInput {
 
   private final InputOptions options;
   private final Batches batches;
+  private final LongSupplier clockMillis;
   private final RowDraft draft;
   private final int[] ranks = new int[Field.ALL.size()];
 
   JsonInput(InputOptions options, LongSupplier clockMillis, Batches batches) {
     this.options = options;
     this.batches = batches;
+    this.clockMillis = clockMillis;
     draft = new RowDraft(options, '.', clockMillis, batches);
   }
 
   /** Past a syntax error nobody can tell where elements start, so on_error=skip cannot go on. */
-  void readArray(InputStream in) throws IOException {
-    long element = 1;
+  void readArray(PlainText text) throws IOException {
+    long element = 1 + plain(text).readElements();
+    boolean begun = element > 1;
+    InputStream in = text.rest(begun ? "[{}" : "");
     try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), new Unchecked(in))) {
       JsonToken first = parser.nextToken();
       if (first != null && first != JsonToken.START_ARRAY) {
         throw new BadInputException(
             "JSON input must be an array of objects; send one object a line as NDJSON"
                 + " (application/x-ndjson)");
+      }
+      if (begun) {
+        parser.nextToken();
+        parser.skipChildren();
       }
       for (; first != null && parser.nextToken() != JsonToken.END_ARRAY; element++) {
         end(element, readObject(parser));
@@ -75,8 +84,12 @@ final class JsonInput {
   }
 
   /** Each line gets a parser of its own, so that a broken line spoils no other. */
-  void readLines(InputStream in) throws IOException {
-    for (var lines = new ByteLines(in); lines.next(); ) {
+  void readLines(PlainText text) throws IOException {
+    long plainLines = plain(text).readLines();
+    if (!text.hasMore()) {
+      return;
+    }
+    for (var lines = new ByteLines(text.rest(""), text.bytes.length, plainLines); lines.next(); ) {
       // Another format's lines are turned away here, since a parser's exception takes microseconds.
       if (lines.firstVisible() == '{') {
         end(lines.number(), readLine(lines));
@@ -86,6 +99,10 @@ final class JsonInput {
         end(lines.number(), "each line of NDJSON must be one JSON object, in UTF-8");
       }
     }
+  }
+
+  private PlainJson plain(PlainText text) {
+    return new PlainJson(text, new PlainRow(text, options, '.', clockMillis, batches), options);
   }
 
   private @Nullable String readLine(ByteLines line) {

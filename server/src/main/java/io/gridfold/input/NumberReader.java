@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
 final class NumberReader {
   static final char NO_MARK = 0;
 
-  private static final int MAX_LAT_E7 = 900_000_000;
-  private static final int MAX_LON_E7 = 1_800_000_000;
+  static final int MAX_LAT_E7 = 900_000_000;
+  static final int MAX_LON_E7 = 1_800_000_000;
 
   private static final Pattern GROUPED =
       Pattern.compile(

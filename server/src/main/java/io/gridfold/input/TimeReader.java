@@ -37,6 +37,10 @@ final class TimeReader {
     this.pattern = pattern == null ? null : new TimePattern(pattern, zone);
   }
 
+  boolean hasPattern() {
+    return pattern != null;
+  }
+
   /** Epoch milliseconds from 1970 to 24 hours after now, or {@link BadInputException}. */
   long read(char[] text, int from, int until, long nowMillis) {
     long millis =

@@ -1,0 +1,43 @@
+package io.gridfold.input;
+
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+
+/** Reads lines of CSV that hold one {@link PlainRow} each. One thread uses it. */
+final class PlainCsv implements BooleanSupplier {
+  private final PlainText text;
+  private final PlainRow row;
+  private final int[] columns;
+  private final char separator;
+
+  PlainCsv(PlainText text, PlainRow row, CsvLayout layout) {
+    this.text = text;
+    this.row = row;
+    columns = layout.fields();
+    separator = layout.separator();
+  }
+
+  /** Reads rows until one is not plain, and returns how many it has read. */
+  long read() throws IOException {
+    for (int fields : columns) {
+      if (Integer.bitCount(fields) > 1) {
+        return 0;
+      }
+    }
+    long rows = 0;
+    while (text.take(this)) {
+      rows++;
+    }
+    return rows;
+  }
+
+  @Override
+  public boolean getAsBoolean() {
+    for (int column = 0; column < columns.length; column++) {
+      if ((column > 0 && !text.skip(separator)) || !row.read(columns[column], separator)) {
+        return false;
+      }
+    }
+    return text.skipLineEnd() && row.end();
+  }
+}

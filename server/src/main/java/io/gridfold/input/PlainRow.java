@@ -1,0 +1,224 @@
+package io.gridfold.input;
+
+import io.gridfold.reading.Rows;
+import java.util.function.LongSupplier;
+
+/**
+ * Reads the fields of a row from {@link PlainText}. It takes only what is certainly valid, and
+ * gives it the meaning that {@link RowDraft} would. It never says what is wrong: a row that it does
+ * not take is read again in the general way. One thread uses it.
+ */
+final class PlainRow {
+  private static final int MOST_CHARS = 40;
+  private static final long NONE = Decimals.NOT_A_NUMBER;
+
+  /** As in {@code 2027-01-05T08:00}. */
+  private static final int MINUTE_CHARS = 16;
+
+  private final PlainText text;
+  private final TimeReader times;
+  private final LongSupplier clockMillis;
+  private final Batches batches;
+  private final char mark;
+  private final char[] chars = new char[MOST_CHARS];
+
+  /** The text of the latest minute whose times are all valid, and when it starts. */
+  private long minuteHead;
+
+  private long minuteTail;
+  private long minuteMillis = NONE;
+  private int sensorAt;
+  private int sensorLength;
+  private long timeMillis;
+  private long latE7;
+  private long lonE7;
+  private long valueE6;
+
+  PlainRow(
+      PlainText text, InputOptions options, char mark, LongSupplier clockMillis, Batches batches) {
+    this.text = text;
+    this.times = options.times;
+    this.mark = mark;
+    this.clockMillis = clockMillis;
+    this.batches = batches;
+    valueE6 = options.constantE6 == null ? 0 : options.constantE6;
+  }
+
+  /** Whether a value such as 1.234 is certainly no thousand, in rows with this decimal mark. */
+  static boolean suits(InputOptions options, char mark) {
+    return options.decimalMark == NumberReader.NO_MARK || options.decimalMark == mark;
+  }
+
+  /**
+   * Reads a field, or passes a cell that holds none, perhaps in quotes. The caller checks that the
+   * cell ends there.
+   *
+   * @param fields the mask of one field, or 0
+   */
+  boolean read(int fields, char separator) {
+    boolean quoted = text.skip('"');
+    if (fields == 0) {
+      text.skipText(quoted ? '"' : separator);
+    } else if (!readBare(Field.first(fields), quoted ? '"' : separator)) {
+      return false;
+    }
+    return !quoted || text.skip('"');
+  }
+
+  /** As {@link #read}, for a number of JSON. A sensor or a time must be a whole one. */
+  boolean readNumber(int fields) {
+    if (fields == 0) {
+      return number(Decimals.DEGREE_SCALE) != NONE;
+    }
+    Field field = Field.first(fields);
+    if (field != Field.SENSOR && field != Field.TIME) {
+      return readBare(field, '"');
+    }
+    int from = text.at;
+    return skipDigits() > 0
+        && text.bytes[from] != '0'
+        && (field == Field.SENSOR ? setSensor(from) : setTime(from));
+  }
+
+  private boolean readBare(Field field, char separator) {
+    if (field == Field.SENSOR) {
+      int from = text.at;
+      text.skipText(separator);
+      return setSensor(from);
+    }
+    if (field == Field.TIME) {
+      return readTime(separator);
+    }
+    long number = number(field == Field.VALUE ? Decimals.VALUE_SCALE : Decimals.DEGREE_SCALE);
+    if (field == Field.LAT) {
+      latE7 = number;
+    } else if (field == Field.LON) {
+      lonE7 = number;
+    } else {
+      valueE6 = number;
+    }
+    return number != NONE;
+  }
+
+  /** Adds the row whose needed fields have all been read, unless one is out of range. */
+  boolean end() {
+    if (Math.abs(latE7) > NumberReader.MAX_LAT_E7
+        || Math.abs(lonE7) > NumberReader.MAX_LON_E7
+        || Math.abs(valueE6) >= Decimals.LIMIT) {
+      return false;
+    }
+    batches
+        .rows()
+        .add(text.bytes, sensorAt, sensorLength, timeMillis, (int) latE7, (int) lonE7, valueE6);
+    batches.handOnIfFull();
+    return true;
+  }
+
+  /** Reads a decimal that JSON would allow too, with no exponent. */
+  private long number(int scale) {
+    int from = text.at;
+    long sign = text.bytes[from] == '-' ? 1 : 0;
+    int wholeAt = from + (int) sign;
+    text.at = wholeAt;
+    int wholeDigits = skipDigits();
+    boolean marked = text.skip(mark);
+    int fractionAt = text.at;
+    int fractionDigits = marked ? skipDigits() : 0;
+    if (wholeDigits == 0
+        || (wholeDigits > 1 && text.bytes[wholeAt] == '0')
+        || (marked && fractionDigits == 0)
+        || text.at - from > MOST_CHARS) {
+      return NONE;
+    }
+    if (wholeDigits > Long.BYTES || fractionDigits > scale) {
+      return Decimals.scan(widen(from), 0, text.at - from, mark, scale, false);
+    }
+    long scaled = text.digits(wholeAt, wholeDigits, wholeDigits) * Decimals.tenTo(scale);
+    scaled += marked ? text.digits(fractionAt, fractionDigits, scale) : 0;
+    return (scaled ^ -sign) + sign;
+  }
+
+  private int skipDigits() {
+    int count = text.skipDigits();
+    for (int more = count; more == Long.BYTES; count += more) {
+      more = text.skipDigits();
+    }
+    return count;
+  }
+
+  /** Rows mostly come in order of time, so the calendar is worked out once for each minute. */
+  private boolean readTime(char separator) {
+    int from = text.at;
+    long head = text.word(from);
+    long tail = text.word(from + Long.BYTES);
+    if (head == minuteHead
+        && tail == minuteTail
+        && minuteMillis != NONE
+        && readWithinMinute(from)) {
+      timeMillis += minuteMillis;
+      return true;
+    }
+    boolean usual = !times.hasPattern() && readWithinMinute(from);
+    long withinMinute = timeMillis;
+    int usualEnd = text.at;
+    text.at = from;
+    text.skipText(separator);
+    if (!setTime(from)) {
+      return false;
+    }
+    if (usual
+        && text.at == usualEnd
+        && timeMillis + 60_000 - clockMillis.getAsLong() <= Times.DAY_MILLIS) {
+      minuteHead = head;
+      minuteTail = tail;
+      minuteMillis = timeMillis - withinMinute;
+    }
+    return true;
+  }
+
+  /** Reads a time's end, which is {@code :ssZ} or {@code :ss.SSSZ}, as if its minute began at 0. */
+  private boolean readWithinMinute(int from) {
+    text.at = from + MINUTE_CHARS;
+    if (!text.skip(':') || text.skipDigits() != 2) {
+      return false;
+    }
+    timeMillis = 1000 * text.digits(text.at - 2, 2, 2);
+    if (text.skip('.')) {
+      if (text.skipDigits() != 3) {
+        return false;
+      }
+      timeMillis += text.digits(text.at - 3, 3, 3);
+    }
+    return timeMillis < 60_000 && text.skip('Z');
+  }
+
+  private boolean setSensor(int from) {
+    sensorAt = from;
+    sensorLength = text.at - from;
+    return isTrimmed(from) && sensorLength <= Rows.MAX_SENSOR_BYTES;
+  }
+
+  private boolean setTime(int from) {
+    if (!isTrimmed(from) || text.at - from > MOST_CHARS) {
+      return false;
+    }
+    try {
+      timeMillis = times.read(widen(from), 0, text.at - from, clockMillis.getAsLong());
+      return true;
+    } catch (BadInputException _) {
+      return false;
+    }
+  }
+
+  /** Whether the text up to the cursor is not empty, and has no blank or guard at its ends. */
+  private boolean isTrimmed(int from) {
+    return text.at > from && text.bytes[from] > '\'' && text.bytes[text.at - 1] > '\'';
+  }
+
+  private char[] widen(int from) {
+    for (int at = from; at < text.at; at++) {
+      chars[at - from] = (char) text.bytes[at];
+    }
+    return chars;
+  }
+}

@@ -1,0 +1,152 @@
+package io.gridfold.input;
+
+import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A cursor in an input's bytes, for reading rows of the plainest spelling with no tokenizer. Zeros
+ * follow the bytes at hand. No plain row holds one, so readers need not look for the end. One
+ * thread uses it.
+ */
+final class PlainText {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+  private static final long TOP_BITS = 0x8080808080808080L;
+
+  /** A longer row is not plain. */
+  private static final int MOST_BYTES = 16 << 10;
+
+  /** The furthest that any reader looks ahead of the cursor. */
+  private static final int PADDING = 32;
+
+  final byte[] bytes;
+  int at;
+  private final InputStream in;
+  private int limit;
+  private boolean ended;
+
+  /** Reads a stream, which may be longer than expected. */
+  PlainText(InputStream in, int expectedBytes) {
+    this.in = in;
+    bytes = new byte[Math.min(expectedBytes, MOST_BYTES) + 1 + PADDING];
+  }
+
+  /**
+   * Lets a reader take the next row, and again with more bytes if it ran out of them. If it fails,
+   * the cursor stays before the row.
+   */
+  boolean take(BooleanSupplier reader) throws IOException {
+    while (true) {
+      int start = at;
+      if (reader.getAsBoolean()) {
+        return true;
+      }
+      boolean ranOut = at + 1 >= limit;
+      at = start;
+      if (!ranOut || !fill()) {
+        return false;
+      }
+    }
+  }
+
+  /** Passes a line of any length that ends in LF, CRLF or CR, or with the input. */
+  void skipLine() throws IOException {
+    while (hasMore() && !skip('\n')) {
+      if (bytes[at++] == '\r') {
+        at += hasMore() && bytes[at] == '\n' ? 1 : 0;
+        return;
+      }
+    }
+  }
+
+  boolean hasMore() throws IOException {
+    return at < limit || (fill() && at < limit);
+  }
+
+  /** Says whether it has read more bytes, or learned that there are none. */
+  private boolean fill() throws IOException {
+    int room = bytes.length - PADDING - (limit - at);
+    if (ended || room == 0) {
+      return false;
+    }
+    System.arraycopy(bytes, at, bytes, 0, limit - at);
+    limit -= at;
+    at = 0;
+    int read = in.read(bytes, limit, room);
+    ended = read < 0;
+    limit += Math.max(0, read);
+    Arrays.fill(bytes, limit, limit + PADDING, (byte) 0);
+    return true;
+  }
+
+  /** All from the cursor on, after a lead-in that stands for what has been taken. */
+  InputStream rest(String leadIn) {
+    return new SequenceInputStream(
+        new ByteArrayInputStream(leadIn.getBytes(StandardCharsets.US_ASCII)),
+        new SequenceInputStream(
+            new ByteArrayInputStream(bytes, at, limit - at),
+            new FilterInputStream(in) {
+              // The input stays open, though a sequence closes each part that it has read.
+              @Override
+              public void close() {}
+            }));
+  }
+
+  boolean skip(char c) {
+    if (bytes[at] != c) {
+      return false;
+    }
+    at++;
+    return true;
+  }
+
+  boolean skipLineEnd() {
+    return skip('\r') ? skip('\n') : skip('\n') || (ended && at == limit);
+  }
+
+  /** Passes printable ASCII, up to a quote, a backslash or this separator. */
+  void skipText(char separator) {
+    long stops;
+    do {
+      long word = word(at);
+      long zeroed =
+          ((word ^ ('"' * ONES)) - ONES)
+              | ((word ^ ('\\' * ONES)) - ONES)
+              | ((word ^ (separator * ONES)) - ONES);
+      // A borrow may spoil the bytes after the first that is flagged, but none before it.
+      stops = (word | (word - ' ' * ONES) | zeroed) & TOP_BITS;
+      at += Long.numberOfTrailingZeros(stops) >>> 3;
+    } while (stops == 0);
+  }
+
+  /** Passes up to eight digits, and returns how many. */
+  int skipDigits() {
+    long word = word(at);
+    long stops = (word | (word - '0' * ONES) | (word + (0x7F - '9') * ONES)) & TOP_BITS;
+    int count = Long.numberOfTrailingZeros(stops) >>> 3;
+    at += count;
+    return count;
+  }
+
+  /** The number of one to eight digits, with zeros after them up to a width of at most eight. */
+  long digits(int from, int count, int width) {
+    long number = (word(from) & (0x0F * ONES)) << (64 - 8 * count) >>> (8 * (width - count));
+    number = (10 * number + (number >>> 8)) & 0x00FF00FF00FF00FFL;
+    number = (100 * number + (number >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (10_000 * number + (number >>> 32)) & 0xFFFFFFFFL;
+  }
+
+  long word(int from) {
+    return (long) WORD.get(bytes, from);
+  }
+}

@@ -1,0 +1,185 @@
+package io.gridfold.input;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Plain rows mean what the tokenizers make of them. An input that starts with a byte-order mark has
+ * no plain rows, so each input is compared with itself behind one.
+ */
+class PlainRowsTest {
+  private static final String STRAYS = "0159.,;:-+eEZT \t\r\n\"'\\{}[]#/=\0\u007f\u00e9";
+  private static final String[][] OPTIONS = {
+    {},
+    {},
+    {"on_error=skip"},
+    {"on_error=skip", "decimal=comma"},
+    {"on_error=skip", "decimal=point", "tz=Asia/Tokyo"},
+    {"on_error=skip", "time_unit=us"},
+    {"on_error=skip", "time_format=yyyy-MM-dd'T'HH:ss:mm.SSSX"},
+    {"on_error=skip", "constant=2"},
+    {"on_error=skip", "value=lat"},
+    {"on_error=skip", "value=other"}
+  };
+
+  private final SplittableRandom random = new SplittableRandom(11);
+
+  @Test
+  void spoiledInputsReadAsTheyDoWithNoPlainRows() throws IOException {
+    int whole = 0;
+    for (int trial = 0; trial < 12_000; trial++) {
+      InputFormat format = List.of(InputFormat.values()).get(trial % 3);
+      String[] options = OPTIONS[random.nextInt(OPTIONS.length)];
+      String text = spoil(input(format, trial % 100 < 3 ? 400 : 5));
+      List<String> expected = outcome(format, "\ufeff" + text, options, 1 << 20);
+      assertEquals(expected, outcome(format, text, options, 1 + random.nextInt(200)), text);
+      assertEquals(expected, outcome(format, text, options, 0), text);
+      whole += expected.size() == 5 && !expected.toString().contains("BadRow") ? 1 : 0;
+    }
+    assertTrue(whole > 1500, whole + " inputs had no fault");
+  }
+
+  @Test
+  void usualRowsArePlainWhereverTheBytesAtHandEnd() throws IOException {
+    for (int most = 1; most < 300; most++) {
+      var batches = new Batches(InputFormat.CSV, InputOptions.DEFAULTS, 4, 1000, _ -> {});
+      String line = "car-7,2027-01-05T08:00:07.250Z,-52.52,13.4050001,47\r\n";
+      var csv = new PlainText(trickle(line.repeat(9).strip(), most), 100);
+      List<String> names = List.of("sensor", "time", "lat", "lon", "value");
+      CsvLayout layout = CsvLayout.of(',', names, InputOptions.DEFAULTS);
+      assertEquals(9, new PlainCsv(csv, row(csv, batches), layout).read());
+      assertFalse(csv.hasMore());
+
+      String object =
+          "{\"sensor\":\"car-7\",\"time\":1799136007250,\"lat\":-52.52,\"lon\":13.4050001,"
+              + " \"value\": 47}";
+      var lines = new PlainText(trickle((object + "\n").repeat(9), most), 200);
+      assertEquals(9, new PlainJson(lines, row(lines, batches), InputOptions.DEFAULTS).readLines());
+      var array = new PlainText(trickle("[" + (object + ",\n").repeat(9), most), 200);
+      assertEquals(
+          9, new PlainJson(array, row(array, batches), InputOptions.DEFAULTS).readElements());
+      assertEquals(
+          List.of("car-7 2027-01-05T08:00:07.250Z -525200000 134050001 47000000"),
+          Inputs.show(batches.current().rows()).stream().distinct().toList());
+    }
+  }
+
+  private static PlainRow row(PlainText text, Batches batches) {
+    return new PlainRow(text, InputOptions.DEFAULTS, '.', () -> Inputs.NOW, batches);
+  }
+
+  private String input(InputFormat format, int rows) {
+    String end = pick("\n", "\r\n");
+    String separator = pick(",", ",", ";", "\t", "|");
+    List<String> names = List.of("sensor", "time", "lat", "lon", "value", "other");
+    int turn = random.nextInt(6);
+    long start = Inputs.NOW + (random.nextInt(8) == 0 ? Times.DAY_MILLIS - 30_000 : -90_000);
+    var lines = new ArrayList<String>();
+    var header = new ArrayList<String>();
+    for (int row = 0; row < rows; row++) {
+      var cells = new ArrayList<String>();
+      header.clear();
+      for (int column = 0; column < 6; column++) {
+        int field = (column + turn) % 6;
+        String cell = cell(field, start);
+        boolean quoted =
+            random.nextInt(9) == 0 || (format != InputFormat.CSV && !cell.matches("[-.\\d]+"));
+        cell = quoted ? '"' + cell + '"' : cell;
+        header.add(names.get(field));
+        if (format != InputFormat.CSV) {
+          cells.add('"' + names.get(field) + pick("\":", "\": ") + cell);
+        } else {
+          cells.add(separator.equals(";") && field > 1 ? cell.replace('.', ',') : cell);
+        }
+      }
+      lines.add(
+          format == InputFormat.CSV
+              ? String.join(separator, cells)
+              : "{" + String.join(",", cells) + "}");
+    }
+    return switch (format) {
+          case CSV -> String.join(separator, header) + end + String.join(end, lines);
+          case NDJSON -> String.join(end, lines);
+          case JSON -> "[" + String.join("," + end, lines) + "]";
+        }
+        + pick("", end);
+  }
+
+  private String cell(int field, long startMillis) {
+    long millis = startMillis + random.nextInt(40) * (random.nextBoolean() ? 1000L : 1001L);
+    return switch (field) {
+      case 0 -> pick("a", "4711", "a car", "x".repeat(random.nextInt(50, 66)), "'=1", "WK0017");
+      case 1 -> random.nextInt(4) == 0 ? "" + millis : Instant.ofEpochMilli(millis).toString();
+      case 2 -> decimal(random.nextInt(91));
+      case 3 -> decimal(random.nextInt(181));
+      default -> decimal(random.nextLong(1 + Decimals.tenTo(random.nextInt(13))));
+    };
+  }
+
+  private String decimal(long whole) {
+    var text = new StringBuilder(pick("", "-")).append(whole);
+    for (int places = random.nextInt(random.nextInt(5) == 0 ? 22 : 9), i = 0; i < places; i++) {
+      text.append(i == 0 ? "." : "").append(pick("0", "5", "" + random.nextInt(10)));
+    }
+    return text.toString();
+  }
+
+  /** The first bytes stay, since they say which format and encoding an input has. */
+  private String spoil(String text) {
+    var spoiled = new StringBuilder(text);
+    for (int faults = random.nextInt(3); faults > 0; faults--) {
+      int at = random.nextInt(8, spoiled.length());
+      String stray = "" + STRAYS.charAt(random.nextInt(STRAYS.length()));
+      spoiled.replace(at, at + random.nextInt(2), random.nextInt(4) == 0 ? "" : stray);
+    }
+    return spoiled.toString();
+  }
+
+  private String pick(String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  /** The rows and faults of an input that is read whole, or so many bytes at a time. */
+  private static List<String> outcome(InputFormat format, String text, String[] pairs, int most)
+      throws IOException {
+    var batches = new ArrayList<Parsed>();
+    InputOptions options = Inputs.options(pairs);
+    try {
+      if (most == 0) {
+        batches.add(Input.parse(format, options, Inputs.utf8(text), Inputs.NOW));
+      } else {
+        Input.stream(format, options, trickle(text, most), () -> Inputs.NOW, 1000, batches::add);
+      }
+    } catch (BadInputException e) {
+      return List.of(e.getMessage());
+    }
+    var outcome = new ArrayList<>(Inputs.show(batches.getFirst().rows()));
+    batches.getFirst().errors().forEach(error -> outcome.add(error.toString()));
+    return outcome;
+  }
+
+  private static InputStream trickle(String text, int most) {
+    return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)) {
+      @Override
+      public synchronized int read(byte[] into, int offset, int length) {
+        return super.read(into, offset, Math.min(length, most));
+      }
+
+      @Override
+      public synchronized int available() {
+        return 0;
+      }
+    };
+  }
+}
