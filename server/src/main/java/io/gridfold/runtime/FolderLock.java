@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.gridfold.env.Checksums;
+import io.gridfold.env.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,10 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps other processes out of a folder until it is closed or this process ends. Its file, {@code
@@ -22,9 +27,19 @@ import java.nio.file.Path;
 public final class FolderLock implements Closeable {
   private static final String NAME = "lock";
   private static final int FORMAT_VERSION = 1;
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
+  private static final Logger LOG = LoggerFactory.getLogger(FolderLock.class);
 
   private final Path folder;
-  private final FileChannel file;
+  private FileChannel file;
+  private Object fileKey;
+
+  /** Another process holds the folder. */
+  private static final class InUseException extends IOException {
+    InUseException(Path folder) {
+      super(folder + " is in use by another Gridfold process");
+    }
+  }
 
   /** Creates the folder if needed. The lock lasts only while this object is reachable. */
   public FolderLock(Path folder) throws IOException {
@@ -36,8 +51,9 @@ public final class FolderLock implements Closeable {
     this.file = file;
     if (file.tryLock(0, Long.MAX_VALUE, shared) == null) {
       file.close();
-      throw new IOException(folder + " is in use by another Gridfold process");
+      throw new InUseException(folder);
     }
+    fileKey = keyOnDisk();
   }
 
   /** Keeps nodes out of a folder without writing to it. One with no lock file has no node. */
@@ -56,8 +72,53 @@ public final class FolderLock implements Closeable {
     }
   }
 
-  /** Records the owner, or fails if the folder has another. A damaged record counts as none. */
+  /**
+   * Records the owner, or fails if the folder has another. A damaged record counts as none. From
+   * then on a thread makes the file again whenever it is deleted or replaced.
+   */
   public void claim(String owner) throws IOException {
+    record(owner);
+    Thread.ofPlatform().name("folder-lock").daemon().start(() -> keep(owner));
+  }
+
+  private void keep(String owner) {
+    try {
+      do {
+        Thread.sleep(CHECK_PERIOD);
+      } while (renew(owner));
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Says whether the lock is still open. Stops the node if another process was quicker. */
+  private synchronized boolean renew(String owner) {
+    try {
+      if (file.isOpen() && !(Files.exists(folder.resolve(NAME)) && fileKey.equals(keyOnDisk()))) {
+        var renewed =
+            new FolderLock(
+                folder, FileChannel.open(folder.resolve(NAME), CREATE, READ, WRITE), false);
+        file.close();
+        file = renewed.file;
+        fileKey = renewed.fileKey;
+        LOG.warn("{} was deleted or replaced, and is locked again.", folder.resolve(NAME));
+        record(owner);
+      }
+    } catch (InUseException e) {
+      throw new UnusableFolderException(
+          folder + " was taken by another process when its file 'lock' was deleted",
+          "Run one process on a folder");
+    } catch (IOException e) {
+      LOG.debug("Could not lock {} again", folder, e);
+    }
+    return file.isOpen();
+  }
+
+  private Object keyOnDisk() throws IOException {
+    return Files.readAttributes(folder.resolve(NAME), BasicFileAttributes.class).fileKey();
+  }
+
+  private void record(String owner) throws IOException {
     // Opening the file a second time, and closing that, would release the lock.
     String found = new String(Channels.newInputStream(file.position(0)).readNBytes(4096), UTF_8);
     String[] parts = found.strip().split(" ", 3);
@@ -69,12 +130,11 @@ public final class FolderLock implements Closeable {
   }
 
   private static String line(String owner) {
-
     return "%d %08x %s\n".formatted(FORMAT_VERSION, Checksums.crc32c(owner.getBytes(UTF_8)), owner);
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     file.close();
   }
 }
