@@ -115,7 +115,10 @@ public final class SimCommand implements Callable<Integer> {
     World world = newWorld(oneSeed);
     try {
       System.out.println(drill == null ? Simulation.run(world) : runDrill(drill, world));
-      System.out.printf("seed %d passed, fingerprint %016x%n", oneSeed, world.fingerprint());
+      // Each trial of the steps drill has a world of its own.
+      String fingerprint =
+          drill == Drill.STEPS ? "" : ", fingerprint %016x".formatted(world.fingerprint());
+      System.out.printf("seed %d passed%s%n", oneSeed, fingerprint);
       return 0;
     } catch (AssertionError failure) {
       System.out.printf("seed %d failed at %.6f s%n", oneSeed, world.nowNanos() / 1e9);
