@@ -15,14 +15,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers one request to each node at most once, until one answers. The next node is asked when an
- * attempt fails, or alongside it when it is slow. The calling thread owns it.
+ * Offers one request to each node once, or again if it came outdated, until one answers. The next
+ * node is asked when an attempt fails, or alongside it when it is slow. The calling thread owns it.
  */
 final class Round {
   /** A node that works answers within 5 seconds, if only to refuse. */
   static final long ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final int MAX_OPEN = 3;
+
+  /** Each time takes another admin command while the request is on its way. */
+  private static final int MAX_OUTDATED = 100;
 
   private record Attempt(URI node, long startNanos, CompletableFuture<HttpResponse<Body>> reply) {}
 
@@ -35,6 +38,7 @@ final class Round {
   private final List<Attempt> open = new ArrayList<>();
   private final BlockingQueue<Attempt> ended;
   private GridfoldException failure = new GridfoldException(0, "no node was asked", null);
+  private int outdated;
   private long nextStartNanos = System.nanoTime();
 
   /**
@@ -110,7 +114,15 @@ final class Round {
       reply.body().discard();
       throw anotherCluster;
     }
+    transport.adminCut().learn(reply);
     int status = reply.statusCode();
+    if (status == AdminCut.OUTDATED && ++outdated <= MAX_OUTDATED) {
+      // The caller still waits, so the request stands after that command too.
+      attempts.hadNoEffect();
+      untried.addFirst(attempt.node());
+      nextStartNanos = System.nanoTime();
+      return null;
+    }
     if (status / 100 == 2) {
       return reply.body();
     }

@@ -34,6 +34,7 @@ final class Survey {
   private final Nodes nodes;
   private final Map<URI, CompletableFuture<HttpResponse<Body>>> open = new LinkedHashMap<>();
   private final List<Member> members = new ArrayList<>();
+  private final List<HttpResponse<Body>> replies = new ArrayList<>();
   private @Nullable GridfoldException unreachable;
   private @Nullable GridfoldException unready;
   private boolean answered;
@@ -63,6 +64,7 @@ final class Survey {
     }
     members.forEach(member -> members.get(0).requireSameCluster(member));
     members.forEach(transport.cluster()::admit);
+    replies.forEach(transport.adminCut()::learn);
     return serving || !members.isEmpty() ? Optional.empty() : Optional.ofNullable(unready);
   }
 
@@ -91,6 +93,7 @@ final class Survey {
   }
 
   private void heard(URI node, HttpResponse<Body> reply) {
+    replies.add(reply);
     Member.of(node, reply).ifPresent(members::add);
     int status = reply.statusCode();
     if (GridfoldException.isTransient(status)) {

@@ -14,7 +14,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one request to one node. Thread-safe. */
-record Transport(HttpClient http, @Nullable String token, ClusterId cluster) {
+record Transport(HttpClient http, @Nullable String token, ClusterId cluster, AdminCut adminCut) {
   /**
    * What to send.
    *
@@ -75,6 +75,7 @@ record Transport(HttpClient http, @Nullable String token, ClusterId cluster) {
       built.header("Authorization", "Bearer " + token);
     }
     cluster.get().ifPresent(id -> built.header(ClusterId.HEADER, id));
+    adminCut.addTo(built);
     return built.build();
   }
 

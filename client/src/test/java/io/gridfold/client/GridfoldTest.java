@@ -59,6 +59,28 @@ class GridfoldTest {
   }
 
   @Test
+  void anOutdatedChangeIsSentAgainWithTheNewAdminCut() throws IOException {
+    var adminCut = new AtomicInteger(5);
+    List<String> sent = new CopyOnWriteArrayList<>();
+    StubNode.Script guarded =
+        (exchange, request) -> {
+          String seen = exchange.getRequestHeaders().getFirst("Gridfold-Admin-Cut");
+          sent.add(seen);
+          exchange.getResponseHeaders().add("Gridfold-Admin-Cut", adminCut.toString());
+          boolean outdated = seen != null && Integer.parseInt(seen) < adminCut.get();
+          (outdated ? reply(409, "{}") : ACCEPT).answer(exchange, request);
+        };
+    Gridfold client = cluster(guarded).retryWritesFor(Duration.ZERO).build();
+    nodes.get(0).readiness = guarded;
+    client.clusterId();
+    adminCut.set(6);
+    assertEquals(7, client.write("speed", List.of(READING)).earliestCut());
+    adminCut.set(9);
+    client.request("DELETE", "/v1/datasets/speed", null);
+    assertEquals(List.of("5", "6", "6", "9"), sent.subList(1, sent.size()));
+  }
+
+  @Test
   void aWriteIsRetriedUntilTheClusterRecoversOrTimeIsUp() throws IOException {
     var calls = new AtomicInteger();
     ClientBuilder builder =

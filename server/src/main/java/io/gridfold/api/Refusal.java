@@ -8,6 +8,8 @@ public final class Refusal extends RuntimeException {
     NOT_FOUND,
     /** The request cannot be met, such as one dataset too many. Nothing was stored. */
     INVALID,
+    /** It was sent before an admin command that it might undo. Nothing was stored. */
+    OUTDATED,
     /** Overloaded or out of disk. Nothing was stored. */
     OVERLOADED,
     /** No majority or no whole answer in time. A write counts whole or not at all. */

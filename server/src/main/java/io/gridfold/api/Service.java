@@ -2,7 +2,6 @@ package io.gridfold.api;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Rows;
 import io.gridfold.reading.Totals;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * within 5 seconds, usually on the node's main loop, so what follows it must move to another
  * thread. A future fails only with a {@link Refusal}. Cancelling a query's future stops its work.
  */
-public interface Service {
+public interface Service extends Changes {
   String TOO_MANY_WRITES = "writes are arriving faster than the cluster can store them";
 
   /**
@@ -46,8 +45,18 @@ public interface Service {
    */
   record Written(long cut, long earliestCut, int expired) {}
 
-  /** Stores one or more rows atomically, creating the dataset if needed. */
-  CompletableFuture<Written> write(String dataset, Rows rows);
+  /** The last cut that ran an admin command, as far as this node knows. */
+  long adminCut();
+
+  /**
+   * The changes of a client that had seen this {@link #adminCut} when it sent them. A write is
+   * refused as outdated if a dataset has been deleted or a retention lengthened since, and a
+   * command if any has run since.
+   */
+  Changes sentAfter(long seenAdminCut);
+
+  /** Takes a digest of the tokens that this node accepts, to compare with the other nodes'. */
+  void onTokens(long digest);
 
   /** Whether a write would now be refused as overload, so that its body is not worth keeping. */
   boolean isFullOfWrites();
@@ -65,21 +74,6 @@ public interface Service {
   CompletableFuture<Export> exportAll();
 
   CompletableFuture<Catalog> datasets();
-
-  /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
-  CompletableFuture<Long> create(String dataset);
-
-  /** Sets how long a dataset keeps readings, 0 for ever, and gives the cut that did it. */
-  CompletableFuture<Long> setRetention(String dataset, long retentionMillis);
-
-  /** Deletes a dataset, and gives the cut that did it. */
-  CompletableFuture<Long> delete(String dataset);
-
-  /** Starts to empty a node. Its health in {@link #status} is "drained" once it may be stopped. */
-  CompletableFuture<Long> drain(String node);
-
-  /** Lets a node stay after all, whether its drain is under way or done. */
-  CompletableFuture<Long> cancelDrain(String node);
 
   /** What this node knows of the cluster. It works without a majority too. */
   CompletableFuture<ClusterStatus> status();

@@ -30,6 +30,7 @@ public final class Heart {
   private final Pacer passer;
   private final LongConsumer freeGauge;
   private List<String> warnings = List.of();
+  private long tokensDigest;
   private long sequence;
   private long loadsSentAtNanos;
   private long freeBytes = Long.MAX_VALUE;
@@ -77,6 +78,10 @@ public final class Heart {
     warnings = sentences;
   }
 
+  public void setTokensDigest(long digest) {
+    tokensDigest = digest;
+  }
+
   public List<String> warnings() {
     return warnings;
   }
@@ -122,7 +127,8 @@ public final class Heart {
             loads,
             sampler.take(),
             Feature.LEVEL,
-            warnings);
+            warnings,
+            tokensDigest);
     NodeId to = relays.isLeaf() ? relays.parent() : context.view().leader();
     if (to != null) {
       context.send(to, new Heartbeats(List.of(beat), relays.isLeaf()));

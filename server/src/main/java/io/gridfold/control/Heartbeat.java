@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param loads sent about once a second, and null between
  * @param featureLevel the highest that its release understands
  * @param warnings what only the node itself can know; null from a release that sends none
+ * @param tokensDigest equal on nodes that accept the same tokens; 0 if it has or names none
  */
 public record Heartbeat(
     NodeId node,
@@ -26,4 +27,5 @@ public record Heartbeat(
     @Nullable List<Holdings.Load> loads,
     List<TrafficSampler.Sample> samples,
     int featureLevel,
-    @Nullable List<String> warnings) {}
+    @Nullable List<String> warnings,
+    long tokensDigest) {}

@@ -9,6 +9,7 @@ import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
@@ -184,6 +185,9 @@ final class StatusBuilder {
       warnings.add(
           "The ledger has a single member, because the cluster had one founder. Move the data to a cluster of three founders with backup and restore.");
     }
+    if (areSeatsChanging()) {
+      warnings.add("The ledger's members are changing. Wait for that before you stop a node.");
+    }
     long thin = tiles.stream().filter(tile -> healthy(tile).size() < copies).count();
     if (thin > 0) {
       warnings.add(
@@ -206,9 +210,15 @@ final class StatusBuilder {
           "Some replicas share a zone, so losing that zone is more than one fault. They spread out"
               + " once three zones have nodes that are up.");
     }
+    warnings.addAll(TokenLists.warnings(map, heartbeats));
     warnings.addAll(Retention.warnings(map, heartbeats));
     warnings.addAll(Clocks.warnings(map, heartbeats));
     return warnings;
+  }
+
+  private boolean areSeatsChanging() {
+    Seats seats = map.header().seats();
+    return !seats.next().isEmpty() || !seats.current().containsAll(voters);
   }
 
   /** Whether some set is in fewer places than it should have copies. */

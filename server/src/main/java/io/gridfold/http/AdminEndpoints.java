@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Changes;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Service;
 import java.time.Duration;
@@ -14,7 +15,7 @@ record AdminEndpoints(Service service) {
   private static final Duration LONGEST_DRILL = Duration.ofHours(1);
 
   void create(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, service.create(parameters.dataset()));
+    replyCut(exchange, changes(exchange).create(parameters.dataset()));
   }
 
   void setRetention(Exchange exchange, Parameters parameters) {
@@ -24,7 +25,9 @@ record AdminEndpoints(Service service) {
             exchange,
             BODY_BYTES,
             (bytes, length) ->
-                replyCut(exchange, service.setRetention(dataset, retentionMillis(bytes, length)))));
+                replyCut(
+                    exchange,
+                    changes(exchange).setRetention(dataset, retentionMillis(bytes, length)))));
   }
 
   private static long retentionMillis(byte[] bytes, int length) {
@@ -43,7 +46,7 @@ record AdminEndpoints(Service service) {
   }
 
   void delete(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, service.delete(parameters.dataset()));
+    replyCut(exchange, changes(exchange).delete(parameters.dataset()));
   }
 
   void bootstrap(Exchange exchange) {
@@ -53,11 +56,11 @@ record AdminEndpoints(Service service) {
   }
 
   void drain(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, service.drain(parameters.name()));
+    replyCut(exchange, changes(exchange).drain(parameters.name()));
   }
 
   void cancelDrain(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, service.cancelDrain(parameters.name()));
+    replyCut(exchange, changes(exchange).cancelDrain(parameters.name()));
   }
 
   void pauseMerging(Exchange exchange, Parameters parameters) {
@@ -71,6 +74,10 @@ record AdminEndpoints(Service service) {
         Json.object(out ->
             out.writeStringProperty("stage", stage)
                 .writeNumberProperty("for_ms", pause.toMillis())));
+  }
+
+  private Changes changes(Exchange exchange) {
+    return AdminCutHeader.changesFor(exchange, service);
   }
 
   private static void replyCut(Exchange exchange, CompletableFuture<Long> change) {

@@ -13,6 +13,7 @@ record ClusterHeader(Service service) {
   void addTo(HttpHeaders reply) {
     if (service.clusterId() instanceof String id) {
       reply.set(NAME, id);
+      AdminCutHeader.addTo(reply, service);
     }
   }
 

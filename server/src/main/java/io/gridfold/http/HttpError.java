@@ -22,6 +22,7 @@ final class HttpError extends RuntimeException {
     NOT_FOUND(404),
     METHOD_NOT_ALLOWED(405),
     TIMEOUT(408),
+    OUTDATED(409),
     TOO_LARGE(413),
     URL_TOO_LONG(414),
     UNSUPPORTED_MEDIA_TYPE(415),
@@ -71,6 +72,7 @@ final class HttpError extends RuntimeException {
               switch (refusal.reason()) {
                 case NOT_FOUND -> Code.NOT_FOUND;
                 case INVALID -> Code.BAD_REQUEST;
+                case OUTDATED -> Code.OUTDATED;
                 case OVERLOADED -> Code.OVERLOADED;
                 case UNAVAILABLE -> Code.UNAVAILABLE;
               },

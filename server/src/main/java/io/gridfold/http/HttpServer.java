@@ -24,6 +24,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final Shared shared;
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final Service service;
   private final Gate gate;
   private final Channel listener;
   private volatile @Nullable SslContext tls;
@@ -40,6 +41,8 @@ public final class HttpServer implements AutoCloseable {
     shared = new Shared(settings.memoryBytes(), settings.meters(), limits, service);
     tls = settings.tls();
     gate = new Gate(settings.tokens(), address);
+    this.service = service;
+    service.onTokens(settings.tokens().digest());
     var router = new Router(gate, Routes.of(settings, service, shared, clock));
     ChannelFuture bound =
         new ServerBootstrap()
@@ -85,6 +88,7 @@ public final class HttpServer implements AutoCloseable {
   /** Replaces the tokens, and ends the requests and streams that the new ones do not allow. */
   public void use(Tokens tokens) {
     gate.use(tokens);
+    service.onTokens(tokens.digest());
     tellClients(Connection.Event.TOKENS_CHANGED);
   }
 

@@ -1,7 +1,9 @@
 package io.gridfold.http;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The bearer tokens that a node accepts. Immutable, and never prints a token. */
 public final class Tokens {
@@ -69,6 +72,26 @@ public final class Tokens {
   /** Whether both lists give the same tokens the same rights, in whatever order. */
   public boolean isSameAs(Tokens other) {
     return Set.copyOf(grants).equals(Set.copyOf(other.grants));
+  }
+
+  /** Equal for lists that are the same, and 0 for none. No token can be worked out from it. */
+  long digest() {
+    if (isEmpty()) {
+      return 0;
+    }
+    String lines =
+        grants.stream()
+            .map(grant -> grant.right() + " " + grant.token())
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining("\n"));
+    try {
+      return ByteBuffer.wrap(
+              MessageDigest.getInstance("SHA-256").digest(lines.getBytes(StandardCharsets.UTF_8)))
+          .getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   public boolean isEmpty() {

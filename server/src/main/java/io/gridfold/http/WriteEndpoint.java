@@ -103,7 +103,7 @@ record WriteEndpoint(
     CompletableFuture<Service.Written> stored =
         rows.size() == 0
             ? service.datasets().thenApply(all -> new Service.Written(all.cut(), all.cut(), 0))
-            : service.write(dataset, rows);
+            : AdminCutHeader.changesFor(exchange, service).write(dataset, rows);
     exchange.onEnd(() -> {
       if (!stored.isDone()) {
         service.onWriteAbandoned();

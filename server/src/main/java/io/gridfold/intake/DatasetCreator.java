@@ -46,7 +46,7 @@ final class DatasetCreator {
             }
             retry.run();
           });
-      commands.createIfMissing(name, created);
+      commands.createIfMissing(name, write.seenAdminCut(), created);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Appended;
 import io.gridfold.intake.IntakeMessage.AskRoom;
 import io.gridfold.intake.IntakeMessage.Room;
+import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class Dispatcher {
 
   private static final long PATIENCE_NANOS = 700 * Tuning.MILLIS;
 
+  private static final long NO_ID = -1;
   private static final long WARY_NANOS = 5 * Tuning.SECONDS;
 
   /** Hears of each batch that is stored, once the view has its cut. */
@@ -64,6 +67,8 @@ final class Dispatcher {
   }
 
   private final Context context;
+  private final AdminCommands commands;
+  private final ObjLongConsumer<Batch> takeBack;
   private final Listener listener;
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final Map<Long, Flight> byId = new HashMap<>();
@@ -77,8 +82,12 @@ final class Dispatcher {
   /** Until then even new batches ask for room, because one was late or turned away. */
   private long waryUntilNanos;
 
-  Dispatcher(Context context, Listener listener) {
+  /** {@code takeBack} gets a batch with an outdated write, and the lowest cut that may have it. */
+  Dispatcher(
+      Context context, AdminCommands commands, ObjLongConsumer<Batch> takeBack, Listener listener) {
     this.context = context;
+    this.commands = commands;
+    this.takeBack = takeBack;
     this.listener = listener;
     prefixes = new PrefixChooser(context);
     committedAtNanos = context.nowNanos();
@@ -136,8 +145,16 @@ final class Dispatcher {
     }
   }
 
-  /** Gives the batch a prefix, if one is open. */
+  /**
+   * Gives the batch a prefix, if one is open. A horizon that falls closes every stream, so an
+   * outdated write gets no further than this.
+   */
   private @Nullable StreamInfo assign(Flight flight) {
+    if (flight.batch.all().anyMatch(write -> commands.isOutdatedWrite(write.seenAdminCut()))) {
+      forget(flight);
+      takeBack.accept(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
+      return null;
+    }
     StreamInfo stream = prefixes.choose();
     flight.stream = stream;
     flight.sentAtNanos = context.nowNanos();
@@ -182,7 +199,7 @@ final class Dispatcher {
         .filter(flight -> flight.batch.all().allMatch(one -> one.done().isDone()))
         .toList()
         .forEach(this::forget);
-    for (Flight flight : flights) {
+    for (Flight flight : List.copyOf(flights)) {
       long waitedNanos = context.nowNanos() - flight.sentAtNanos;
       if (flight.stream == null) {
         if (waitedNanos >= flight.restNanos) {

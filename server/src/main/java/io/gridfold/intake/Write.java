@@ -7,20 +7,31 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One client's request, from its admission to its answer.
  *
+ * @param seenAdminCut it is outdated once a later command deletes a dataset or lowers a horizon
  * @param earliestCut the lowest cut at which an earlier batch may have added it
  */
 record Write(
     String dataset,
     Rows rows,
+    long seenAdminCut,
     long deadlineNanos,
     CompletableFuture<Written> done,
     long earliestCut) {
-  Write(String dataset, Rows rows, long deadlineNanos, CompletableFuture<Written> done) {
-    this(dataset, rows, deadlineNanos, done, Long.MAX_VALUE);
+  Write(
+      String dataset,
+      Rows rows,
+      long seenAdminCut,
+      long deadlineNanos,
+      CompletableFuture<Written> done) {
+    this(dataset, rows, seenAdminCut, deadlineNanos, done, Long.MAX_VALUE);
   }
 
   Write maybeAddedAt(long cut) {
-    return new Write(dataset, rows, deadlineNanos, done, Math.min(earliestCut, cut));
+    return new Write(dataset, rows, seenAdminCut, deadlineNanos, done, Math.min(earliestCut, cut));
+  }
+
+  boolean mayBeAdded() {
+    return earliestCut != Long.MAX_VALUE;
   }
 
   int rowsBefore(long horizonMillis) {

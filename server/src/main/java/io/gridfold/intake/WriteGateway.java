@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
@@ -27,6 +28,7 @@ import java.util.function.LongConsumer;
  */
 public final class WriteGateway {
   private final Context context;
+  private final AdminCommands commands;
   private final DatasetCreator creator;
   private final Dispatcher dispatcher;
   private final TrafficSampler sampler;
@@ -47,6 +49,7 @@ public final class WriteGateway {
   public WriteGateway(
       Context context, AdminCommands commands, TrafficSampler sampler, BackfillPace pace) {
     this.context = context;
+    this.commands = commands;
     this.sampler = sampler;
     this.pace = pace;
     window =
@@ -56,6 +59,12 @@ public final class WriteGateway {
     dispatcher =
         new Dispatcher(
             context,
+            commands,
+            (batch, earliestCut) ->
+                batch
+                    .all()
+                    .filter(write -> !write.done().isDone())
+                    .forEach(write -> enqueue(write.maybeAddedAt(earliestCut))),
             (batch, cut, earliestCut) ->
                 context.freshness().confirm(cut, () -> acknowledge(batch, cut, earliestCut)));
     batcher = new Pacer(context.loop(), () -> context.view().cutGapNanos() / 3, this::makeBatches);
@@ -73,8 +82,10 @@ public final class WriteGateway {
     horizons = new RecentHorizons(context);
   }
 
-  public void write(String dataset, Rows rows, CompletableFuture<Service.Written> done) {
-    var write = new Write(dataset, rows, context.nowNanos() + Tuning.REQUEST_NANOS, done);
+  public void write(
+      String dataset, Rows rows, long seenAdminCut, CompletableFuture<Service.Written> done) {
+    var write =
+        new Write(dataset, rows, seenAdminCut, context.nowNanos() + Tuning.REQUEST_NANOS, done);
     OptionalLong turnNanos = pace.turnNanos(rows);
     if (turnNanos.isEmpty()) {
       refuse(write, "old readings are arriving faster than the queries leave time for");
@@ -138,7 +149,9 @@ public final class WriteGateway {
         Write write = queued.remove();
         Dataset dataset =
             context.view().isRegistered() ? context.map().dataset(write.dataset()) : null;
-        if (dataset == null) {
+        if (commands.isOutdatedWrite(write.seenAdminCut())) {
+          refuseOutdated(write);
+        } else if (dataset == null) {
           creator.createFor(write);
         } else {
           writes.computeIfAbsent(dataset.id(), _ -> new ArrayList<>()).add(write);
@@ -157,6 +170,17 @@ public final class WriteGateway {
                 dispatcher::dispatch);
       }
     }
+  }
+
+  /** Only a write that no batch may have added can be said to have stored nothing. */
+  private static void refuseOutdated(Write write) {
+    write
+        .done()
+        .completeExceptionally(
+            write.mayBeAdded()
+                ? new Refusal(
+                    Reason.UNAVAILABLE, "an admin command ran during the write; send it again")
+                : AdminCommands.outdated());
   }
 
   private void acknowledge(Batch batch, long cut, long earliestCut) {

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.api.Changes;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.env.NodeId;
@@ -26,9 +27,13 @@ public final class AdminCommands {
     /** The dataset that had the name when the command began, or 0. */
     final int datasetId;
 
+    /** For a creation that a write needs, the admin cut that the write's client had seen. */
+    final long writerSaw;
+
     final CompletableFuture<Long> done;
 
-    Pending(AdminCommand command, int datasetId, CompletableFuture<Long> done) {
+    Pending(AdminCommand command, int datasetId, long writerSaw, CompletableFuture<Long> done) {
+      this.writerSaw = writerSaw;
       this.command = command;
       this.datasetId = datasetId;
       this.done = done;
@@ -38,9 +43,15 @@ public final class AdminCommands {
   private final Context context;
   private final List<Pending> pending = new ArrayList<>();
   private final Pacer sender;
+  private volatile long lastCut;
+
+  /** No earlier than the last command that deleted a dataset or let a horizon fall. */
+  private long reopenedCut;
 
   public AdminCommands(Context context) {
     this.context = context;
+    lastCut = context.map().header().commandCut();
+    reopenedCut = lastCut;
     sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
     context.view().onAdvance(this::onAdvance);
   }
@@ -82,19 +93,67 @@ public final class AdminCommands {
                 + " its own; add a node first");
   }
 
-  /** Ends the future with the confirmed cut that ran the command. */
+  /** The last cut that ran a command. Any thread may ask. */
+  public long lastCut() {
+    return lastCut;
+  }
+
+  /** Whether a write that was sent after this cut might by now bring back dropped rows. */
+  public boolean isOutdatedWrite(long seenAdminCut) {
+    noteCommands();
+    return reopenedCut > seenAdminCut;
+  }
+
+  /** A snapshot does not say which commands it skipped, so any may have been a deletion. */
+  private void noteCommands() {
+    long cut = context.map().header().commandCut();
+    if (cut != lastCut) {
+      lastCut = cut;
+      Change change = context.view().change();
+      if (change == null
+          || !change.removedDatasets().isEmpty()
+          || change.datasets().stream().anyMatch(dataset -> !dataset.drops().isEmpty())) {
+        reopenedCut = cut;
+      }
+    }
+  }
+
+  public static Refusal outdated() {
+    return new Refusal(
+        Reason.OUTDATED,
+        "an admin command has run since the request's Gridfold-Admin-Cut; if the request still"
+            + " stands, send it again with this reply's");
+  }
+
+  /**
+   * Ends the future with the confirmed cut that ran the command, unless another has run after the
+   * admin cut that its client had seen.
+   */
   public void run(
-      AdminCommand.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
-    whenFresh(done, () -> start(kind, name, retentionMillis, done));
+      AdminCommand.Kind kind,
+      String name,
+      long retentionMillis,
+      long seenAdminCut,
+      CompletableFuture<Long> done) {
+    whenFresh(
+        done,
+        () -> {
+          noteCommands();
+          if (lastCut > seenAdminCut) {
+            done.completeExceptionally(outdated());
+          } else {
+            start(kind, name, retentionMillis, Changes.ANY_ADMIN_CUT, done);
+          }
+        });
   }
 
   /** Ends the future with a confirmed cut at which the dataset exists, as a write needs. */
-  public void createIfMissing(String name, CompletableFuture<Long> done) {
+  public void createIfMissing(String name, long seenAdminCut, CompletableFuture<Long> done) {
     whenFresh(
         done,
         () -> {
           if (context.map().dataset(name) == null) {
-            start(AdminCommand.Kind.CREATE, name, 0, done);
+            start(AdminCommand.Kind.CREATE, name, 0, seenAdminCut, done);
           } else {
             succeed(done);
           }
@@ -116,11 +175,15 @@ public final class AdminCommands {
   }
 
   private void start(
-      AdminCommand.Kind kind, String name, long retentionMillis, CompletableFuture<Long> done) {
+      AdminCommand.Kind kind,
+      String name,
+      long retentionMillis,
+      long writerSaw,
+      CompletableFuture<Long> done) {
     Dataset dataset = context.map().dataset(name);
     var command = new AdminCommand(kind, name, retentionMillis, context.view().cut());
-    var started = new Pending(command, dataset == null ? 0 : dataset.id(), done);
-    if (!refuseIfBlocked(started)) {
+    var started = new Pending(command, dataset == null ? 0 : dataset.id(), writerSaw, done);
+    if (!refuseIfOutdated(started) && !refuseIfBlocked(started)) {
       pending.add(started);
       send(started);
       sender.later();
@@ -128,7 +191,13 @@ public final class AdminCommands {
   }
 
   private void onAdvance() {
-    pending.removeIf(one -> one.done.isDone() || settleIfRun(one) || refuseIfBlocked(one));
+    noteCommands();
+    pending.removeIf(one ->
+        one.done.isDone() || refuseIfOutdated(one) || settleIfRun(one) || refuseIfBlocked(one));
+  }
+
+  private boolean refuseIfOutdated(Pending one) {
+    return isOutdatedWrite(one.writerSaw) && one.done.completeExceptionally(outdated());
   }
 
   /** Looks at a new entry that ran commands, and says whether that ends this one. */

@@ -1,5 +1,6 @@
 package io.gridfold.node;
 
+import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.Export;
 import io.gridfold.api.MergeStage;
@@ -29,8 +30,10 @@ final class NodeService implements Service {
   volatile List<String> warnings = List.of();
 
   private final Env env;
+  private final Changes unconditional = new SentAfter(ANY_ADMIN_CUT);
   private final CompletableFuture<RunningNode> opened = new CompletableFuture<>();
   private volatile @Nullable RunningNode running;
+  private volatile long tokensDigest;
   private volatile boolean ready;
   private volatile String whyUnready = STARTING;
 
@@ -51,13 +54,29 @@ final class NodeService implements Service {
               whyUnready = started.whyUnready();
               started.roles.heart.setWarnings(
                   Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
+              started.roles.heart.setTokensDigest(tokensDigest);
               readyGauge.accept(ready ? 1 : 0);
             });
   }
 
   @Override
   public CompletableFuture<Written> write(String dataset, Rows rows) {
-    return onLoop((node, done) -> node.roles.writes.write(dataset, rows, done));
+    return unconditional.write(dataset, rows);
+  }
+
+  @Override
+  public long adminCut() {
+    return running instanceof RunningNode node ? node.roles.commands.lastCut() : 0;
+  }
+
+  @Override
+  public Changes sentAfter(long seenAdminCut) {
+    return new SentAfter(seenAdminCut);
+  }
+
+  @Override
+  public void onTokens(long digest) {
+    tokensDigest = digest;
   }
 
   @Override
@@ -92,27 +111,27 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<Long> create(String dataset) {
-    return command(AdminCommand.Kind.CREATE, dataset, 0);
+    return unconditional.create(dataset);
   }
 
   @Override
   public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
-    return command(AdminCommand.Kind.RETAIN, dataset, retentionMillis);
+    return unconditional.setRetention(dataset, retentionMillis);
   }
 
   @Override
   public CompletableFuture<Long> delete(String dataset) {
-    return command(AdminCommand.Kind.DELETE, dataset, 0);
+    return unconditional.delete(dataset);
   }
 
   @Override
   public CompletableFuture<Long> drain(String node) {
-    return command(AdminCommand.Kind.DRAIN, node, 0);
+    return unconditional.drain(node);
   }
 
   @Override
   public CompletableFuture<Long> cancelDrain(String node) {
-    return command(AdminCommand.Kind.CANCEL_DRAIN, node, 0);
+    return unconditional.cancelDrain(node);
   }
 
   @Override
@@ -153,9 +172,49 @@ final class NodeService implements Service {
         });
   }
 
-  private CompletableFuture<Long> command(
-      AdminCommand.Kind kind, String name, long retentionMillis) {
-    return onLoop((node, done) -> node.roles.commands.run(kind, name, retentionMillis, done));
+  /** The changes of a client that has seen an admin cut. */
+  private final class SentAfter implements Changes {
+    private final long seenAdminCut;
+
+    SentAfter(long seenAdminCut) {
+      this.seenAdminCut = seenAdminCut;
+    }
+
+    @Override
+    public CompletableFuture<Written> write(String dataset, Rows rows) {
+      return onLoop((node, done) -> node.roles.writes.write(dataset, rows, seenAdminCut, done));
+    }
+
+    @Override
+    public CompletableFuture<Long> create(String dataset) {
+      return command(AdminCommand.Kind.CREATE, dataset, 0);
+    }
+
+    @Override
+    public CompletableFuture<Long> setRetention(String dataset, long retentionMillis) {
+      return command(AdminCommand.Kind.RETAIN, dataset, retentionMillis);
+    }
+
+    @Override
+    public CompletableFuture<Long> delete(String dataset) {
+      return command(AdminCommand.Kind.DELETE, dataset, 0);
+    }
+
+    @Override
+    public CompletableFuture<Long> drain(String node) {
+      return command(AdminCommand.Kind.DRAIN, node, 0);
+    }
+
+    @Override
+    public CompletableFuture<Long> cancelDrain(String node) {
+      return command(AdminCommand.Kind.CANCEL_DRAIN, node, 0);
+    }
+
+    private CompletableFuture<Long> command(
+        AdminCommand.Kind kind, String name, long retentionMillis) {
+      return onLoop(
+          (node, done) -> node.roles.commands.run(kind, name, retentionMillis, seenAdminCut, done));
+    }
   }
 
   private <T> CompletableFuture<T> onLoop(BiConsumer<RunningNode, CompletableFuture<T>> call) {

@@ -24,6 +24,7 @@ final class FakeLeader implements Loop {
   final Context context;
   final LastHeartbeats heartbeats;
   long nowNanos;
+  long tokensDigest;
   private long beats;
 
   FakeLeader() {
@@ -58,7 +59,8 @@ final class FakeLeader implements Loop {
             loads,
             List.of(),
             featureLevel,
-            null));
+            null,
+            tokensDigest));
   }
 
   void commit(Consumer<Draft> policy) {

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.Export;
 import io.gridfold.api.MergeStage;
@@ -40,6 +41,8 @@ final class MemoryService implements Service {
   final AtomicInteger pages = new AtomicInteger();
   final AtomicInteger openExports = new AtomicInteger();
   volatile String clusterId = "00c0ffee00c0ffee";
+  volatile long adminCut;
+  volatile long tokensDigest;
   volatile Refusal refusal;
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   volatile int failingPage = -1;
@@ -253,6 +256,24 @@ final class MemoryService implements Service {
   @Override
   public boolean isFullOfWrites() {
     return false;
+  }
+
+  @Override
+  public long adminCut() {
+    return adminCut;
+  }
+
+  @Override
+  public Changes sentAfter(long seenAdminCut) {
+    if (seenAdminCut < adminCut) {
+      throw new Refusal(Refusal.Reason.OUTDATED, "a command has run since");
+    }
+    return this;
+  }
+
+  @Override
+  public void onTokens(long digest) {
+    tokensDigest = digest;
   }
 
   @Override

@@ -26,7 +26,7 @@ class BatchTest {
     for (int row = 0; row < size; row++) {
       rows.add("car-" + row, row, 0, 0, row);
     }
-    var write = new Write("speed", rows.build(), 0, new CompletableFuture<>());
+    var write = new Write("speed", rows.build(), 0, 0, new CompletableFuture<>());
     var tiling = new Tiling(List.of(new Shape(1, 7, 1, Box.ALL)));
     Chunk chunk = Batch.of(Map.of(7, List.of(write)), Map.of(7, tiling), 2).requests();
 

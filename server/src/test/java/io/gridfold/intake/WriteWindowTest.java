@@ -28,7 +28,7 @@ class WriteWindowTest {
   }
 
   private Write write() {
-    return new Write("speed", ROWS, nanos + Tuning.REQUEST_NANOS, new CompletableFuture<>());
+    return new Write("speed", ROWS, 0, nanos + Tuning.REQUEST_NANOS, new CompletableFuture<>());
   }
 
   /** Fills the window, answers all after a while, and returns how many it took. */

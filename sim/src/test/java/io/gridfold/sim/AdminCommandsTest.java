@@ -5,8 +5,13 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -16,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command that was refused or held up never undoes a later one. */
 class AdminCommandsTest {
@@ -69,6 +76,83 @@ class AdminCommandsTest {
     long other = await(quick, node -> node.create("ozone")).join();
     assertEquals(60_000, datasetsLater().getFirst().retentionMillis());
     assertTrue(first.join() > other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateCopyOfAWriteDoesNotBringADeletedDatasetBack(boolean madeAgain) {
+    long seen = quick.service().orElseThrow().adminCut();
+    await(quick, node -> node.sentAfter(seen).write("noise", oneRow())).join();
+    holdUpSlowNode();
+    await(quick, node -> node.delete("noise")).join();
+    if (madeAgain) {
+      await(quick, node -> node.create("noise")).join();
+    }
+    assertOvertaken(await(slow, node -> node.sentAfter(seen).write("noise", oneRow())));
+    assertOutdated(await(slow, node -> node.sentAfter(seen).write("noise", oneRow())));
+    assertEquals(madeAgain ? UNTOUCHED : List.of(), datasetsLater());
+    if (madeAgain) {
+      assertEquals(0, count());
+    }
+    await(slow, node -> node.sentAfter(node.adminCut()).write("noise", oneRow())).join();
+    assertEquals(1, count());
+  }
+
+  @Test
+  void aLateCopyOfAWriteDoesNotBringDroppedRowsBack() {
+    long seen = quick.service().orElseThrow().adminCut();
+    await(quick, node -> node.sentAfter(seen).write("noise", oneRow())).join();
+    holdUpSlowNode();
+    await(quick, node -> node.setRetention("noise", 60_000)).join();
+    await(quick, node -> node.setRetention("noise", 0)).join();
+    assertOvertaken(await(slow, node -> node.sentAfter(seen).write("noise", oneRow())));
+    assertEquals(UNTOUCHED, datasetsLater());
+    assertEquals(0, count());
+  }
+
+  @Test
+  void aLateCopyCreatesNothingThroughANodeThatNeverKnewTheDataset() {
+    long seen = quick.service().orElseThrow().adminCut();
+    holdUpSlowNode();
+    await(quick, node -> node.sentAfter(seen).write("ozone", oneRow())).join();
+    await(quick, node -> node.delete("ozone")).join();
+    assertOutdated(await(slow, node -> node.sentAfter(seen).write("ozone", oneRow())));
+    assertEquals(UNTOUCHED, datasetsLater());
+  }
+
+  @Test
+  void aCommandThatWasHeldUpOnItsWayToANodeDoesNotLandAfterALaterOne() {
+    long seen = quick.service().orElseThrow().adminCut();
+    holdUpSlowNode();
+    await(quick, node -> node.setRetention("noise", 0)).join();
+    assertOutdated(await(slow, node -> node.sentAfter(seen).setRetention("noise", 60_000)));
+    assertEquals(UNTOUCHED, datasetsLater());
+  }
+
+  /** For the next half second it hears nothing, as if it were paused. */
+  private void holdUpSlowNode() {
+    long until = world.nowNanos() + 500 * MILLIS;
+    world
+        .network()
+        .setDelay((_, to, _) -> to.equals(slow.host()) ? Math.max(0, until - world.nowNanos()) : 0);
+  }
+
+  private long count() {
+    var all = List.of(Buckets.of(Box.ALL));
+    return await(quick, node -> node.aggregate("noise", all)).join().totals().getFirst().count(0);
+  }
+
+  /** A node that has already passed the rows on cannot say that it stored nothing. */
+  private static void assertOvertaken(CompletableFuture<?> done) {
+    assertTrue(done.exceptionNow().getMessage().startsWith("an admin command"), done::toString);
+  }
+
+  private static void assertOutdated(CompletableFuture<?> done) {
+    assertEquals(Refusal.Reason.OUTDATED, ((Refusal) done.exceptionNow()).reason());
+  }
+
+  private static Rows oneRow() {
+    return new RowsBuilder(1).add("mic-1", 1_000, 0, 0, 40).build();
   }
 
   private void delayCommands(long nanos) {

@@ -49,6 +49,7 @@ class LiveSecretsIT {
         .succeeded();
     awaitWrites();
     aRevokedTokenEndsForGood();
+    aNodeWithOtherTokensIsNamed();
     aMistypedListChangesNothing();
     anEndedCertificateIsForetoldAndRenewed();
     aNewAuthorityIsTakenWhileNamesDoNotResolve();
@@ -70,6 +71,14 @@ class LiveSecretsIT {
       await(node, "wall", SPEED + "/aggregate", "<200>");
       assertTrue(ask(node, "leaked", SPEED + "/aggregate").endsWith("<401>"));
     }
+  }
+
+  private void aNodeWithOtherTokensIsNamed() throws Exception {
+    Files.writeString(
+        dir.resolve("c.security/tokens"), "read 0123456789-revoked\n", StandardOpenOption.APPEND);
+    await(0, "wall", "/v1/status", "One list is on c; another is on a, b.");
+    install();
+    Gridfold.await("no warning", () -> !ask(0, "wall", "/v1/status").contains("tokens differ"));
   }
 
   private void aMistypedListChangesNothing() throws Exception {

@@ -1,0 +1,28 @@
+package io.gridfold.api;
+
+import io.gridfold.reading.Rows;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls of a {@link Service} that change the cluster. */
+public interface Changes {
+  /** Stands for the admin cut of a client that names none, whose changes are never outdated. */
+  long ANY_ADMIN_CUT = Long.MAX_VALUE;
+
+  /** Stores one or more rows atomically, creating the dataset if needed. */
+  CompletableFuture<Service.Written> write(String dataset, Rows rows);
+
+  /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
+  CompletableFuture<Long> create(String dataset);
+
+  /** Sets how long a dataset keeps readings, 0 for ever, and gives the cut that did it. */
+  CompletableFuture<Long> setRetention(String dataset, long retentionMillis);
+
+  /** Deletes a dataset, and gives the cut that did it. */
+  CompletableFuture<Long> delete(String dataset);
+
+  /** Starts to empty a node. Its health in the status is "drained" once it may be stopped. */
+  CompletableFuture<Long> drain(String node);
+
+  /** Lets a node stay after all, whether its drain is under way or done. */
+  CompletableFuture<Long> cancelDrain(String node);
+}

@@ -1,0 +1,37 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.api.Changes;
+import io.gridfold.api.Service;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import java.util.regex.Pattern;
+
+/**
+ * The header in which a node names the cut of the last admin command. A client sends it back, so
+ * that a request which is held up on its way cannot undo a later command.
+ */
+final class AdminCutHeader {
+  private static final AsciiString NAME = AsciiString.cached("gridfold-admin-cut");
+  private static final Pattern CUT = Pattern.compile("\\d{1,18}");
+
+  private AdminCutHeader() {}
+
+  static void addTo(HttpHeaders reply, Service service) {
+    reply.set(NAME, Long.toString(service.adminCut()));
+  }
+
+  /** What carries out a request's changes. */
+  static Changes changesFor(Exchange exchange, Service service) {
+    String seen = exchange.request.headers().get(NAME);
+    if (seen == null) {
+      return service;
+    }
+    if (!CUT.matcher(seen).matches()) {
+      throw HttpError.badRequest(
+          "Gridfold-Admin-Cut must be the number from a reply, but is " + quote(seen));
+    }
+    return service.sentAfter(Long.parseLong(seen));
+  }
+}
