@@ -22,7 +22,7 @@ The same idea serves freshness. A client shows a stale answer only if it asks ju
 
 About 100 more were planted across the server, and run against the related tests and about 100 seeds. Some 20 got through. Nearly all removed a guard against a narrow race, such as a vote in a forgotten term or a heartbeat of an earlier start, or moved a limit by one unit. Random runs are poor at both, so those got unit tests.
 
-Six still get through, and are not in the list:
+The last six needed a staged sequence each, five of them in `OutOfStepTest`:
 
 - a node with an old map copies a tile that has since been narrowed;
 - it uses slices that were cut by a newer map;

@@ -97,6 +97,23 @@ class ShortLedgerTest {
     run.assertStopsForGoodAndDeletesNothing(LOG);
   }
 
+  @Test
+  void anOldLedgerThatKnowsEveryTileAndStreamIsGivenAwayByACut() {
+    var scene = new Scene(1, Scene.oneTile(), 1);
+    Member node = scene.rig.anyNode();
+    var only = new OnlyDisk(scene.rig, node);
+    scene.write(node, scene.newReadings(10));
+    scene.awaitTrim();
+    SimDisk disk = node.host().disk();
+    SimDisk.Image early = disk.snapshot();
+    scene.feed(node, 3 * SECONDS);
+    scene.awaitTrim();
+    node.host().losePower();
+    disk.rollBack(LOG, early);
+    disk.rollBack("ledger/reach", early);
+    assertTrue(only.await().getFirst().contains("this folder has cut"));
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void anOldLedgerIsGivenAwayByTheRestOfTheFolder(long seed) {
