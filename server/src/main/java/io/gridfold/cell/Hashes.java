@@ -22,12 +22,12 @@ final class Hashes {
     if (length >= Long.BYTES) {
       int lastAt = from + length - Long.BYTES;
       // Written out, since a loop takes longer to enter than a usual sensor takes to hash.
-      hash = length > 8 ? mix(hash, (long) WORD.get(bytes, from)) : hash;
-      hash = length > 16 ? mix(hash, (long) WORD.get(bytes, from + 8)) : hash;
+      hash = length > 8 ? mix(hash, word(bytes, from)) : hash;
+      hash = length > 16 ? mix(hash, word(bytes, from + 8)) : hash;
       for (int at = from + 16; at < lastAt; at += Long.BYTES) {
-        hash = mix(hash, (long) WORD.get(bytes, at));
+        hash = mix(hash, word(bytes, at));
       }
-      last = (long) WORD.get(bytes, lastAt);
+      last = word(bytes, lastAt);
     } else {
       for (int at = from; at < from + length; at++) {
         last = last << 8 | (bytes[at] & 0xFF);
@@ -47,6 +47,10 @@ final class Hashes {
   static int reading(int sensorHash, Rows rows, int row) {
     long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
     return reading(sensorHash, rows.timeMillis()[row], place, rows.valueE6()[row]);
+  }
+
+  static long word(byte[] bytes, int at) {
+    return (long) WORD.get(bytes, at);
   }
 
   private static long mix(long hash, long word) {

@@ -66,6 +66,9 @@ final class Sensors {
       guesses[i] = index.guess(Pairs.high(hashes[from + i]));
     }
     for (int i = 0; i < count; i++) {
+      guesses[i] = Math.max(0, index.number(index.first(Pairs.high(hashes[from + i]))));
+    }
+    for (int i = 0; i < count; i++) {
       guesses[i] = offsets[guesses[i]];
     }
     int seen = 0;
@@ -79,13 +82,26 @@ final class Sensors {
     int slot = index.first(hash);
     for (; index.number(slot) >= 0; slot = index.next(hash, slot)) {
       int code = index.number(slot);
-      if (Arrays.equals(bytes, offsets[code], offsets[code + 1], text, starts[i], starts[i + 1])) {
+      if (isText(code, text, starts[i], starts[i + 1] - starts[i])) {
         return code;
       }
     }
     index.put(slot, hash, size);
     append(text, starts, i, i + 1);
     return size - 1;
+  }
+
+  /** Three words that may overlap cover a usual sensor, in less time than a call takes. */
+  private boolean isText(int code, byte[] text, int from, int length) {
+    int own = offsets[code];
+    int last = length - Long.BYTES;
+    if (last < 0 || last > 2 * Long.BYTES || offsets[code + 1] - own != length) {
+      return Arrays.equals(bytes, own, offsets[code + 1], text, from, from + length);
+    }
+    return ((Hashes.word(bytes, own) ^ Hashes.word(text, from))
+            | (Hashes.word(bytes, own + last / 2) ^ Hashes.word(text, from + last / 2))
+            | (Hashes.word(bytes, own + last) ^ Hashes.word(text, from + last)))
+        == 0;
   }
 
   private void append(byte[] text, int[] starts, int from, int until) {

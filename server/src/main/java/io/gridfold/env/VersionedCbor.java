@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** A byte with the format's version, and then a record as CBOR with named fields. */
@@ -21,6 +22,7 @@ final class VersionedCbor {
             .changeDefaultVisibility(visible -> visible.withIsGetterVisibility(Visibility.NONE))
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .configure(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, refusesUnknownFields)
+            .addModule(new SimpleModule().addSerializer(byte[].class, new Pieces.Sharing()))
             .build();
   }
 

@@ -1,5 +1,7 @@
 package io.gridfold.env;
 
+import java.nio.ByteBuffer;
+import java.util.List;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
@@ -17,6 +19,13 @@ public final class Wire {
         new ByteArrayBuilder(value instanceof Message message ? message.bulkBytes() + 512 : 512);
     CBOR.write(VERSION, value, bytes);
     return bytes.toByteArray();
+  }
+
+  /** The same bytes as {@link #encode} gives, in buffers that share the value's long arrays. */
+  public static List<ByteBuffer> encodeInPieces(Object value) {
+    var pieces = new Pieces();
+    CBOR.write(VERSION, value, pieces);
+    return pieces.finish();
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {

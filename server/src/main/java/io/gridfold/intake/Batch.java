@@ -6,6 +6,7 @@ import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,11 @@ record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, in
       Rows rows = Rows.join(requests.stream().map(Write::rows).toList());
       Tiling tiling = Objects.requireNonNull(tilings.get(dataset));
       for (int[] group : group(rows, tiling, tiles)) {
-        rows.split(
-            group,
-            Chunk.PART_ROWS,
-            some -> parts.add(new Chunk.Part(dataset, RowsCodec.encode(some))));
+        for (int from = 0; from < group.length; from += Chunk.PART_ROWS) {
+          int[] some =
+              Arrays.copyOfRange(group, from, Math.min(group.length, from + Chunk.PART_ROWS));
+          parts.add(new Chunk.Part(dataset, RowsCodec.encode(rows, some)));
+        }
       }
     });
     return new Batch(writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile);

@@ -61,7 +61,7 @@ final class Slicer {
       if (byShape[shape].length > 0 && wanted.test(tile)) {
         slices
             .computeIfAbsent(tile, _ -> new ArrayList<>())
-            .add(RowsCodec.encode(rows.select(byShape[shape])));
+            .add(RowsCodec.encode(rows, byShape[shape]));
       }
     }
   }

@@ -1,9 +1,7 @@
 package io.gridfold.reading;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Readings in columns. The arrays may be longer than {@code size}, and nobody changes them.
@@ -43,44 +41,6 @@ public record Rows(
 
   public String sensor(int row) {
     return new String(sensorBytes, sensorOffsets[row], sensorLength(row), StandardCharsets.UTF_8);
-  }
-
-  /** A copy of the rows with these numbers. */
-  public Rows select(int[] rows) {
-    int count = rows.length;
-    long[] times = new long[count];
-    int[] lats = new int[count];
-    int[] lons = new int[count];
-    long[] values = new long[count];
-    int[] offsets = new int[count + 1];
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      times[i] = timeMillis[row];
-      lats[i] = latE7[row];
-      lons[i] = lonE7[row];
-      values[i] = valueE6[row];
-      offsets[i + 1] = offsets[i] + sensorLength(row);
-    }
-    byte[] sensors = new byte[offsets[count]];
-    for (int i = 0; i < count; i++) {
-      System.arraycopy(
-          sensorBytes, sensorOffsets[rows[i]], sensors, offsets[i], offsets[i + 1] - offsets[i]);
-    }
-    return new Rows(count, times, lats, lons, values, offsets, sensors);
-  }
-
-  /**
-   * Hands on the rows with these ascending numbers, at most so many at a time. If all the rows go
-   * at once, they are not copied.
-   */
-  public void split(int[] rows, int mostRows, Consumer<Rows> sink) {
-    if (rows.length > mostRows) {
-      for (int from = 0; from < rows.length; from += mostRows) {
-        sink.accept(select(Arrays.copyOfRange(rows, from, Math.min(rows.length, from + mostRows))));
-      }
-    } else if (rows.length > 0) {
-      sink.accept(rows.length == size ? this : select(rows));
-    }
   }
 
   /** About how much memory the rows take. */

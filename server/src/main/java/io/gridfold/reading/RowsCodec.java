@@ -1,8 +1,10 @@
 package io.gridfold.reading;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -13,26 +15,44 @@ import java.util.function.Consumer;
 public final class RowsCodec {
   static final byte FORMAT_VERSION = 1;
   static final long WIDE = Long.MIN_VALUE;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private RowsCodec() {}
 
   public static byte[] encode(Rows rows) {
-    int size = rows.size();
-    long timeBase = base(rows.timeMillis(), size);
-    long valueBase = base(rows.valueE6(), size);
-    int sensorBytes = rows.sensorOffsets()[size];
-    int rowBytes = (timeBase == WIDE ? 8 : 4) + (valueBase == WIDE ? 8 : 4) + 9;
-    var out =
-        ByteBuffer.allocate(21 + size * rowBytes + sensorBytes).order(ByteOrder.LITTLE_ENDIAN);
-    out.put(FORMAT_VERSION).putInt(size);
-    putLongs(out, rows.timeMillis(), size, timeBase);
-    putLongs(out, rows.valueE6(), size, valueBase);
-    out.asIntBuffer().put(rows.latE7(), 0, size).put(rows.lonE7(), 0, size);
-    out.position(out.position() + 8 * size);
-    for (int row = 0; row < size; row++) {
-      out.put((byte) rows.sensorLength(row));
+    int[] all = new int[rows.size()];
+    Arrays.setAll(all, row -> row);
+    return encode(rows, all);
+  }
+
+  /** Encodes the rows with these numbers. */
+  public static byte[] encode(Rows rows, int[] chosen) {
+    int size = chosen.length;
+    long timeBase = base(rows.timeMillis(), chosen);
+    long valueBase = base(rows.valueE6(), chosen);
+    int sensorBytes = 0;
+    for (int row : chosen) {
+      sensorBytes += rows.sensorLength(row);
     }
-    return out.put(rows.sensorBytes(), 0, sensorBytes).array();
+    int rowBytes = (timeBase == WIDE ? 8 : 4) + (valueBase == WIDE ? 8 : 4) + 9;
+    byte[] out = new byte[21 + size * rowBytes + sensorBytes];
+    out[0] = FORMAT_VERSION;
+    INT.set(out, 1, size);
+    int at = putLongs(out, 1 + Integer.BYTES, rows.timeMillis(), chosen, timeBase);
+    at = putLongs(out, at, rows.valueE6(), chosen, valueBase);
+    at = putInts(out, at, rows.latE7(), chosen);
+    at = putInts(out, at, rows.lonE7(), chosen);
+    int textAt = at + size;
+    for (int row : chosen) {
+      int length = rows.sensorLength(row);
+      out[at++] = (byte) length;
+      System.arraycopy(rows.sensorBytes(), rows.sensorOffsets()[row], out, textAt, length);
+      textAt += length;
+    }
+    return out;
   }
 
   /** Reads what {@link #encode} wrote, or throws {@link IllegalArgumentException}. */
@@ -88,24 +108,34 @@ public final class RowsCodec {
     return new EncodedRows(bytes).bounds();
   }
 
-  private static long base(long[] column, int size) {
-    long min = size == 0 ? 0 : column[0];
+  private static long base(long[] column, int[] chosen) {
+    long min = chosen.length == 0 ? 0 : column[chosen[0]];
     long max = min;
-    for (int row = 1; row < size; row++) {
+    for (int row : chosen) {
       min = Math.min(min, column[row]);
       max = Math.max(max, column[row]);
     }
     return max - min <= Integer.MAX_VALUE ? min : WIDE;
   }
 
-  private static void putLongs(ByteBuffer out, long[] column, int size, long base) {
-    out.putLong(base);
-    for (int row = 0; row < size; row++) {
+  /** Returns where the column ends. */
+  private static int putLongs(byte[] out, int from, long[] column, int[] chosen, long base) {
+    LONG.set(out, from, base);
+    int at = from + Long.BYTES;
+    for (int i = 0; i < chosen.length; i++) {
       if (base == WIDE) {
-        out.putLong(column[row]);
+        LONG.set(out, at + Long.BYTES * i, column[chosen[i]]);
       } else {
-        out.putInt((int) (column[row] - base));
+        INT.set(out, at + Integer.BYTES * i, (int) (column[chosen[i]] - base));
       }
     }
+    return at + chosen.length * (base == WIDE ? Long.BYTES : Integer.BYTES);
+  }
+
+  private static int putInts(byte[] out, int at, int[] column, int[] chosen) {
+    for (int i = 0; i < chosen.length; i++) {
+      INT.set(out, at + Integer.BYTES * i, column[chosen[i]]);
+    }
+    return at + Integer.BYTES * chosen.length;
   }
 }

@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,27 +29,19 @@ class RowsTest {
   }
 
   @Test
-  void splittingHandsOnEachChosenRowOnceAndNothingEmpty() {
-    assertEquals(List.of("[0, 1]", "[3, 4]", "[5]"), split(2, 0, 1, 3, 4, 5));
-    assertEquals(List.of("[0, 1, 2]", "[3, 4, 5]"), split(3, 0, 1, 2, 3, 4, 5));
-    assertEquals(List.of("[1, 4]"), split(2, 1, 4));
-    assertEquals(List.of(), split(2));
-  }
-
-  @Test
-  void rowsThatGoWholeAreNotCopied() {
-    var parts = new ArrayList<Rows>();
-    first.split(new int[] {0}, 1, parts::add);
-    assertSame(first, Rows.join(parts));
-  }
-
-  private static List<String> split(int mostRows, int... chosen) {
-    var rows = new RowsBuilder(6);
+  void chosenRowsAreEncodedAsIfTheyWereAlone() {
+    var all = new RowsBuilder(0);
+    var chosen = new RowsBuilder(0);
     for (int row = 0; row < 6; row++) {
-      rows.add("car", 0, 0, 0, row);
+      // Only rows that are left out would need 64 bits.
+      long value = row == 2 ? 1L << 50 : row;
+      all.add("c".repeat(row + 1), value, -row, row, value);
+      if (row != 0 && row != 2) {
+        chosen.add("c".repeat(row + 1), value, -row, row, value);
+      }
     }
-    var values = new ArrayList<String>();
-    rows.build().split(chosen, mostRows, some -> values.add(Arrays.toString(some.valueE6())));
-    return values;
+    assertArrayEquals(
+        RowsCodec.encode(chosen.build()), RowsCodec.encode(all.build(), new int[] {1, 3, 4, 5}));
+    assertEquals(0, RowsCodec.decode(RowsCodec.encode(all.build(), new int[0])).size());
   }
 }

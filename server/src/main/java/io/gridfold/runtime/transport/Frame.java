@@ -7,6 +7,8 @@ import io.gridfold.env.Wire;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,14 +31,33 @@ record Frame(String tag, byte[] body) {
     return fixed == null ? type.getSimpleName() : fixed.value();
   }
 
+  /** A record's whole frame, in buffers that share the record's long arrays. */
+  static List<ByteBuffer> piecesOf(Object record) {
+    var pieces = new ArrayList<>(Wire.encodeInPieces(record));
+    pieces.addFirst(head(tagOf(record.getClass()), pieces));
+    return pieces;
+  }
+
   /** All that comes before the body. */
   ByteBuffer head() {
+    return head(tag, List.of(ByteBuffer.wrap(body)));
+  }
+
+  private static ByteBuffer head(String tag, List<ByteBuffer> body) {
     return ByteBuffer.allocate(FIXED_BYTES + tag.length())
-        .putInt(body.length)
-        .putInt(checksum())
+        .putInt(bytes(body))
+        .putInt(checksum(tag, body))
         .put((byte) tag.length())
         .put(tag.getBytes(US_ASCII))
         .flip();
+  }
+
+  static int bytes(List<ByteBuffer> pieces) {
+    int bytes = 0;
+    for (ByteBuffer piece : pieces) {
+      bytes += piece.remaining();
+    }
+    return bytes;
   }
 
   /** Sends it by itself, on a connection where no other frame is partly sent. */
@@ -45,9 +66,13 @@ record Frame(String tag, byte[] body) {
   }
 
   int checksum() {
+    return checksum(tag, List.of(ByteBuffer.wrap(body)));
+  }
+
+  private static int checksum(String tag, List<ByteBuffer> body) {
     var crc = new CRC32C();
     crc.update(tag.getBytes(US_ASCII));
-    crc.update(body);
+    body.forEach(piece -> crc.update(piece.duplicate()));
     return (int) crc.getValue();
   }
 }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,7 +24,7 @@ final class Outbox {
   /** What a message costs beyond its payload. */
   private static final int OVERHEAD_BYTES = 128;
 
-  private record Waiting(long process, long bytes, Supplier<Frame> frame) {}
+  private record Waiting(long process, long bytes, Supplier<List<ByteBuffer>> frame) {}
 
   private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
@@ -51,10 +52,10 @@ final class Outbox {
     if (message.bulkBytes() > 0) {
       entry =
           new Waiting(
-              process, (long) message.bulkBytes() + OVERHEAD_BYTES, () -> Frame.of(message));
+              process, (long) message.bulkBytes() + OVERHEAD_BYTES, () -> Frame.piecesOf(message));
     } else {
-      Frame frame = Frame.of(message);
-      entry = new Waiting(process, (long) frame.body().length + OVERHEAD_BYTES, () -> frame);
+      List<ByteBuffer> frame = Frame.piecesOf(message);
+      entry = new Waiting(process, (long) Frame.bytes(frame) + OVERHEAD_BYTES, () -> frame);
     }
     count(entry.bytes());
     return waiting.add(entry);
@@ -77,9 +78,7 @@ final class Outbox {
         if (entry.process() != process && entry.process() != Network.UNKNOWN_PROCESS) {
           continue;
         }
-        Frame frame = entry.frame().get();
-        unsent.add(frame.head());
-        unsent.add(ByteBuffer.wrap(frame.body()));
+        unsent.addAll(entry.frame().get());
       }
       ByteBuffer part = unsent.element();
       int count = Math.min(part.remaining(), mostBytes - step.readableBytes());
