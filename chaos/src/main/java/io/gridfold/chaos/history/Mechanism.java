@@ -13,6 +13,7 @@ public enum Mechanism {
   HOT_TILES,
   TILE_MOVES,
   TILE_COPIES,
+  DAMAGED_FILES,
   READERS_ADDED,
   RELAYED_ROUNDS;
 

@@ -11,16 +11,17 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Records a node's counters of the mechanisms. Any thread may call it. */
-record Metrics(Api api, History history) {
+public record Metrics(Api api, History history) {
   private static final String STARTED = "process_start_time_seconds";
 
-  void sample(Target node) {
+  /** Also gives the counts, which are missing if the node did not reply. */
+  public Map<Mechanism, Long> sample(Target node) {
+    Map<Mechanism, Long> counts = new EnumMap<>(Mechanism.class);
     api.send(
         node,
         api.request(node, "/metrics"),
         (_, body) -> {
           Map<String, Double> values = parse(new String(body.readAllBytes(), UTF_8));
-          Map<Mechanism, Long> counts = new EnumMap<>(Mechanism.class);
           for (Mechanism mechanism : Mechanism.values()) {
             if (values.get(mechanism.metric()) instanceof Double count) {
               counts.put(mechanism, count.longValue());
@@ -30,6 +31,7 @@ record Metrics(Api api, History history) {
           history.add(new Event.Counters(history.nowMicros(), node.name(), startedMs, counts));
           return Call.NO_CUT;
         });
+    return counts;
   }
 
   private static Map<String, Double> parse(String text) {

@@ -1,9 +1,14 @@
 package io.gridfold.chaos.nemesis;
 
 import io.gridfold.chaos.history.Event.Owed;
+import io.gridfold.chaos.history.Mechanism;
+import io.gridfold.chaos.history.Promise;
+import io.gridfold.chaos.load.Metrics;
+import io.gridfold.chaos.load.Pause;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 
 /** Disks that are lost, old, damaged or full. Only one node at a time loses anything. */
 final class DiskFaults {
@@ -32,6 +37,24 @@ final class DiskFaults {
     String done = kinds.get(stage.random.nextInt(kinds.size())).apply(victim.folder, stage.random);
     victim.resume();
     stage.note(done + " under " + victim);
+    stage.waitSeconds(12, 15);
+  }
+
+  /** A node that overlooked this would look whole, so it must also count the damage. */
+  static void wipeRunning(Stage stage) throws IOException {
+    NodeProcess victim = stage.victim();
+    stage.oweService(stage.allBut(victim));
+    var metrics = new Metrics(stage.operator.api(), stage.history);
+    LongSupplier found =
+        () -> metrics.sample(victim.target).getOrDefault(Mechanism.DAMAGED_FILES, 0L);
+    long before = found.getAsLong();
+    stage.note("delete every file under " + victim);
+    victim.pause();
+    victim.folder.loseEveryFile();
+    victim.resume();
+    if (!Pause.until(Stage.HEAL_LIMIT, () -> victim.died() || found.getAsLong() > before)) {
+      stage.history.incident(Promise.THE_CLUSTER_HEALS, victim + " never missed its files");
+    }
     stage.waitSeconds(12, 15);
   }
 

@@ -67,16 +67,11 @@ final class DrainFaults {
     stage.note("destroy " + lost);
     lost.kill();
     lost.folder.empty();
-    // A node that is empty by now stays so, since its operator may be deleting it.
-    boolean tooLate =
-        stage.operator.status(asked.target).named("health", "drained").contains(leaver.toString());
-    if (!tooLate) {
-      stage.expect(
-          Promise.THE_CLUSTER_HEALS,
-          "three copies without " + lost,
-          asked,
-          status -> status.hasCopiesBesides(3, List.of(lost.toString())));
-    }
+    stage.expect(
+        Promise.THE_CLUSTER_HEALS,
+        "three copies without " + lost,
+        asked,
+        status -> status.hasCopiesBesides(3, List.of(lost.toString())));
     cancel(stage, leaver, asked);
   }
 

@@ -23,6 +23,7 @@ public enum Fault {
   LOSE_FILES,
   TEAR_FILES,
   SPOIL_RUNNING,
+  WIPE_RUNNING,
   HARD_CASE,
   FULL_DISKS,
   BRIMMING_DISK,
@@ -81,6 +82,7 @@ public enum Fault {
       case LOSE_FILES -> DiskFaults.damage(stage, Folder::loseFiles);
       case TEAR_FILES -> DiskFaults.damage(stage, Folder::tearFiles);
       case SPOIL_RUNNING -> DiskFaults.spoilRunning(stage);
+      case WIPE_RUNNING -> DiskFaults.wipeRunning(stage);
       case HARD_CASE -> DiskFaults.hardCase(stage);
       case FULL_DISKS -> DiskFaults.fillAll(stage);
       case BRIMMING_DISK -> DiskFaults.fillOneToTheBrim(stage);

@@ -33,6 +33,11 @@ record Folder(Path disk, Path copy) {
     Shell.run("find", data(), "-mindepth", "1", "-delete");
   }
 
+  /** Leaves the folders, so that a running node can go on making files. */
+  void loseEveryFile() throws IOException {
+    Shell.run("find", data(), "-type", "f", "-delete");
+  }
+
   /** The node must be stopped or paused. */
   void remember() throws IOException {
     Shell.run("cp", "-a", data(), copy);
