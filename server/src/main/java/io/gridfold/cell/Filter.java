@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * A Bloom filter of readings, with all of a reading's bits in one word. It spares the search for
- * about 99 in 100 readings that it does not hold. That of a run never changes.
+ * about 99 in 100 readings that it does not hold. That of a run never changes. Words are first read
+ * in a short loop of their own, so that their cache misses overlap.
  */
 public final class Filter {
   private static final int ROWS_PER_WORD = 5;
@@ -30,8 +31,15 @@ public final class Filter {
 
   /** Adds a draft's rows from one on. */
   void add(Draft draft, int from) {
-    for (int row = from; row < draft.size(); row++) {
-      add(draft.hash(row));
+    long[] seen = Scratch.get().filterWords;
+    for (int first = from; first < draft.size(); first += seen.length) {
+      int some = Math.min(seen.length, draft.size() - first);
+      for (int i = 0; i < some; i++) {
+        seen[i] = words[word(draft.hash(first + i))];
+      }
+      for (int row = first; row < first + some; row++) {
+        words[word(draft.hash(row))] |= bits(draft.hash(row));
+      }
     }
   }
 
@@ -45,7 +53,6 @@ public final class Filter {
     int kept = 0;
     for (int from = 0; from < count; from += seen.length) {
       int some = Math.min(seen.length, count - from);
-      // A loop of its own, in which no store's address waits for a cache miss, lets those overlap.
       for (int i = 0; i < some; i++) {
         seen[i] = words[word(hashes[rows[from + i]])];
       }
@@ -76,10 +83,6 @@ public final class Filter {
         words[word] |= bits;
       }
     }
-  }
-
-  void add(int hash) {
-    words[word(hash)] |= bits(hash);
   }
 
   private int word(int hash) {

@@ -16,6 +16,7 @@ final class LeafWriter {
   private final int[] hashes;
   private final LeafOrder sorter;
   private final long[] numbers;
+  private final long[] spare;
   private final long[] planes;
 
   LeafWriter(Draft draft, Image.Writer out, int leafRows) {
@@ -26,6 +27,7 @@ final class LeafWriter {
     hashes = new int[leafRows];
     sorter = new LeafOrder(leafRows);
     numbers = new long[64 * Planes.strips(leafRows)];
+    spare = new long[numbers.length];
     planes = Image.buffer(numbers.length + 4);
   }
 
@@ -132,7 +134,7 @@ final class LeafWriter {
       Ascending.pack(numbers, rows, bits, planes, bits * strips, moreWords);
     }
     Arrays.fill(numbers, rows, 64 * strips, 0);
-    Planes.pack(numbers, strips, bits, planes);
+    Planes.pack(numbers, strips, bits, spare, planes);
     out.block(planes, bits * strips + moreWords);
     return bits;
   }

@@ -38,20 +38,55 @@ final class Planes {
     return Long.SIZE - Long.numberOfLeadingZeros(largest);
   }
 
-  /** Slices whole strips of numbers, which it overwrites, into planes. */
-  static void pack(long[] numbers, int strips, int bits, long[] planes) {
+  /**
+   * Slices whole strips of numbers into planes. All strips' bit matrices are transposed at once, in
+   * a spare array as long as the numbers.
+   */
+  static void pack(long[] numbers, int strips, int bits, long[] spare, long[] planes) {
     int side = side(bits);
     for (int strip = 0, at = 0; strip < strips; strip++, at += 64) {
-      for (int shift = side; shift < 64; shift += side) {
-        for (int i = 0; i < side; i++) {
-          numbers[at + i] |= numbers[at + shift + i] << shift;
+      for (int i = at; i < at + side; i++) {
+        long folded = numbers[i];
+        if (side < 64) {
+          folded |= numbers[i + 32] << 32;
         }
-      }
-      transpose(numbers, at, side);
-      for (int bit = 0; bit < bits; bit++) {
-        planes[bit * strips + strip] = numbers[at + bit];
+        if (side < 32) {
+          folded |= numbers[i + 16] << 16 | numbers[i + 48] << 48;
+        }
+        spare[(i - at) * strips + strip] = folded;
       }
     }
+    for (int step = side >> 1; step > 0; step >>= 1) {
+      for (int i = 0; i < side; i += 2 * step) {
+        swapBits(spare, i * strips, step * strips, step);
+      }
+    }
+    System.arraycopy(spare, 0, planes, 0, bits * strips);
+  }
+
+  /** One step of a transposition, between so many words and as many that follow them. */
+  private static void swapBits(long[] words, int from, int count, int step) {
+    long low = LOW_HALVES[Integer.numberOfTrailingZeros(step)];
+    int at = from;
+    for (; at + WORDS.length() <= from + count; at += WORDS.length()) {
+      LongVector first = LongVector.fromArray(WORDS, words, at);
+      LongVector second = LongVector.fromArray(WORDS, words, at + count);
+      LongVector swapped =
+          first.lanewise(VectorOperators.LSHR, step).lanewise(VectorOperators.XOR, second).and(low);
+      first
+          .lanewise(VectorOperators.XOR, swapped.lanewise(VectorOperators.LSHL, step))
+          .intoArray(words, at);
+      second.lanewise(VectorOperators.XOR, swapped).intoArray(words, at + count);
+    }
+    for (; at < from + count; at++) {
+      swapBits(words, at, at + count, step, low);
+    }
+  }
+
+  private static void swapBits(long[] words, int first, int second, int step, long low) {
+    long swapped = ((words[first] >>> step) ^ words[second]) & low;
+    words[first] ^= swapped << step;
+    words[second] ^= swapped;
   }
 
   /** The inverse of {@link #pack}. */
@@ -80,9 +115,7 @@ final class Planes {
     for (int step = side >> 1; step > 0; step >>= 1) {
       long low = LOW_HALVES[Integer.numberOfTrailingZeros(step)];
       for (int i = 0; i < side; i = (i + step + 1) & ~step) {
-        long swapped = ((words[at + i] >>> step) ^ words[at + i + step]) & low;
-        words[at + i] ^= swapped << step;
-        words[at + i + step] ^= swapped;
+        swapBits(words, at + i, at + i + step, step, low);
       }
     }
   }
