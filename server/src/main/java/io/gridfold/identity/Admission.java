@@ -170,11 +170,12 @@ public final class Admission {
     }
     String waits =
         "this node waits to join its cluster; check that the ledger's members run and can be reached";
-    return addresses.isDisplaced()
-        ? waits
-            + ". It was given none of the addresses that its folder remembers, so it dials only "
-            + contacts.all()
-        : waits;
+    if (addresses.isDisplaced()) {
+      return waits
+          + ". It was given none of the addresses that its folder remembers, so it dials only "
+          + contacts.all();
+    }
+    return context.map().nodes().isEmpty() ? waits + ", or give --seed with one of them" : waits;
   }
 
   /** What an operator should look at, in sentences. */

@@ -63,7 +63,8 @@ public final class Relays {
     }
     plannedAt = map.nodesChangedAt();
     // A seed is known here by its address but answers by its name, so its probe would go on and on.
-    contacts.stream().filter(contact -> map.node(contact) == null).forEach(peers::stopProbing);
+    // And a forgotten node's address may be someone else's by now.
+    peers.stopProbing(node -> map.node(node) == null);
     Seats seats = map.header().seats();
     NodeId self = peers.self();
     List<NodeId> relays =

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,9 +103,9 @@ public final class Peers {
     }
   }
 
-  public void stopProbing(NodeId node) {
-    heard(node);
-    unheardSinceNanos.remove(node);
+  public void stopProbing(Predicate<NodeId> which) {
+    probedAtNanos.keySet().removeIf(which);
+    unheardSinceNanos.keySet().removeIf(which);
   }
 
   public void receive(NodeId from, PeerMessage message) {

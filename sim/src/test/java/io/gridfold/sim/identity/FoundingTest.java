@@ -1,6 +1,7 @@
 package io.gridfold.sim.identity;
 
 import static io.gridfold.env.Tuning.SECONDS;
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -11,7 +12,9 @@ import io.gridfold.api.Service;
 import io.gridfold.identity.Contacts;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,18 @@ class FoundingTest {
     scene.assertServe(replacements);
   }
 
+  /** Whatever runs at its address by then would hear of the cluster, with no way to join it. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void nobodyCallsANodeThatHasBeenForgotten(long seed) {
+    Scene scene = loseEveryFounder(seed);
+    scene.world.runFor(SECONDS);
+    var called = new HashSet<Host>();
+    scene.world.network().setSpy((_, to, _) -> called.add(to));
+    scene.world.runFor(5 * SECONDS);
+    assertEquals(scene.nodes.stream().skip(3).map(Member::host).collect(toSet()), called);
+  }
+
   @Test
   void aSeedThatDoesNotAnswerMayKnowOfACluster() {
     Scene scene = loseEveryFounder(1);
@@ -94,6 +109,8 @@ class FoundingTest {
       scene.assertRefuse(scene.founders, 5);
       scene.assertNotFounded(
           scene.founders.getLast(), Refusal.Reason.INVALID, "knows of a cluster");
+      String why = Scene.service(scene.founders.getLast()).whyUnready();
+      assertTrue(why.contains("--seed") && !why.contains("bootstrap"), why);
       mount(scene.founders.get(1), volumes.get(1));
     }
     scene.assertServe(scene.founders);
