@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -113,14 +114,18 @@ public final class Salvage {
             .flatMap(disk -> TileFolders.list(disk).stream())
             .map(TileFolders.Found::tile)
             .collect(Collectors.toSet());
-    List<Tile> tiles =
+    Optional<List<Tile>> tiles =
         folders.values().stream()
             .map(StoredLedger::new)
             .filter(ledger -> ledger.cut() >= newest.cut())
             .max(Comparator.comparingLong(StoredLedger::cut))
-            .map(StoredLedger::tilesInFiles)
-            .orElse(List.of());
-    for (Tile tile : tiles) {
+            .map(StoredLedger::tilesInFiles);
+    if (tiles.isEmpty()) {
+      losses.accept(
+          Loss.uncounted(
+              "none of these folders has a current ledger to say which tiles are missing"));
+    }
+    for (Tile tile : tiles.orElse(List.of())) {
       if (!found.contains(tile.id())
           && datasets.get(tile.shape().dataset()) instanceof Dataset dataset) {
         losses.accept(

@@ -40,6 +40,12 @@ class LostTilesTest {
     assertEquals(Set.of(), lost(folders));
     new Salvage(folders).read(_ -> {}, loss -> fail(loss.what()));
     assertFalse(lost(Map.ofEntries(folders.firstEntry())).isEmpty());
+
+    var losses = new ArrayList<String>();
+    new Salvage(Map.ofEntries(folders.lastEntry())).read(_ -> {}, loss -> losses.add(loss.what()));
+    assertEquals(
+        List.of("none of these folders has a current ledger to say which tiles are missing"),
+        losses);
   }
 
   private static Set<String> lost(Map<String, Disk> folders) {
