@@ -45,13 +45,25 @@ class ClientIT {
         stage(client, writer, 0, () -> {});
         assertEquals(250, rejected.stream().distinct().count());
         assertEquals(250, rejected.size());
+        Gridfold other = Gridfold.at(urls).build();
+        other.clusterId();
         stage(client, writer, 1, () -> cluster.signal(0, "STOP"));
+        leaveACopyAtThePausedNodeAndDelete(other, Gridfold.at(urls.subList(1, 3)).build());
         cluster.signal(0, "CONT");
         cluster.write(0, "awake", Samples.csv(0, 1));
         stage(client, writer, 2, () -> cluster.kill(1));
       }
       Samples.assertHolds(3 * STAGE_ROWS, cluster, 0, "faults");
+      assertEquals(404, cluster.get(0, "/v1/datasets/gone/aggregate").statusCode());
     }
+  }
+
+  /** A client's calls take turns over the nodes, so one of three starts at the paused one. */
+  private static void leaveACopyAtThePausedNodeAndDelete(Gridfold writer, Gridfold admin) {
+    for (int n = 0; n < 3; n++) {
+      writer.write("gone", List.of(new Reading("car", Instant.EPOCH, 52.5, 13.4, n)));
+    }
+    admin.request("DELETE", "/v1/datasets/gone", null);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.gridfold.cli.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -60,6 +61,13 @@ class NodeOptionsTest {
     options.check();
     assertEquals("http://[::1]:8400", options.toNodeConfig(4).url());
     assertEquals("[::1]:7400", options.toNodeConfig(4).address());
+  }
+
+  @Test
+  void aNodeWithoutAMachineNameGivesItsKernel() throws IOException {
+    String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    assertEquals(bootId, options("--name a --dir d --seed h:1").toNodeConfig(1).kernel().bootId());
+    assertNull(options("--name a --dir d --seed h:1 --machine m").toNodeConfig(1).kernel());
   }
 
   @Test
