@@ -31,7 +31,12 @@ public final class Admission {
    *
    * @param clusterId 0 if it names none
    */
-  public record Remembered(long clusterId, List<Start> starts) {}
+  public record Remembered(long clusterId, List<Start> starts) {
+    /** The id as clients see it. */
+    public @Nullable String shownClusterId() {
+      return clusterId == 0 ? null : OwnCluster.show(clusterId);
+    }
+  }
 
   private final Context context;
   private final Contacts contacts;

@@ -68,6 +68,11 @@ public final class Node {
         : Stream.of(type.asSubclass(Message.class));
   }
 
+  /** Lets the replies from before the start name the folder's cluster. Blocks on the disk. */
+  public void recallCluster() {
+    service.foldersClusterId = remember().shownClusterId();
+  }
+
   public void start() {
     start(_ -> {});
   }

@@ -29,6 +29,8 @@ final class NodeService implements Service {
   /** What the process has to warn of, beside what the node itself finds. */
   volatile List<String> warnings = List.of();
 
+  volatile @Nullable String foldersClusterId;
+
   private final Env env;
   private final Changes unconditional = new SentAfter(ANY_ADMIN_CUT);
   private final CompletableFuture<RunningNode> opened = new CompletableFuture<>();
@@ -141,7 +143,7 @@ final class NodeService implements Service {
 
   @Override
   public @Nullable String clusterId() {
-    return running instanceof RunningNode node ? node.admission.clusterId() : null;
+    return running instanceof RunningNode node ? node.admission.clusterId() : foldersClusterId;
   }
 
   @Override

@@ -66,6 +66,7 @@ final class NodeProcess {
       env.disk().delete(StandIn.NAME);
       var warmUp = new StoreWarmUp(env.disk(), thresholds.store());
       var node = new Node(env, config, thresholds.tuning(), thresholds.store(), warmUp);
+      node.recallCluster();
       // Both ports are open before the node acts, so a mistyped one disturbs no cluster.
       HttpServer http = HttpServer.start(httpSettings, node.service());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
