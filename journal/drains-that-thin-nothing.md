@@ -16,7 +16,8 @@ that loses a machine at each step of a drain then failed 5 trials of 104: three 
 fear was misplaced. Voters now change through a joint group, which outlives the newcomer's loss, so deleting a node
 that was taken back leaves the cluster where it would have been without it.
 
-A drain is paused only once the lost node is given up. Until then its replicas are expected back, as after any crash.
+At first a drain was paused only once the lost node was given up. On separate machines, the 34 tiles that were made in
+that minute then had two live replicas beside an idle third machine. Now it pauses as soon as the node is down.
 
 ## Zones
 

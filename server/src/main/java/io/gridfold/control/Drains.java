@@ -30,12 +30,12 @@ final class Drains implements Policy {
   public void plan(Draft draft) {
     ClusterMap map = draft.map;
     for (NodeInfo node : map.has(Feature.REVERSIBLE_DRAINS) ? map.nodes() : List.<NodeInfo>of()) {
-      if (node.drainPaused() && map.canSpare(node)) {
+      if (node.drainPaused() && map.canSpare(node, NodeInfo::takesWork)) {
         LOG.info("the drain of node {} goes on", node.id());
         draft.nodes.add(node.with(Drain.ON));
         return;
       }
-      if (node.draining() && node.isUp() && !map.canSpare(node)) {
+      if (node.draining() && node.isUp() && !map.canSpare(node, NodeInfo::takesWork)) {
         LOG.warn("the drain of node {} is paused, since three copies need it", node.id());
         draft.nodes.add(node.with(Drain.PAUSED));
         return;

@@ -83,7 +83,7 @@ public final class AdminCommands {
           ? null
           : Refusals.needsUpgrade("cancelling a drain");
     }
-    return node.drain() != NodeInfo.Drain.NONE || map.canSpare(node)
+    return node.drain() != NodeInfo.Drain.NONE || map.canSpare(node, other -> !other.isLeaving())
         ? null
         : new Refusal(
             Reason.INVALID,

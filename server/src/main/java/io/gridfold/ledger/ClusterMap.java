@@ -84,11 +84,14 @@ public final class ClusterMap {
     return onThreeMachines;
   }
 
-  /** Whether the other nodes that stay are three, on as many machines as with it, up to three. */
-  public boolean canSpare(NodeInfo node) {
+  /**
+   * Whether the other nodes that pass a test are three, on as many machines as with it, up to
+   * three.
+   */
+  public boolean canSpare(NodeInfo node, Predicate<NodeInfo> counts) {
     var others =
         nodes().stream()
-            .filter(other -> !other.isLeaving() && !other.id().equals(node.id()))
+            .filter(other -> counts.test(other) && !other.id().equals(node.id()))
             .toList();
     return others.size() >= 3
         && machines(others.stream()) == machines(Stream.concat(others.stream(), Stream.of(node)));

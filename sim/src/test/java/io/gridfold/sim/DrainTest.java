@@ -64,6 +64,17 @@ class DrainTest {
   }
 
   @Test
+  void aNewTileGetsThreeLiveCopiesBeforeTheLostNodeIsGivenUp() {
+    start(4, 4, Settings.tiny().with("giveUpNanos", 600 * SECONDS));
+    drain(node(3));
+    rig.cluster().remove(node(0));
+    world.runFor(3 * SECONDS);
+    write("new");
+    world.runFor(2 * SECONDS);
+    assertEquals(3, status().tiles().getLast().healthy().size());
+  }
+
+  @Test
   void theOnlyNodeOfAThirdMachineCannotBeDrained() {
     start(4, 3);
     var outcomes = new ArrayList<Boolean>();
@@ -75,16 +86,24 @@ class DrainTest {
     rig.health().await(() -> rig.health().shows(node(3), "drained"), "the drain goes on");
   }
 
-  /** Enough tiles that a drain takes a few seconds. */
   private void start(int nodes, int machines) {
-    rig = Rig.start(world, Settings.tiny(), nodes, machines);
+    start(nodes, machines, Settings.tiny());
+  }
+
+  /** Enough tiles that a drain takes a few seconds. */
+  private void start(int nodes, int machines, Settings settings) {
+    rig = Rig.start(world, settings, nodes, machines);
     rig.health().await();
     for (int i = 0; i < 40; i++) {
-      var reading = new Reading("car", world.nowMillis(), 0, 0, i);
-      var batch = rig.history().dataset("d" + i).newBatch(List.of(reading));
-      rig.insist("a write", outcome -> rig.client().write(rig.anyNode(), batch, outcome));
+      write("d" + i);
     }
     world.runFor(2 * SECONDS);
+  }
+
+  private void write(String dataset) {
+    var reading = new Reading("car", world.nowMillis(), 0, 0, 1);
+    var batch = rig.history().dataset(dataset).newBatch(List.of(reading));
+    rig.insist("a write", outcome -> rig.client().write(rig.anyNode(), batch, outcome));
   }
 
   private void drain(Member node) {
