@@ -6,6 +6,8 @@ import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.bench.workload.Reading;
 import io.gridfold.bench.workload.Text;
+import io.gridfold.bench.workload.Windows;
+import io.gridfold.bench.workload.Workload;
 import io.gridfold.bench.workload.World;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -53,14 +55,10 @@ public final class StoreBench {
   /** "write" stops after the history and keeps its files; "read" starts from such files. */
   static final String FILES = System.getProperty("files", "");
 
+  static final long SEED = Long.getLong("seed", 1);
+  static final Workload WORKLOAD = Boolean.getBoolean("draw") ? Workload.drawn(SEED) : Workload.kestrel(SEED);
   static final World WORLD =
-      new World(
-          new World.Settings(
-              Long.getLong("seed", 1),
-              40,
-              Integer.getInteger("latePercent", 1) / 100.0,
-              Integer.getInteger("lateBy", 60) * 1000L,
-              Integer.getInteger("rotate", 0) * 1000L));
+      new World(Boolean.getBoolean("crowd") ? WORKLOAD.world().withCrowd() : WORKLOAD.world());
   static final ThreadMXBean THREAD = ManagementFactory.getThreadMXBean();
   static final Fleet FLEET = new Fleet(0, CARS, PERIOD, ORIGIN);
   static final ThreadLocal<ArrayDeque<Runnable>> TASKS = ThreadLocal.withInitial(ArrayDeque::new);
@@ -74,19 +72,17 @@ public final class StoreBench {
   static final AtomicLongArray QUERY_NANOS = new AtomicLongArray((int) (LIVE / 5) * QUERIES_PER_STEP);
 
   public static void main(String[] args) throws Exception {
-    StoreSettings base = StoreSettings.standard(Long.getLong("cacheBytes", 384 << 20));
+    StoreSettings base = StoreSettings.standard(Long.getLong("cacheBytes", 384 << 20), Long.getLong("hotBytes", 8L << 30));
     var settings =
         new StoreSettings(
             Integer.getInteger("leafRows", base.leafRows()),
             Integer.getInteger("tailRows", base.tailRows()),
-            Integer.getInteger("mergeRuns", base.mergeRuns()),
+            Integer.getInteger("binRows", base.binRows()),
             Integer.getInteger("slabRows", base.slabRows()),
             Integer.getInteger("segmentRows", base.segmentRows()),
             Long.getLong("recentMillis", base.recentMillis()),
-            base.cacheBytes());
-    if (Boolean.getBoolean("crowd")) {
-      WORLD.crowdFrom(0);
-    }
+            base.cacheBytes(),
+            base.hotBytes());
     var disk = new FileDisk(Path.of(args[0]));
     if (Boolean.getBoolean("warmUp")) {
       Stores.warmUp(disk, "warm-up", settings);
@@ -95,8 +91,14 @@ public final class StoreBench {
     var stores = new NodeStores(disk, task -> TASKS.get().add(task), counters, settings);
     List<Double> sizes =
         Arrays.stream(System.getProperty("sizes", "50,35,14,1").split(",")).map(Double::valueOf).toList();
-    double saved = Integer.getInteger("savedPercent", 70) / 100.0;
-    var mix = new QueryMix(WORLD, new QueryMix.Settings(sizes, saved, 0.1, WINDOW), ORIGIN + HISTORY);
+    double saved = Integer.getInteger("savedPercent", (int) (100 * WORKLOAD.queries().savedShare())) / 100.0;
+    QueryMix.Settings drawn = WORKLOAD.queries();
+    Windows windows = Integer.getInteger("window") == null ? drawn.windows() : Windows.trailing(WINDOW);
+    var mix =
+        new QueryMix(
+            WORLD,
+            new QueryMix.Settings(sizes, drawn.shapes(), windows, saved, drawn.seriesShare(), drawn.heatMapShare()),
+            ORIGIN + HISTORY);
     SAVED.addAll(saved > 0 ? mix.saved() : List.of());
     var random = new Random(2);
     while (QUERIES.size() < QUERY_NANOS.length()) {
@@ -178,28 +180,28 @@ public final class StoreBench {
       if (phase == 0 && at > HISTORY - Math.min(WINDOW, WARM_STEPS * step) && LIVE > 0) {
         ask(QUERIES.get((int) (at / step % QUERIES.size())), -1, ORIGIN + at, tiles);
       }
-      for (int i = 0; at == HISTORY && LIVE > 0 && i < 2 * SAVED.size(); i++) {
-        Query saved = SAVED.get(i / 2);
-        ask(new Query(saved.box(), saved.size(), true, WINDOW, 10), -1, ORIGIN + at + i % 2 * 30_000, tiles);
+      for (int i = 0; at == HISTORY && LIVE > 0 && i < 12 * SAVED.size(); i++) {
+        Query saved = SAVED.get(i / 12);
+        ask(new Query(saved.box(), saved.size(), true, saved.windowMillis(), 10, 0, false), -1, ORIGIN + at + i % 2 * 30_000, tiles);
       }
       for (int i = 0; i < phase * QUERIES_PER_STEP; i++, query++) {
-        ask(QUERIES.get(query), query, ORIGIN + at, tiles);
+        live(QUERIES.get(query), query, ORIGIN + at, tiles);
       }
     }
   }
 
   /** A query with no number only warms the JIT, the mappings and the caches. */
+  static void live(Query query, int number, long now, List<Tile> tiles) { ask(query, number, now, tiles); }
   static void ask(Query query, int number, long now, List<Tile> tiles) {
     var box = query.box();
     long[] edges = new long[2 * query.windows()];
     for (int i = 0; i < query.windows(); i++) {
-      edges[2 * i] = now - i * Query.STEP_MILLIS;
+      edges[2 * i] = now - query.endsAgoMillis() - i * Query.STEP_MILLIS;
       edges[2 * i + 1] = edges[2 * i] - query.windowMillis();
     }
     Arrays.sort(edges);
     var buckets =
-        new Buckets(
-            new int[] {box.westE7(), box.eastE7() + 1}, new int[] {box.southE7(), box.northE7() + 1}, edges);
+        new Buckets(lines(box.westE7(), box.eastE7(), query), lines(box.southE7(), box.northE7(), query), edges);
     for (Tile tile : tiles) {
       if (tile.box.overlaps(buckets.bounds())) {
         long start = THREAD.getCurrentThreadCpuTime();
@@ -217,9 +219,14 @@ public final class StoreBench {
     }
   }
 
+  static int[] lines(long first, long last, Query query) {
+    int cells = query.heatMap() ? Query.GRID_SIDE : 1;
+    return IntStream.rangeClosed(0, cells).map(i -> (int) (first + (last + 1 - first) * i / cells)).toArray();
+  }
+
   static void report(StoreSettings settings, List<Tile> tiles, Counters counters) {
     double rows = ROWS[0].sum() + ROWS[1].sum();
-    System.out.println(settings);
+    System.out.println(settings + "\n" + WORKLOAD);
     System.out.printf(
         "%.0f M rows: add %.0f ns (live %.0f), upkeep %.0f ns, built %.2f times, %.2f bytes a row%n",
         rows / 1e6,
@@ -232,8 +239,9 @@ public final class StoreBench {
     System.out.printf("%d rows scanned a query, digest of answers %x%n", SCANNED.sum() / Math.max(1, QUERIES.size()), DIGEST.sum());
     System.out.printf("%-9s%14s%14s%14s%14s%14s%14s   (mean/p99 us)%n", "", "all", "new", "new plain", "new series", "saved plain", "saved series");
     line("mix", _ -> true);
+    line("heat maps", i -> QUERIES.get(i).heatMap());
     for (Query.Size size : Query.Size.values()) {
-      line(size.name(), i -> QUERIES.get(i).size() == size);
+      line(size.name(), i -> QUERIES.get(i).size() == size && !QUERIES.get(i).heatMap());
     }
   }
 
@@ -292,7 +300,7 @@ public final class StoreBench {
       if (box.contains(reading.lonE7(), reading.latE7(), reading.timeMillis())) {
         text.clear();
         byte[] id = text.id(reading.sensor()).bytes().array();
-        rows.add(id, 0, 17, reading.timeMillis(), reading.latE7(), reading.lonE7(), reading.speedTenths() * 100_000L);
+        rows.add(id, 0, 17, reading.timeMillis(), reading.latE7(), reading.lonE7(), reading.valueE6());
       }
     }
   }

@@ -163,6 +163,22 @@ public final class Run implements Part {
         .iterator();
   }
 
+  @Override
+  public void forEach(Box box, Visitor visitor) {
+    var leaves = new Leaves(this, box);
+    for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
+      long[] lons = leaf.decode(Leaf.LON);
+      long[] values = leaf.decode(Leaf.VALUE);
+      long[] lats = leaf.decode(Leaf.LAT);
+      long[] times = leaf.decode(Leaf.TIME);
+      for (int row = 0; row < leaf.rows(); row++) {
+        if (box.contains((int) lons[row], (int) lats[row], times[row])) {
+          visitor.visit((int) lons[row], (int) lats[row], times[row], values[row]);
+        }
+      }
+    }
+  }
+
   private Rows rowsIn(Leaf leaf, Box box, Dictionary.Reader sensor) {
     long[] lons = leaf.decode(Leaf.LON);
     long[] values = leaf.decode(Leaf.VALUE);

@@ -12,10 +12,10 @@ final class TailScan {
 
   private TailScan() {}
 
-  static void add(Rows rows, Question question) {
+  static void add(Rows rows, int firstRow, Question question) {
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
-    for (int from = 0; from < rows.size(); from += found.length) {
+    for (int from = firstRow; from < rows.size(); from += found.length) {
       int count =
           findInPlace(
               rows, from, Math.min(rows.size(), from + found.length), question.box, scratch);
@@ -30,7 +30,7 @@ final class TailScan {
             rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
       }
     }
-    question.totals.addWork(0, rows.size(), rows.size());
+    question.totals.addWork(0, rows.size() - firstRow, rows.size() - firstRow);
   }
 
   /** Lists the rows that may be in the box's place. The comparing has no branch to mispredict. */

@@ -143,15 +143,19 @@ final class DiskWork {
       }
       trimmedTo = kept;
     }
-    List<Run> runs = node.policy.segmentsToMerge(version.segments());
+    List<Run> runs = node.policy.segmentsToMerge(version.segments(), node::isOld);
     if (!runs.isEmpty()) {
       return compact(runs, kept);
     }
+    boolean growing = all.stream().anyMatch(run -> node.policy.waits(run, node::isOld));
     for (Run run : workable) {
       if (run.wantsFilter() && node.filters.fits(run)) {
         return node.withRoomFor(List.of(run), job, () -> giveFilter(run));
       }
-      if (run.suitsShortWindows() && node.isOld(run)) {
+      // While later segments are turning old, one with room for them is rewritten with them.
+      if (run.suitsShortWindows()
+          && node.isOld(run)
+          && !(growing && 2 * run.weight() <= node.settings.segmentRows())) {
         return compact(List.of(run), kept);
       }
     }

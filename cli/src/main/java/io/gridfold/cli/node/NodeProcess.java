@@ -96,7 +96,7 @@ final class NodeProcess {
         NodeOptions.addresses(options.founders),
         NodeOptions.addresses(options.peerAddresses),
         Node.messageTypes(),
-        heapBytes / 10,
+        Thresholds.workingBytes(heapBytes) / 10,
         secrets == null ? null : secrets.peerTls());
   }
 
@@ -113,7 +113,7 @@ final class NodeProcess {
         secrets == null ? Tokens.NONE : secrets.tokens(),
         meters,
         meters::text,
-        heapBytes / 4,
+        Thresholds.workingBytes(heapBytes) / 4,
         options.baseMap);
   }
 

@@ -14,6 +14,13 @@ import java.util.stream.Stream;
  * {@link StoreSettings} in kebab case. A duration's key drops its unit, which the value gives.
  */
 public record Thresholds(Tuning tuning, StoreSettings store) {
+  private static final long MOST_WORKING_BYTES = 3_400L << 20;
+
+  /** The heap that queues, caches and builds divide. All the rest goes to the hot indexes. */
+  static long workingBytes(long heapBytes) {
+    return Math.min(heapBytes, MOST_WORKING_BYTES);
+  }
+
   public static Thresholds of(long heapBytes, Map<String, String> changes) {
     for (String key : changes.keySet()) {
       if (!keys().contains(key)) {
@@ -21,9 +28,10 @@ public record Thresholds(Tuning tuning, StoreSettings store) {
             "there is no threshold '" + key + "'. There are " + String.join(", ", keys()));
       }
     }
+    long working = workingBytes(heapBytes);
     return new Thresholds(
-        change(Tuning.standard(heapBytes), changes),
-        change(StoreSettings.standard(heapBytes / 8), changes));
+        change(Tuning.standard(working), changes),
+        change(StoreSettings.standard(working / 8, heapBytes - working + working / 10), changes));
   }
 
   static List<String> keys() {
