@@ -30,7 +30,8 @@ public final class RetentionCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var retention = Retention.parse(age);
     Gridfold client = cluster.connect();
-    if (!retention.isForever()) {
+    // No reading is from before 1970, and no query may end there.
+    if (!retention.isForever() && retention.millis() < System.currentTimeMillis()) {
       var doomed = Doomed.of(client, Query.of(dataset).with("to", "now-" + age));
       if (retention.isShorterThan(doomed.retention()) && !doomed.isNone()) {
         confirmation.require(

@@ -69,6 +69,7 @@ class SafeCommandsIT {
     live.write(0, "ask", daysOld(1, 40, 80));
     assertSays(1, run(live, "", "retention", "ask", "3m"), "3 readings", "3 minutes");
     assertSays(1, run(live, "yes\n", "retention", "ask", "3M"), "m (minutes)");
+    run(live, "", "retention", "ask", "40000d").succeeded();
     assertSays(0, run(live, "", "retention", "ask", "90d"), "90 days");
     assertSum(121, live, "ask");
     assertSays(0, run(live, "yes\n", "retention", "ask", "60d"), "1 reading of ask", "60 days");
