@@ -7,7 +7,7 @@ are read through versions that never change. All that is done to a row must fit 
 
 ## Merged runs against cells that grow in place
 
-`LiveSlabBench` in `experiments/store` feeds 30 s of Kestrel rows to both, and asks new boxes over just
+`LiveSlabBench`, in `experiments/store` at a384e3c, feeds 30 s of Kestrel rows to both, and asks new boxes over just
 those rows. Three rounds, on a busy machine, with the store of b15d70e:
 
 | | ns a row | µs a query |
