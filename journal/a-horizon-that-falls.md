@@ -44,7 +44,9 @@ counts its own ticks, so an outage or a pause earns nothing, and nothing is stor
 speed would never catch up. A command moves it at once, since an operator has then looked.
 
 It rises by the earliest of the members' clocks and falls by the middle one. Falling by the earliest
-would let one slow clock take it back a year, from where it needs a year to return.
+would let one slow clock take it back a year, from where it needs a year to return. With only two members up
+there is no middle. A longer retention then goes by the earlier clock, since the simulation showed a fast one expiring
+90 minutes of rows that should have been stored. A slow one only keeps too much, and the status says so.
 
 ## The earliest cut
 

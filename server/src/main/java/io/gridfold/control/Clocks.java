@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * What the clocks of the ledger's members show. A horizon rises by the earliest and falls by the
  * middle one, so one wrong clock moves it neither way.
  *
- * @param middleMillis the later one, if only two are up
+ * @param earlyMiddleMillis the middle one, or the earlier one if only two are up
+ * @param middleMillis the same, or the later one of those two
  */
-record Clocks(long earliestMillis, long middleMillis) {
+record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
   /** Well above the age that the heartbeat of a node that is up can have. */
   private static final long OFF_MILLIS = 30_000;
 
@@ -32,7 +33,7 @@ record Clocks(long earliestMillis, long middleMillis) {
             .toArray();
     return clocks.length < Seats.majority(voters.size())
         ? null
-        : new Clocks(clocks[0], clocks[clocks.length / 2]);
+        : new Clocks(clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
   }
 
   /** A node with a wrong clock works, but its {@code now} selects the wrong readings. */
@@ -64,6 +65,13 @@ record Clocks(long earliestMillis, long middleMillis) {
   /** A horizon above this refuses rows that the retention would keep. */
   long highestHorizon(long retentionMillis) {
     return horizon(middleMillis, retentionMillis);
+  }
+
+  /**
+   * Where a longer retention puts it. Of two clocks, the later may be wrong, and expire too much.
+   */
+  long lengthenedHorizon(long retentionMillis) {
+    return horizon(earlyMiddleMillis, retentionMillis);
   }
 
   private static long horizon(long nowMillis, long retentionMillis) {

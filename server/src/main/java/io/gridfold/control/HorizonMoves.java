@@ -28,11 +28,14 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
 
   /** Sets a retention, and puts the horizon where it belongs at once. */
   void set(Dataset dataset, long retentionMillis, Clocks clocks) {
+    boolean longer = dataset.retentionMillis() != 0 && retentionMillis > dataset.retentionMillis();
     long horizonMillis =
         Math.clamp(
             dataset.horizonMillis(),
             clocks.lowestHorizon(retentionMillis),
-            clocks.highestHorizon(retentionMillis));
+            longer
+                ? clocks.lengthenedHorizon(retentionMillis)
+                : clocks.highestHorizon(retentionMillis));
     if (horizonMillis < dataset.horizonMillis() && draft.map.has(Feature.FALLING_HORIZONS)) {
       lower(dataset, retentionMillis, horizonMillis);
     } else {
