@@ -93,8 +93,15 @@ public final class Simulation {
 
   /** The rest must go on, and where machines are left for it, make three copies again. */
   private void loseAMachine(Workload workload) {
-    cluster.on(world.pick(cluster.machines())).forEach(cluster::remove);
+    List<Member> lost = cluster.on(world.pick(cluster.machines()));
+    lost.forEach(cluster::remove);
     if (cluster.machines().size() >= cluster.replicas()) {
+      checkServes(workload);
+      // Until then a new tile may be placed on it, however healed the others look.
+      rig.health()
+          .await(
+              () -> lost.stream().allMatch(node -> rig.health().shows(node, "given_up")),
+              "a lost node is not given up");
       checkHealed(workload);
     } else {
       checkServes(workload);
