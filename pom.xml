@@ -184,6 +184,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- Most tests keep one core busy. -->
+          <forkCount>0.1C</forkCount>
         </configuration>
       </plugin>
     </plugins>
