@@ -29,6 +29,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
       byte[] start,
       Function<Export.Page, byte[]> page,
       Supplier<byte[]> end,
+      byte[] brokenStart,
       byte[] brokenEnd) {}
 
   void readings(Exchange exchange, Parameters parameters) {
@@ -42,6 +43,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
             new byte[0],
             page -> csv.page(page.rows()),
             csv::end,
+            CsvExport.brokenStart(),
             CsvExport.brokenEnd());
     open(exchange, () -> service.export(dataset, boxes), _ -> form);
   }
@@ -64,6 +66,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
               writer.start(),
               page -> writer.page(page.dataset(), page.rows()),
               writer::end,
+              new byte[0],
               new byte[0]);
         });
   }
@@ -86,7 +89,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
                 first -> {
                   Form form = forms.apply(export.catalog());
                   exchange.replyHeaders.set("Gridfold-Cut", export.catalog().cut());
-                  exchange.markFailureWith(form.brokenEnd());
+                  exchange.markFailureWith(form.brokenStart());
                   exchange.startStream(form.type());
                   exchange.stream(form.start(), () -> send(exchange, export, form, first));
                 }));
@@ -102,9 +105,12 @@ record ExportEndpoints(Service service, InstantSource clock) {
     exchange.compute(
         2L * page.get().rows().heapBytes(),
         () -> form.page().apply(page.get()),
-        bytes ->
-            exchange.stream(
-                bytes,
-                () -> exchange.await(following, next -> send(exchange, export, form, next))));
+        bytes -> {
+          if (bytes.length > 0) {
+            exchange.markFailureWith(form.brokenEnd());
+          }
+          exchange.stream(
+              bytes, () -> exchange.await(following, next -> send(exchange, export, form, next)));
+        });
   }
 }

@@ -160,7 +160,7 @@ class StreamTest {
     assertThrows(CompletionException.class, () -> node.get(SPEED + "/readings"));
     try (RawClient client = node.connect()) {
       client.get(SPEED + "/readings").reply();
-      assertEquals("\n\"THIS EXPORT BROKE OFF AND IS NOT WHOLE", client.chunk());
+      assertEquals(TestNode.HEADER + "\"THIS EXPORT BROKE OFF AND IS NOT WHOLE", client.chunk());
       assertEquals(0, client.drain());
     }
     eventually("the exports are closed", () -> node.service.openExports.get() == 0);

@@ -17,6 +17,7 @@ class BrokenExportTest {
   void itsEndIsRefusedEvenWhereBadRowsAreSkipped() {
     assertRefused(2, "broke off", InputFormat.CSV, END, SKIP);
     assertRefused(2, "broke off", InputFormat.CSV, END, SKIP, "columns=" + HEAD);
+    assertRefused(2, "broke off", InputFormat.CSV, HEAD + END, SKIP);
     assertRefused(3, "broke off", InputFormat.CSV, HEAD + "\n" + ROW + END, SKIP);
     assertRefused(2, "broke off", InputFormat.CSV, HEAD + END + "\n" + HEAD + "\n" + ROW, SKIP);
     assertRefused(2, "broke off", InputFormat.NDJSON, OBJECT + END, SKIP);
