@@ -30,6 +30,7 @@ final class Controller {
   private final Membership membership;
   private final CommandRunner commands;
   private final Prefixes prefixes;
+  private final Retention retention;
   private final List<Policy> quick;
   private final List<Policy> slow;
   private final LinkedHashSet<Policy> due = new LinkedHashSet<>();
@@ -44,6 +45,7 @@ final class Controller {
     membership = new Membership(context, heartbeats, consensus, voters);
     commands = new CommandRunner(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);
+    retention = new Retention(context, heartbeats, () -> ticks * TICK_NANOS);
     quick =
         List.of(
             membership,
@@ -57,7 +59,7 @@ final class Controller {
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats),
             new Trimmer(context, heartbeats),
-            new Retention(context, heartbeats, () -> ticks * TICK_NANOS));
+            retention);
     due.add(membership);
   }
 
@@ -107,6 +109,9 @@ final class Controller {
       if (change != null) {
         if (!change.nodes().isEmpty()) {
           due.add(prefixes);
+        }
+        if (change.header().commandCut() == change.cut()) {
+          retention.onCommands(change);
         }
         return change;
       }

@@ -1,6 +1,7 @@
 package io.gridfold.control;
 
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
@@ -60,6 +61,11 @@ final class Retention implements Policy {
 
   private static long stepMillis(Dataset dataset) {
     return Math.clamp(dataset.retentionMillis() / 100, 1_000, 600_000);
+  }
+
+  /** A command starts the count afresh, even if it leaves the dataset as it was a while ago. */
+  void onCommands(Change change) {
+    change.datasets().forEach(dataset -> unchanged.remove(dataset.id()));
   }
 
   @Override
