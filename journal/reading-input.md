@@ -32,7 +32,7 @@ would save nothing worth its code.
 
 **This misses the 120 ns aim.** The byte scanner would meet it, but only as a second reader beside
 FastCSV, with every check written twice. It would save about a twentieth of a core at 400,000 rows a
-second, and about one core at 7 million. It is the next step if parsing becomes the bottleneck.
+second, and about one core at 7 million. It was built later, for plain rows only: see [the cost of a row](the-cost-of-a-row.md).
 
 ## What failed
 

@@ -1,0 +1,145 @@
+# Checking that it stays one cluster
+
+A reader who wrote none of the server listed the promises after founding, names, hand-overs, drains and retention had
+changed, gave `chaos` the faults that it lacked, and ran them. No run on 0.4.0 lost a reading or gave a wrong or stale
+answer. Two replaced checks were weaker than the old ones, and were tightened. Every run is listed. One failed on an export's first line,
+which was then mended in the server.
+
+## The promises, and what covers each
+
+[Guarantees](../docs/guarantees.md) names the check of each of its own promises. These are the design's and the API's.
+
+| promise | `chaos` | elsewhere |
+| --- | --- | --- |
+| P1: on two replicas, and survives a machine | `saved-data-is-never-lost` | the simulation's `P1_` invariants count the copies; `SyncsIT` |
+| P2: a later query includes it | `acknowledged-writes-are-seen`, `cuts-never-go-back` | `P2_READS_SEE_WRITES`, `FreshnessAudit` |
+| P3: exact at one cut, whole or not at all | `answers-are-exact`, `once-seen-always-seen` | `P3_EXACT`, `ATOMIC_REQUESTS` |
+| P4: a cut-off node refuses | `cut-off-nodes-refuse` | `P4_CUT_OFF_REFUSES` |
+| founding is explicit | `one-cluster-answers`, under `unmounted` and `lose-founders` | `FoundingTest`, `IdentityIT` |
+| one process has a name; a copy dials only what it is given | `one-process-has-a-name`, under `clone` and `copy` | `NamesakeTest`, `CopiedFolderTest` |
+| a process that has lost its name stops; a restart waits a second at most | none | `NamesakeTest`, `IdentityIT` |
+| replies name the cluster | `one-cluster-answers`, for answers | `ClusterHeaderTest` |
+| another cluster's id gets 400; clients send it | none: a client that sent it would hide a second cluster's answers | `ClusterHeaderTest`, `GridfoldTest`, `SafeCommandsIT` |
+| `expired`, a falling horizon, dropped stays dropped | `expired-rows-are-counted`, `retention-happens-at-a-cut`, `dropped-rows-stay-dropped` | `HorizonAudit`, `RetentionTest` |
+| a horizon rises at most twice as fast as time | none | `HorizonAudit`, `RetentionTest` |
+| a write counts from `cut`, or `earliest_cut` | `answers-are-exact` | `COUNTS_FROM_ITS_CUT` |
+| a healthy cluster needs no `earliest_cut` | counted, not judged | `EarliestCutTest` |
+| one fault amid a drain or hand-over stops nothing | `queries-go-on`, `writes-go-on`, `the-cluster-heals` | `StepDrillTest`, `DrainTest` |
+| a running node repairs its files | `the-cluster-heals`, under `spoil-running` and `wipe-running` | `HarmedFilesTest` |
+| unread bodies; a CSV that is really several; a `#` header | none | `ConnectionTest`, `CsvMistakesTest` |
+| swapped corners, numbers as times, zones, a trailing window | none | `QueryTest`, `TimeReaderTest` |
+| `restore --merge`, `export -o`; the `export` right | none | `SafeCommandsIT`, `ExportFormatTest`; `RightsTest` |
+
+Behind `--url`, `nodes-stay-up` shows only that the cluster ended whole. No check with real processes sets a clock
+wrong or fails an fsync.
+
+## Do the new faults catch anything?
+
+`spoil-running` waits for a status that shows every copy healthy, which is just what a node that overlooks a loss shows.
+So `wipe-running` also demands that the node counts the damage.
+
+| against | result |
+| --- | --- |
+| 0.3.1, `unmounted` | `one-cluster-answers` broke 1,833 times, and most other checks too |
+| 0.3.1, `clone` | `one-process-has-a-name` broke 483 times, and the original failed `queries-go-on` |
+| 0.3.1, `wipe-running` | `the-cluster-heals` broke. That shows little, since 0.3.1 has no such counter |
+| two lone clusters behind `--url` | `one-cluster-answers` broke, and named both ids |
+
+## On separate machines, at 66ba75b
+
+Two clusters took 400,000 readings and 2,000 queries a second for 480 s, each from a client machine of 8 cores. One
+dataset's retention changed every few seconds throughout. There was no TLS and no backup. A node owed service except from
+its own fault until its `/readyz` gave 200; a draining node owed it too. All checks that were tried were kept.
+[Guarantees](../docs/guarantees.md#on-separate-machines) has the totals.
+
+**Seed 440017: three founders on one machine, and three other machines, with `give-up=20s`.**
+
+| second | what | seen |
+| --- | --- | --- |
+| 3-8 | the load begins | **62 writes got 503** |
+| 48 | the founders' machine, with the leader, is destroyed | no other node failed a query or write. Three copies again 27 s later; forgotten by second 255 |
+| 323 | a new machine runs the same commands | all three waited, unready, and said why. They answered nothing |
+| 360 | they get a seed, and `bootstrap` is sent again and again | all 13 replies were 400. Ready in 11 s, in the old cluster |
+| 413-428 | the leader is cut off | it answered none of 2,067 requests. **17 writes got 429** around the healing |
+| 458 | power loss of all | ready 26 s after the restart |
+
+**Seed 505117: four machines, default thresholds.**
+
+| second | what | seen |
+| --- | --- | --- |
+| 45 | a drain; the leader is killed as it logs the swap, for 15 s | no query failed. **385 writes got a 429 that blames the rate, and 5 got 503, within 3 s** |
+| 116 | a drain; the leader is killed as it logs four voters, for 15 s | no query failed; **2 writes got 503**. It was ready 44 s after its start |
+| 87, 157 | those drains are cancelled | the leavers took tiles again |
+| 188 | a node is destroyed a second into a drain | no other node failed a query or write. The drain paused when it was given up, 62 s later, and after 16 s more every tile had three copies |
+| 342 | the drain is cancelled, and the lost name starts empty | ready in 15 s |
+| 412-427 | a ledger member is cut off | it answered none of 2,678 requests |
+| 459 | power loss of all | ready 25 s after the restart |
+
+- **Until the destroyed node was given up, the leaver took no copies, so new tiles had two.** In that minute the other two
+  went from 84 tiles to 118, and it stayed at 75. P1 held, since two copies are synced before an acknowledgement.
+  Since 97ffbb0 a drain pauses as soon as such a node is down.
+- A restarting member's first 503s, before it had read its folder, lacked `Gridfold-Cluster`. That too was mended.
+  Neither mend has been tried on separate machines.
+- The late faults came 30 s later than planned, so the load ended 14 s after the last restart. The times to be ready are
+  therefore partly without load.
+
+## A rolling upgrade from 0.3.1 to 66ba75b
+
+Three nodes on a busy machine took 20,000 readings and 200 queries a second. Each was stopped and started with the same
+options. The status named the last old node, and then none. Horizons then fell, and 0.3.1 stopped on an upgraded folder,
+calling that a bug. There were two runs, one with each release's `chaos`. **Both reports say FAILED**, since neither checker
+knows both sets of rules. So the failures were traced in the records.
+
+| client | broken | cause |
+| --- | --- | --- |
+| 0.4.0, seed 31 | `retention-happens-at-a-cut`, 620 | no horizon falls before the feature level rises. The record up to the last node's return has all 620 |
+| | `expired-rows-are-counted`, 496 | 0.3.1 counts none. With its nodes' replies taken as unknown, 0 of 1,631 fail |
+| 0.3.1, seed 32 | three checks on the dataset with a retention | it knows no `expired` and no falling horizon. Without that dataset they are kept |
+| | `replies-are-well-formed`, 58 more; `queries-go-on`, 54 | the 400 for swapped corners, each of them |
+
+Each run read 4.1 million readings back. Under the 0.4.0 client every other check was kept, with 47,694 exact answers, and
+no node that was not restarting failed a query or write. The changelog has the steps for `expired` and for the corners.
+
+An earlier trial upgrade broke `answers-are-exact` 142 times. A node of 0.3.1 may send a write twice and not say so. With
+only those nodes' writes allowed to count early, that record has no such failure in 933,101.
+
+## On one busy machine
+
+| seed | run | result |
+| --- | --- | --- |
+| 11 | 5 nodes; `lose-founders`, `unmounted`, `copy`, `clone` | passed: 8,921 exact answers, 9 undecided |
+| 12 | 4 nodes; `cancel-drain`, `loss-amid-drain`, `spoil-running`, `clone`, `copy` | passed: 16,543 exact |
+| 13 | 4 nodes; `wipe-running`, `loss-amid-drain`, `hand-over` at steps 1, 3 and 4, `join`, `cancel-drain` | passed: 20,878 exact |
+| 14 | 5 nodes, TLS, 27 kinds of fault, at d7a3535 | **failed `replies-are-well-formed` once**; 32,423 exact, 17 undecided |
+| 14 | the same at 035d846, with a client that allowed such a start | passed: 34,040 exact, 10 undecided |
+
+In that failure an export met a flipped bit, and its reply began with an empty line. A node holds back an export's first
+4 KiB, so a small one that fails is only a line end and the documented mark. `chaos` predates the mark, and gave up
+before it saw whether the connection broke. The record lacks the body, so this cause is from the node's log and the code. The laxer client was not kept.
+Instead an export now begins with its header even if it fails at once (6d661c9).
+
+## Changes to tests and checks, from 0.3.1 to 035d846
+
+| change | verdict |
+| --- | --- |
+| `chaos`: a horizon may fall | **It was weaker.** Any allowance for skew excused a fall of up to 10 s with no change of retention. Every real run has one; only the unit tests had none. Now clocks must be allowed to differ by more than a step. The rest is stricter: a horizon has a floor, and must fall when it should |
+| the simulation: a horizon may fall | **It was weaker.** One wrong clock, or a wrong rate, excused every fall for the rest of the run. Now it takes a majority, and 1,260 seeds pass. The rest is stricter: it sees every move, and bounds the speed |
+| `ExpiryCheck`; `accepted + expired` | As strict. With no horizon, `expired` must be 0 |
+| `BackfillCheck`, the simulation's `Oracle`, `bench`'s early writes | Stricter: a write counts from exactly its cut. An answer that `BackfillCheck` cannot explain is undecided, not wrong, if a horizon may have parted a doubtful batch; the 1% limit bounds that |
+| `ConnectionTest` waits 400 ms before a client goes | **Narrower**, as the product is: a query whose client goes within 200 ms is no longer cancelled |
+| `FreshnessAudit` asked nothing of a name with two processes | Undone. It now excuses only a seat's new process until the others know of it |
+| `Trial` excuses requests while two seats are away, and healing if both are lost | Sound: that is two faults. The history is still checked |
+| `DiskLoss` leaves some harmed nodes running; `SwapTest` counts terms; 1,000 seeds for 40 | Stricter |
+| `GridfoldTest`'s failed writer, `KafkaTlsIT`, `HaltIT`, `JsonInputTest`, `StreamTest`, `QueryTest`, `TimeReaderTest`, `QuestionPropertyTest`, `WriteTest`, `ThreeNodesIT`, a connection too many | Each follows a documented change, and asserts the new value as exactly |
+| `SecurityIT`'s foreign node trusts both authorities | As strict: it could not start otherwise, and is still kept out |
+| `bench` can excuse slow writes again, for 0.3.1 | As strict, since that is off unless asked for |
+| `CopiedFolderTest` audits the live cluster and not the trial; `SearchTest` | Stricter |
+| `OldRecordTest` and the tests of `Rows.split` are gone | Sound: so is their code |
+| the other removed lines | New names and signatures |
+
+A restarted seat counts in rounds only once both others know of it. By reading, not by trial: it cannot be ready before
+then, since its first round needs those two. So a crash in that moment is a second fault, and `--absent` or a change of
+seats ends the wait.
+
+The changes to tests after 035d846 have no independent verdict yet. They include `Simulation.loseAMachine`, which now counts
+copies only once the lost machine is given up.
