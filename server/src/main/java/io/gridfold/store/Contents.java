@@ -44,6 +44,7 @@ final class Contents {
   private static final int WORTH_A_BATCH = 128;
 
   final int batchRows;
+  final Locators locators = new Locators();
 
   private final NodeStores node;
   private final Sieve sieve = new Sieve();
@@ -95,7 +96,7 @@ final class Contents {
       for (Arrivals batch : batches) {
         DamagedFileException.whileMapped(() -> {
           batch.markHeldIn(parts.subList(0, inMemory), before.filters);
-          parts.subList(inMemory, parts.size()).forEach(part -> part.markHeld(batch));
+          locators.markHeld(before.version.segments(), batch);
           return batch;
         });
       }
