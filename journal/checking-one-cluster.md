@@ -112,6 +112,7 @@ only those nodes' writes allowed to count early, that record has no such failure
 | 13 | 4 nodes; `wipe-running`, `loss-amid-drain`, `hand-over` at steps 1, 3 and 4, `join`, `cancel-drain` | passed: 20,878 exact |
 | 14 | 5 nodes, TLS, 27 kinds of fault, at d7a3535 | **failed `replies-are-well-formed` once**; 32,423 exact, 17 undecided |
 | 14 | the same at 035d846, with a client that allowed such a start | passed: 34,040 exact, 10 undecided |
+| 14 | the same kinds at e9d0205, with the strict client and the default rates; run by an author of the server | passed: 50,932 exact, 7 undecided |
 
 In that failure an export met a flipped bit, and its reply began with an empty line. A node holds back an export's first
 4 KiB, so a small one that fails is only a line end and the documented mark. `chaos` predates the mark, and gave up

@@ -30,7 +30,23 @@ machine. Where three figures stand, 0.3.1 and e9d0205 were run alternately.
 - **Slicing with vectors shows no gain beyond the noise.** One earlier pair gave 234 and 188, which the
   three here did not repeat. Its segments have the same checksum as 0.3.1's.
 
-No side-by-side figure exists for the whole path of a row, and gzip was not timed.
+Gzip was not timed.
+
+## Together
+
+0.3.1 and e9d0205 ran alternately under one `bench`, on a machine that ran `chaos` on other cores:
+
+    bin/gridfold bench --seed 270106 --launcher CHECKOUT/bin/gridfold --cores 0-3,4-7,8-11 --load-cores 12-19 \
+      --preload 2m --warm-up 15s --duration 8s --check 5 --queries 2000,10000,15000
+
+| | 0.3.1 | e9d0205 |
+| --- | --- | --- |
+| the preload, in million readings a second | 2.21, 2.04, 1.98 | 2.87, 2.57, 2.13 |
+| p99 in ms at 15,000 queries a second | 34, 25, 34 | 31, 28, 32 |
+| a search in µs, at that rate | 147, 189, 220 | 173, 181, 217 |
+
+Loading is about a quarter faster by the medians, but the ranges overlap, and half a minute from a cold start is no
+sustained rate. Queries are unchanged. All 294 checked answers were exact. Both builds gave some 503s in the preload.
 
 ## Random time order: tried, and not finished
 
