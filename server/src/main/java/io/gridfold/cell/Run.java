@@ -6,7 +6,6 @@ import io.gridfold.reading.RowsBuilder;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +37,8 @@ public final class Run implements Part {
   /** Set once, before the run is shared. With none, 0, the run's totals are not remembered. */
   private long firstSlabNumber;
 
-  /** What looking for repeats has cost since the filter last changed, in looks at a filter. */
-  private final AtomicLong lookUps = new AtomicLong();
+  /** An estimate: a change of the filter may cross the count of the tile's writer. */
+  private volatile int unfilteredProbes;
 
   private Run(Image image) {
     this.image = image;
@@ -130,25 +129,24 @@ public final class Run implements Part {
   /** Gives or takes the filter, which only saves time. */
   public void setFilter(@Nullable Filter newFilter) {
     filter = newFilter;
-    lookUps.set(0);
+    // Otherwise a filter that is dropped for room would be wanted again at once, for ever.
+    unfilteredProbes = 0;
   }
 
-  /** Whether looking for repeats has cost about as much as giving it a {@link Locator} would. */
-  public boolean wantsLocator() {
-    return lookUps.get() > 4L * rows;
+  /** Whether searching for repeats without a filter has cost about as much as building one. */
+  public boolean wantsFilter() {
+    return filter == null && unfilteredProbes > rows / 16;
   }
 
   @Override
   public void markHeld(Arrivals arrivals) {
     int count = arrivals.chooseWithin(bounds);
     Filter known = filter;
-    if (count == 0) {
-      return;
-    }
-    // A search of the cells costs as much as many looks at a filter.
-    lookUps.addAndGet(known == null ? 32L * count : count);
     if (known != null) {
       count = known.keepLikely(arrivals.hashes(), arrivals.chosen(), count);
+    }
+    if (known == null) {
+      unfilteredProbes = Math.min(rows, unfilteredProbes + count);
     }
     if (count > 0) {
       new Probe(this, arrivals).mark(count);

@@ -44,7 +44,6 @@ final class Contents {
   private static final int WORTH_A_BATCH = 128;
 
   final int batchRows;
-  final Locators locators = new Locators();
 
   private final NodeStores node;
   private final Sieve sieve = new Sieve();
@@ -96,7 +95,7 @@ final class Contents {
       for (Arrivals batch : batches) {
         DamagedFileException.whileMapped(() -> {
           batch.markHeldIn(parts.subList(0, inMemory), before.filters);
-          locators.markHeld(before.version.segments(), batch);
+          parts.subList(inMemory, parts.size()).forEach(part -> part.markHeld(batch));
           return batch;
         });
       }

@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Filter;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.Search;
 import io.gridfold.env.DamagedFileException;
@@ -22,7 +23,6 @@ final class DiskWork {
 
   private final NodeStores node;
   private final Contents contents;
-  private final Folder folder;
   private final Sealer sealer;
   private final Scrubber scrubber;
   private final Consumer<DamagedFileException> onDamage;
@@ -44,7 +44,6 @@ final class DiskWork {
       Consumer<DamagedFileException> onDamage) {
     this.node = node;
     this.contents = contents;
-    this.folder = folder;
     this.onDamage = onDamage;
     sealer = new Sealer(node, contents, folder, manifest);
     scrubber = new Scrubber(folder);
@@ -121,7 +120,6 @@ final class DiskWork {
     if (bytes <= 0 || durable == null) {
       return false;
     }
-    contents.locators.onScrub();
     node.scrubbedBytes.accept(scrubber.scrub(durable.manifest(), version.segments(), bytes));
     return true;
   }
@@ -145,14 +143,14 @@ final class DiskWork {
       }
       trimmedTo = kept;
     }
-    if (contents.locators.tend(version.segments(), folder, node.filters)) {
-      return true;
-    }
     List<Run> runs = node.policy.segmentsToMerge(version.segments());
     if (!runs.isEmpty()) {
       return compact(runs, kept);
     }
     for (Run run : workable) {
+      if (run.wantsFilter() && node.filters.fits(run)) {
+        return node.withRoomFor(List.of(run), job, () -> giveFilter(run));
+      }
       if (run.suitsShortWindows() && node.isOld(run)) {
         return compact(List.of(run), kept);
       }
@@ -165,6 +163,11 @@ final class DiskWork {
     var inside = new Totals(1);
     Search.aggregate(List.of(run), kept, Buckets.of(kept), inside, null);
     return 4 * inside.count(0) <= 3L * run.rows();
+  }
+
+  private void giveFilter(Run run) {
+    run.setFilter(Filter.of(run));
+    node.filters.admit(run);
   }
 
   private boolean compact(List<Run> runs, Box kept) {

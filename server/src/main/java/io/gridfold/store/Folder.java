@@ -1,7 +1,5 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Locator;
-import io.gridfold.cell.LocatorWriter;
 import io.gridfold.cell.Run;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
@@ -12,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,11 +119,6 @@ final class Folder {
     Segment segment = map(new Manifest.Entry(number, run.bytes().byteSize(), crc));
     segment.run().setFilter(run.filter());
     return segment;
-  }
-
-  /** Its files have names only while they are written. A crash leaves them for the sweep. */
-  Locator writeLocator(LongSupplier keys, LongSupplier moreKeys, long rows, int runs) {
-    return LocatorWriter.write(disk, pathOf("locator"), keys, moreKeys, rows, runs);
   }
 
   private Segment map(Manifest.Entry file) {
