@@ -142,5 +142,6 @@ A restarted seat counts in rounds only once both others know of it. By reading, 
 then, since its first round needs those two. So a crash in that moment is a second fault, and `--absent` or a change of
 seats ends the wait.
 
-The changes to tests after 035d846 have no independent verdict yet. They include `Simulation.loseAMachine`, which now counts
-copies only once the lost machine is given up.
+The changes to tests from 035d846 to 10b56ad were judged sound. `Simulation.loseAMachine` is as strict on copies and stricter on
+serving, but its limit for healing now starts when the machine is given up. The two tightened horizon checks have had no second
+reader. The test that replaced those of `Rows.split` does not cover a batch's split at 4,096 rows.
