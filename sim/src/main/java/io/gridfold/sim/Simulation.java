@@ -70,7 +70,8 @@ public final class Simulation {
       world.runFor(SECONDS);
       workload.stop();
       rig.health().await(faults::isDoneDraining, "a drain goes on");
-      checkHealed(workload);
+      rig.health().await();
+      checkCopies(workload);
       if (cluster.replicas() > 1 && world.chance(0.15)) {
         loseAMachine(workload);
         counts.put("fault machine lost for good, after healing", 1L);
@@ -95,16 +96,11 @@ public final class Simulation {
   private void loseAMachine(Workload workload) {
     List<Member> lost = cluster.on(world.pick(cluster.machines()));
     lost.forEach(cluster::remove);
+    long lostAtNanos = world.nowNanos();
+    checkServes(workload);
     if (cluster.machines().size() >= cluster.replicas()) {
-      checkServes(workload);
-      // Until then a new tile may be placed on it, however healed the others look.
-      rig.health()
-          .await(
-              () -> lost.stream().allMatch(node -> rig.health().shows(node, "given_up")),
-              "a lost node is not given up");
-      checkHealed(workload);
-    } else {
-      checkServes(workload);
+      rig.health().awaitWithout(lost, lostAtNanos);
+      checkCopies(workload);
     }
   }
 
@@ -123,8 +119,8 @@ public final class Simulation {
     rig.insist("an export", outcome -> rig.client().exportAll(rig.anyNode(), outcome));
   }
 
-  private void checkHealed(Workload workload) {
-    rig.health().await();
+  /** For a cluster that looks healed. */
+  private void checkCopies(Workload workload) {
     checkServes(workload);
     long writtenCut = rig.history().highestCut();
     rig.health().await(() -> isTrimmed(writtenCut), "the buffer is not trimmed");

@@ -120,17 +120,33 @@ public final class Health {
   /** Runs the world until there is no problem. */
   public void await() {
     long sinceNanos = world.nowNanos();
-    await(() -> problem(sinceNanos));
+    await(sinceNanos, () -> problem(sinceNanos));
+  }
+
+  /**
+   * Runs the world until these nodes are given up and there is no problem, all within one time
+   * limit from their loss. Before that a new tile may be placed on them, however healed it looks.
+   */
+  public void awaitWithout(List<Member> lost, long lostAtNanos) {
+    await(
+        lostAtNanos,
+        () ->
+            lost.stream().allMatch(node -> shows(node, "given_up"))
+                ? problem(lostAtNanos)
+                : Optional.of("a lost node is not given up"));
   }
 
   /** Runs the world until the condition holds. */
   public void await(BooleanSupplier fine, String complaint) {
-    await(() -> fine.getAsBoolean() ? Optional.empty() : Optional.of(complaint));
+    await(world.nowNanos(), () -> fine.getAsBoolean() ? Optional.empty() : Optional.of(complaint));
   }
 
   /** Runs the world until the supplier has no complaint. */
-  private void await(Supplier<Optional<String>> complaint) {
-    long endNanos = world.nowNanos() + HEAL_NANOS;
+  private void await(long sinceNanos, Supplier<Optional<String>> complaint) {
+    long endNanos = sinceNanos + HEAL_NANOS;
+    if (world.nowNanos() > endNanos) {
+      throw Invariant.HEALS.broken("serving again took all the time that healing may");
+    }
     for (var wrong = complaint.get(); wrong.isPresent(); wrong = complaint.get()) {
       if (world.nowNanos() >= endNanos) {
         world.trace(() -> "last fresh status: " + latest);
