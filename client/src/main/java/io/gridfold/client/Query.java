@@ -5,6 +5,8 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -43,6 +45,15 @@ public record Query(String dataset, Map<String, String> parameters) {
   /** A sliding series over the time range. */
   public Query series(Duration window, Duration step) {
     return with("window", window.toMillis() + "ms").with("step", step.toMillis() + "ms");
+  }
+
+  /** One window for each day of a zone, from the first to the last, both included. */
+  public Query days(LocalDate first, LocalDate last, ZoneId zone) {
+    return with("from", first.toString())
+        .with("to", last.plusDays(1).toString())
+        .with("window", "1d")
+        .with("step", "1d")
+        .with("tz", zone.getId());
   }
 
   /** Sets any parameter of the HTTP API, as in {@code with("from", "now-10m/m")}. */

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** An {@code aggregate} request, or one tick of a watch. Immutable. */
 final class AggregateQuery {
-  static final List<String> PARAMETERS = List.of("bbox", "from", "to", "window", "step");
+  static final List<String> PARAMETERS = List.of("bbox", "from", "to", "window", "step", "tz");
 
   private static final int TEXT_BYTES_A_WINDOW = 200;
   private static final int HEAP_BYTES_A_WINDOW = 1000;
@@ -40,8 +40,7 @@ final class AggregateQuery {
     exchange.await(
         ask(service),
         answer ->
-            exchange.compute(
-                count * TEXT_BYTES_A_WINDOW, () -> print(answer), exchange::replyJson));
+            Printed.reply(exchange, Json.TYPE, count * TEXT_BYTES_A_WINDOW, () -> print(answer)));
   }
 
   CompletableFuture<Service.Answer> ask(Service service) {

@@ -145,8 +145,12 @@ final class Exchange {
     reply(HttpResponseStatus.OK, Json.TYPE, json);
   }
 
+  void replyNoContent() {
+    reply(HttpResponseStatus.NO_CONTENT, HttpHeaderValues.TEXT_PLAIN, new byte[0]);
+  }
+
   void reply(HttpResponseStatus status, CharSequence type, byte[] content) {
-    if (timer != null && status.code() == 200) {
+    if (timer != null && status.code() < 300) {
       timer.accept(System.nanoTime() - startNanos);
     }
     if (HttpUtil.is100ContinueExpected(request) && !read) {

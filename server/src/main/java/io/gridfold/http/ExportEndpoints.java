@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * and sent, so a stream holds two however slowly it is read.
  */
 record ExportEndpoints(Service service, InstantSource clock) {
-  static final List<String> PARAMETERS = List.of("bbox", "from", "to");
+  static final List<String> PARAMETERS = List.of("bbox", "from", "to", "tz");
 
   /** A stream's share is taken at its start, since a refusal in the middle would break it. */
   private static final int STREAM_BYTES = 4 << 20;

@@ -15,10 +15,12 @@ final class Gate {
   private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
   private static final String BEARER = "Bearer ";
 
+  final Origins origins;
   private final InetSocketAddress address;
   private volatile Tokens tokens;
 
-  Gate(Tokens tokens, InetSocketAddress address) {
+  Gate(Tokens tokens, Origins origins, InetSocketAddress address) {
+    this.origins = origins;
     this.tokens = tokens;
     this.address = address;
   }
@@ -32,7 +34,9 @@ final class Gate {
     HttpHeaders headers = exchange.request.headers();
     if (tokens.isEmpty()) {
       checkHost(headers.get(HttpHeaderNames.HOST));
-      checkOrigin(headers);
+      if (!origins.allows(headers)) {
+        checkOrigin(headers);
+      }
       return;
     }
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
@@ -81,7 +85,8 @@ final class Gate {
         || (origin != null
             && !origin.equalsIgnoreCase("http://" + host)
             && !origin.equalsIgnoreCase("https://" + host))) {
-      throw forbidden("a node without tokens refuses requests from other sites' pages");
+      throw forbidden(
+          "a node without tokens refuses requests from other sites' pages, but for those in --allow-origin");
     }
   }
 

@@ -4,14 +4,14 @@ import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Service;
 import io.gridfold.reading.Totals;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
 /** A {@code grid} request: a heat map, as cells or as GeoJSON. */
 record GridQuery(
     String dataset, Area area, TimeRange range, int columns, int rows, boolean geoJson) {
-  static final List<String> PARAMETERS = List.of("bbox", "from", "to", "cols", "rows", "format");
+  static final List<String> PARAMETERS =
+      List.of("bbox", "from", "to", "tz", "cols", "rows", "format");
 
   private static final int CELL_LIMIT = 65_536;
   private static final int DEFAULT_SIDE = 64;
@@ -59,12 +59,11 @@ record GridQuery(
           }
           long textBytes = filled * (geoJson ? 320 : 110);
           exchange.lease.grow(2 * textBytes);
-          exchange.compute(
+          Printed.reply(
+              exchange,
+              geoJson ? "application/geo+json" : Json.TYPE,
               textBytes,
-              () -> print(answer),
-              json ->
-                  exchange.reply(
-                      HttpResponseStatus.OK, geoJson ? "application/geo+json" : Json.TYPE, json));
+              () -> print(answer));
         });
   }
 

@@ -40,7 +40,7 @@ public final class HttpServer implements AutoCloseable {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings.memoryBytes(), settings.meters(), limits, service);
     tls = settings.tls();
-    gate = new Gate(settings.tokens(), address);
+    gate = new Gate(settings.tokens(), settings.origins(), address);
     this.service = service;
     service.onTokens(settings.tokens().digest());
     var router = new Router(gate, Routes.of(settings, service, shared, clock));

@@ -26,6 +26,7 @@ public record HttpSettings(
     Class<? extends ServerChannel> channelType,
     @Nullable SslContext tls,
     Tokens tokens,
+    Origins origins,
     Meters meters,
     Supplier<String> metricsText,
     long memoryBytes,

@@ -51,7 +51,9 @@ final class LocalClient implements AutoCloseable {
             Meters.NONE,
             HttpLimits.forMemory(settings.memoryBytes()),
             service);
-    var gate = new Gate(Tokens.NONE, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    var gate =
+        new Gate(
+            Tokens.NONE, Origins.NONE, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     var router = new Router(gate, Routes.of(settings, service, shared, InstantSource.system()));
     Channel listener =
         new ServerBootstrap()

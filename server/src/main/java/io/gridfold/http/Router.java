@@ -26,6 +26,9 @@ final class Router {
 
   void route(Exchange exchange) {
     HttpRequest request = exchange.request;
+    if (gate.origins.answersPreflight(exchange)) {
+      return;
+    }
     if (request.headers().contains(HttpHeaderNames.EXPECT)
         && !request.headers().contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
       throw new HttpError(HttpError.Code.EXPECTATION_FAILED, "Expect may only be 100-continue");

@@ -40,7 +40,12 @@ final class Routes {
           GridQuery.parse(parameters, clock.millis()).serve(exchange, service);
         };
     return List.of(
-        new Route(POST, DATASET + "/readings", WRITE, InputOptions.PARAMETERS, writes::serve)
+        new Route(
+                POST,
+                DATASET + "/readings",
+                WRITE,
+                InputOptions.PARAMETERS,
+                (e, p) -> writes.serve(e, WriteRequest.of(e, p)))
             .readingBody(),
         new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate),
         new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid),

@@ -1,18 +1,41 @@
 package io.gridfold.http;
 
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code window} and {@code step} of a series or a watch. */
-record Sliding(long windowMillis, long stepMillis) {
+record Sliding(TimeSpan window, TimeSpan step) {
+  Sliding(long windowMillis, long stepMillis) {
+    this(new TimeSpan(windowMillis, null), new TimeSpan(stepMillis, null));
+  }
+
   /** Either one given alone sets both. Null if neither is given. */
   static @Nullable Sliding parse(Parameters parameters) {
     String window = parameters.get("window");
     String step = parameters.get("step");
-    if (window == null && step == null) {
-      return null;
+    ZoneId zone = QueryTimes.zone(parameters);
+    if (window == null) {
+      TimeSpan both = step == null ? null : QueryTimes.span("step", step, zone);
+      return both == null ? null : new Sliding(both, both);
     }
-    long windowMillis = window == null ? 0 : QueryTimes.duration("window", window);
-    long stepMillis = step == null ? windowMillis : QueryTimes.duration("step", step);
-    return new Sliding(window == null ? stepMillis : windowMillis, stepMillis);
+    TimeSpan length = QueryTimes.span("window", window, zone);
+    return new Sliding(length, step == null ? length : QueryTimes.span("step", step, zone));
+  }
+
+  long stepMillis() {
+    return step.millis();
+  }
+
+  /** The window that ends now. */
+  TimeRange trailing(long nowMillis) {
+    return new TimeRange(Math.max(0, window.shift(nowMillis, -1)), nowMillis);
+  }
+
+  /** Where window k of a series ends, before it is clipped. */
+  long end(long fromMillis, long k) {
+    // Counting both from the series' start keeps an hour that the clocks skip out of later days.
+    return window.zone() != null && step.zone() != null
+        ? new TimeSpan(k * step.millis() + window.millis(), step.zone()).shift(fromMillis, 1)
+        : window.shift(step.shift(fromMillis, k), 1);
   }
 }

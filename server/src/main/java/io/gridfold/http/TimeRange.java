@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import io.gridfold.reading.Box;
 import java.time.Instant;
+import java.time.ZoneId;
 
 /** A query's {@code from <= time < to}. With no upper bound, the end is {@link Box#FOREVER}. */
 record TimeRange(long fromMillis, long toMillis) {
@@ -11,10 +12,11 @@ record TimeRange(long fromMillis, long toMillis) {
     if (to == null && from != null && QueryTimes.isRelative(from)) {
       to = "now";
     }
+    ZoneId zone = QueryTimes.zone(parameters);
     var range =
         new TimeRange(
-            from == null ? 0 : QueryTimes.instant("from", from, nowMillis),
-            to == null ? Box.FOREVER : QueryTimes.instant("to", to, nowMillis));
+            from == null ? 0 : QueryTimes.instant("from", from, nowMillis, zone),
+            to == null ? Box.FOREVER : QueryTimes.instant("to", to, nowMillis, zone));
     if (range.fromMillis > range.toMillis) {
       throw HttpError.badRequest(
           "from ("

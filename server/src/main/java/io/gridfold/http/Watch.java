@@ -19,7 +19,7 @@ final class Watch {
   /** What equal watches have in common. */
   record Key(EventLoop loop, String dataset, Area area, Sliding sliding) {
     AggregateQuery queryAt(long nowMillis) {
-      var trailing = new TimeRange(Math.max(0, nowMillis - sliding.windowMillis()), nowMillis);
+      TimeRange trailing = sliding.trailing(nowMillis);
       return new AggregateQuery(dataset, area, new Windows(List.of(trailing)));
     }
   }

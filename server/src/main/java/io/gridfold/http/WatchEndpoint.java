@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * the status. It then joins the {@link Watch} of its event loop that asks the same question.
  */
 final class WatchEndpoint {
-  static final List<String> PARAMETERS = List.of("bbox", "window", "step");
+  static final List<String> PARAMETERS = List.of("bbox", "window", "step", "tz");
 
   private static final long MIN_STEP_MILLIS = 10;
 

@@ -27,24 +27,32 @@ record Windows(List<TimeRange> ranges) {
   }
 
   static Windows series(TimeRange range, Sliding sliding) {
-    long length = range.toMillis() - range.fromMillis();
-    long step = sliding.stepMillis();
-    long firstToReachTheEnd = Math.max(0, Math.ceilDiv(length - sliding.windowMillis(), step));
-    long count = Math.min(Math.ceilDiv(length, step), firstToReachTheEnd + 1);
-    if (count > LIMIT) {
-      throw HttpError.badRequest(
-          "a series may have "
-              + LIMIT
-              + " windows, but this has "
-              + count
-              + "; take a longer step");
-    }
-    var ranges = new ArrayList<TimeRange>((int) count);
-    for (long k = 0; k < count; k++) {
-      long start = range.fromMillis() + k * step;
-      ranges.add(new TimeRange(start, Math.min(start + sliding.windowMillis(), range.toMillis())));
+    var ranges = new ArrayList<TimeRange>();
+    long start = range.fromMillis();
+    long end = start;
+    while (start < range.toMillis() && end < range.toMillis()) {
+      if (ranges.size() == LIMIT) {
+        throw tooMany(range, sliding);
+      }
+      // Local days after starts that are minutes apart would fall back where the clocks change.
+      end = Math.clamp(sliding.end(range.fromMillis(), ranges.size()), end, range.toMillis());
+      ranges.add(new TimeRange(start, end));
+      start = sliding.step().shift(range.fromMillis(), ranges.size());
     }
     return new Windows(ranges);
+  }
+
+  private static HttpError tooMany(TimeRange range, Sliding sliding) {
+    long length = range.toMillis() - range.fromMillis();
+    long step = sliding.stepMillis();
+    long firstToReachTheEnd = Math.ceilDiv(length - sliding.window().millis(), step);
+    long count = Math.min(Math.ceilDiv(length, step), firstToReachTheEnd + 1);
+    return HttpError.badRequest(
+        "a series may have "
+            + LIMIT
+            + " windows, but this has "
+            + Math.max(count, LIMIT + 1)
+            + "; take a longer step");
   }
 
   /** The distinct bounds in order, or two equal ones where there is no span. */

@@ -3,8 +3,6 @@ package io.gridfold.http;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Service;
-import io.gridfold.input.InputFormat;
-import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
 import io.gridfold.reading.Rows;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -25,18 +23,11 @@ record WriteEndpoint(
     this(service, meters, clock, new RefusalPace(System.nanoTime()));
   }
 
-  void serve(Exchange exchange, Parameters parameters) {
-    String dataset = parameters.dataset();
+  void serve(Exchange exchange, WriteRequest write) {
     HttpHeaders headers = exchange.request.headers();
     boolean gzip = isGzip(String.join(", ", headers.getAll(HttpHeaderNames.CONTENT_ENCODING)));
-    var options = InputOptions.ofRequest(parameters.values());
     var parser =
-        new BodyParser(
-            format(headers.get(HttpHeaderNames.CONTENT_TYPE, "")),
-            options,
-            gzip,
-            exchange.lease,
-            clock.millis());
+        new BodyParser(write.format(), write.options(), gzip, exchange.lease, clock.millis());
     if (service.isFullOfWrites()) {
       exchange.await(
           new CompletableFuture<HttpError>()
@@ -61,7 +52,7 @@ record WriteEndpoint(
                       requireRoom();
                       return parser.parse(bytes, length);
                     },
-                    batches -> join(exchange, dataset, parser, batches))));
+                    batches -> join(exchange, write, parser, batches))));
   }
 
   /** Asked again before parsing, so that refusing a flood costs little. */
@@ -69,15 +60,6 @@ record WriteEndpoint(
     if (service.isFullOfWrites()) {
       throw HttpError.overloaded(Service.TOO_MANY_WRITES);
     }
-  }
-
-  private static InputFormat format(String contentType) {
-    return InputFormat.ofContentType(contentType)
-        .orElseThrow(() ->
-            new HttpError(
-                HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
-                "Content-Type must be text/csv, application/x-ndjson or application/json, but is "
-                    + quote(contentType)));
   }
 
   private static boolean isGzip(String encoding) {
@@ -91,19 +73,20 @@ record WriteEndpoint(
     };
   }
 
-  private void join(Exchange exchange, String dataset, BodyParser parser, List<Parsed> batches) {
+  private void join(
+      Exchange exchange, WriteRequest write, BodyParser parser, List<Parsed> batches) {
     exchange.compute(
         batches.size() == 1 ? 0 : BodyParser.heapBytes(batches),
         () -> parser.join(batches),
-        parsed -> store(exchange, dataset, parsed, parser.options().skipsBadRows()));
+        parsed -> store(exchange, write, parsed));
   }
 
-  private void store(Exchange exchange, String dataset, Parsed parsed, boolean skipping) {
+  private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
     Rows rows = parsed.rows();
     CompletableFuture<Service.Written> stored =
         rows.size() == 0
             ? service.datasets().thenApply(all -> new Service.Written(all.cut(), all.cut(), 0))
-            : AdminCutHeader.changesFor(exchange, service).write(dataset, rows);
+            : AdminCutHeader.changesFor(exchange, service).write(write.dataset(), rows);
     exchange.onEnd(() -> {
       if (!stored.isDone()) {
         service.onWriteAbandoned();
@@ -112,22 +95,9 @@ record WriteEndpoint(
     exchange.await(
         stored,
         written -> {
-          int accepted = rows.size() - written.expired();
-          meters.acceptedRows.accept(accepted);
+          meters.acceptedRows.accept(rows.size() - written.expired());
           meters.skippedRows.accept(parsed.rejected());
-          exchange.replyJson(
-              Json.object(out -> {
-                out.writeNumberProperty("accepted", accepted);
-                out.writeNumberProperty("expired", written.expired());
-                out.writeNumberProperty("cut", written.cut());
-                if (written.earliestCut() < written.cut()) {
-                  out.writeNumberProperty("earliest_cut", written.earliestCut());
-                }
-                if (skipping) {
-                  out.writeNumberProperty("rejected", parsed.rejected());
-                  out.writePOJOProperty("errors", parsed.errors());
-                }
-              }));
+          write.receipt().send(exchange, parsed, written);
         });
   }
 }

@@ -2,7 +2,6 @@ package io.gridfold.input;
 
 import static io.gridfold.input.BadInputException.quote;
 
-import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -33,7 +32,7 @@ final class TimeReader {
     if (unit != null && pattern != null) {
       throw new BadInputException("give time_unit or time_format, not both");
     }
-    zone = tz == null ? null : zone(tz);
+    zone = tz == null ? null : Times.zone(tz);
     this.pattern = pattern == null ? null : new TimePattern(pattern, zone);
   }
 
@@ -110,14 +109,5 @@ final class TimeReader {
     return COMPACT_DATE.matcher(number).matches()
         ? "; if it is a date, give time_format=" + "yyyyMMddHHmmss".substring(0, number.length())
         : "";
-  }
-
-  private static ZoneId zone(String tz) {
-    try {
-      return ZoneId.of(tz);
-    } catch (DateTimeException e) {
-      throw new BadInputException(
-          "tz " + quote(tz) + " is not a time zone such as Europe/Berlin, UTC or -05:00");
-    }
   }
 }

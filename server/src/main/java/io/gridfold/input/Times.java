@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Month;
@@ -18,15 +19,28 @@ import org.jspecify.annotations.Nullable;
 public final class Times {
   /** The units of a duration such as {@code 10m}. */
   public static final Map<String, Long> UNIT_MILLIS =
-      Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", Times.DAY_MILLIS);
+      Map.of(
+          "ms",
+          1L,
+          "s",
+          1_000L,
+          "m",
+          60_000L,
+          "h",
+          3_600_000L,
+          "d",
+          Times.DAY_MILLIS,
+          "w",
+          7 * Times.DAY_MILLIS);
 
   /** A smaller number may be seconds, or a date such as 202403010800. This one is in 2001. */
   public static final long AMBIGUOUS_BELOW_MILLIS = 1_000_000_000_000L;
 
+  public static final long DAY_MILLIS = 86_400_000;
+
   static final long NOT_A_TIME = Long.MIN_VALUE;
   static final long NO_ZONE = Long.MIN_VALUE + 1;
   static final int MAX_CHARS = 30;
-  static final long DAY_MILLIS = 86_400_000;
 
   private static final int DAYS_TO_1970 = 865_565;
   private static final int BAD = -1_000_000;
@@ -35,7 +49,12 @@ public final class Times {
 
   /** Reads a time that has a zone, or throws {@link BadInputException}. */
   public static long parse(String text) {
-    long millis = scan(text.toCharArray(), 0, text.length(), null);
+    return parse(text, null);
+  }
+
+  /** Reads a time, which is in the given zone if it names none. */
+  public static long parse(String text, @Nullable ZoneId zone) {
+    long millis = scan(text.toCharArray(), 0, text.length(), zone);
     if (millis == NOT_A_TIME || millis == NO_ZONE) {
       throw new BadInputException(
           BadInputException.quote(text)
@@ -44,6 +63,18 @@ public final class Times {
                   : " is not an RFC 3339 time such as 2027-01-05T08:00:00Z"));
     }
     return millis;
+  }
+
+  /** Reads the parameter {@code tz}, or throws {@link BadInputException}. */
+  public static ZoneId zone(String tz) {
+    try {
+      return ZoneId.of(tz);
+    } catch (DateTimeException e) {
+      throw new BadInputException(
+          "tz "
+              + BadInputException.quote(tz)
+              + " is not a time zone such as Europe/Berlin, UTC or -05:00");
+    }
   }
 
   /** In UTC with three decimals, as in {@code 2027-01-05T08:00:00.250Z}. */

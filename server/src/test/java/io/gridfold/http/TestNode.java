@@ -78,14 +78,25 @@ final class TestNode implements AutoCloseable {
   }
 
   TestNode(Tokens tokens, HttpLimits limits, long memoryBytes, InstantSource clock) {
+    this(tokens, Origins.NONE, limits, memoryBytes, clock);
+  }
+
+  TestNode(
+      Tokens tokens, Origins origins, HttpLimits limits, long memoryBytes, InstantSource clock) {
     try {
-      server = new HttpServer(settings(loops, tokens, memoryBytes), service, limits, clock);
+      server =
+          new HttpServer(settings(loops, tokens, origins, memoryBytes), service, limits, clock);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   static HttpSettings settings(EventLoopGroup loops, Tokens tokens, long memoryBytes) {
+    return settings(loops, tokens, Origins.NONE, memoryBytes);
+  }
+
+  private static HttpSettings settings(
+      EventLoopGroup loops, Tokens tokens, Origins origins, long memoryBytes) {
     return new HttpSettings(
         "127.0.0.1",
         0,
@@ -93,6 +104,7 @@ final class TestNode implements AutoCloseable {
         NioServerSocketChannel.class,
         null,
         tokens,
+        origins,
         Meters.NONE,
         () -> "up 1\n",
         memoryBytes,

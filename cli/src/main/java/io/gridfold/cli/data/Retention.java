@@ -34,9 +34,11 @@ public record Retention(long millis) {
     }
     var parts = AGE.matcher(age);
     Long unit = parts.matches() ? Times.UNIT_MILLIS.get(parts.group(2)) : null;
-    if (unit == null || Long.parseLong(parts.group(1)) == 0) {
+    if (unit == null
+        || Long.parseLong(parts.group(1)) == 0
+        || Long.parseLong(parts.group(1)) > Long.MAX_VALUE / unit) {
       throw new IllegalArgumentException(
-          "an age is 'forever', or a number above 0 with d (days), h, m (minutes), s or ms, such as"
+          "an age is 'forever', or a number above 0 with w (weeks), d (days), h, m (minutes), s or ms, such as"
               + " 180d, but got '"
               + age
               + "'");

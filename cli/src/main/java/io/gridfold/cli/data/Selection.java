@@ -25,8 +25,15 @@ final class Selection {
   @Option(names = "--to", paramLabel = "TIME", description = "Not included. Default: no bound.")
   private @Nullable String to;
 
+  @Option(
+      names = "--tz",
+      paramLabel = "ZONE",
+      description = "Days, and times with no zone, are this zone's, such as Europe/Berlin.")
+  private @Nullable String tz;
+
   Query query() {
-    return with(with(with(Query.of(dataset), "bbox", bbox), "from", from), "to", to);
+    Query times = with(with(with(Query.of(dataset), "from", from), "to", to), "tz", tz);
+    return with(times, "bbox", bbox);
   }
 
   static Query with(Query query, String name, @Nullable String value) {

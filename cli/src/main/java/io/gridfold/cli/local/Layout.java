@@ -101,6 +101,7 @@ record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
     if (options.baseMap != null) {
       command.addAll(List.of("--base-map", options.baseMap));
     }
+    options.origins.forEach(origin -> command.addAll(List.of("--allow-origin", origin)));
     options.thresholds.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
     return command;
   }

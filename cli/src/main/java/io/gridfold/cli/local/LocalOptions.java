@@ -35,6 +35,13 @@ final class LocalOptions {
   @Option(names = "--base-map", paramLabel = "URL", description = "Map tiles, with {z}/{x}/{y}.")
   @Nullable String baseMap;
 
+  @Option(
+      names = "--allow-origin",
+      split = ",",
+      paramLabel = "ORIGIN",
+      description = "Lets this site's pages call the API, as in https://dispatch.example.")
+  List<String> origins = new ArrayList<>();
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a node's threshold.")
   Map<String, String> thresholds = new LinkedHashMap<>();
 }

@@ -1,6 +1,7 @@
 package io.gridfold.cli.node;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.http.Origins;
 import io.gridfold.identity.Contacts;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.node.NodeConfig;
@@ -91,6 +92,13 @@ final class NodeOptions {
   @Nullable String baseMap;
 
   @Option(
+      names = "--allow-origin",
+      split = ",",
+      paramLabel = "ORIGIN",
+      description = "Lets this site's pages call the API, as in https://dispatch.example.")
+  List<String> origins = new ArrayList<>();
+
+  @Option(
       names = "--peer-address",
       split = ",",
       paramLabel = "NAME=HOST:PORT",
@@ -127,6 +135,7 @@ final class NodeOptions {
     require(security == null || !insecure, "give --security or --insecure, not both");
     Names.check(name);
     Names.check(cluster);
+    var _ = Origins.of(origins);
     var address = peerBind().getAddress();
     require(
         address.isLoopbackAddress() || security != null || insecure,

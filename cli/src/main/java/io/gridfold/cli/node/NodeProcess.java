@@ -3,6 +3,7 @@ package io.gridfold.cli.node;
 import io.gridfold.env.Env;
 import io.gridfold.http.HttpServer;
 import io.gridfold.http.HttpSettings;
+import io.gridfold.http.Origins;
 import io.gridfold.http.Tokens;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
@@ -112,6 +113,7 @@ final class NodeProcess {
         EpollServerSocketChannel.class,
         secrets == null ? null : secrets.clientTls(),
         secrets == null ? Tokens.NONE : secrets.tokens(),
+        Origins.of(options.origins),
         meters,
         meters::text,
         heapBytes / 4,

@@ -1,0 +1,52 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.api.Service;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.netty.handler.codec.http.HttpHeaderNames;
+
+/** What a write's head says: where its rows go, how to read them, and how to answer. */
+record WriteRequest(String dataset, InputFormat format, InputOptions options, Receipt receipt) {
+  /** Replies once the rows are stored. */
+  interface Receipt {
+    void send(Exchange exchange, Parsed parsed, Service.Written written);
+  }
+
+  /** A {@code POST} to a dataset's {@code readings}. */
+  static WriteRequest of(Exchange exchange, Parameters parameters) {
+    String dataset = parameters.dataset();
+    var options = InputOptions.ofRequest(parameters.values());
+    return new WriteRequest(
+        dataset,
+        format(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")),
+        options,
+        (reply, parsed, written) -> reply.replyJson(print(parsed, written, options)));
+  }
+
+  private static InputFormat format(String contentType) {
+    return InputFormat.ofContentType(contentType)
+        .orElseThrow(() ->
+            new HttpError(
+                HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
+                "Content-Type must be text/csv, application/x-ndjson or application/json, but is "
+                    + quote(contentType)));
+  }
+
+  private static byte[] print(Parsed parsed, Service.Written written, InputOptions options) {
+    return Json.object(out -> {
+      out.writeNumberProperty("accepted", parsed.rows().size() - written.expired());
+      out.writeNumberProperty("expired", written.expired());
+      out.writeNumberProperty("cut", written.cut());
+      if (written.earliestCut() < written.cut()) {
+        out.writeNumberProperty("earliest_cut", written.earliestCut());
+      }
+      if (options.skipsBadRows()) {
+        out.writeNumberProperty("rejected", parsed.rejected());
+        out.writePOJOProperty("errors", parsed.errors());
+      }
+    });
+  }
+}
