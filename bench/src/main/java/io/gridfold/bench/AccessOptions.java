@@ -1,6 +1,7 @@
 package io.gridfold.bench;
 
 import io.gridfold.bench.http.Access;
+import io.gridfold.client.ClientBuilder;
 import io.gridfold.client.Gridfold;
 import java.io.IOException;
 import java.net.URI;
@@ -10,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -38,12 +40,17 @@ final class AccessOptions {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "The most connections to a node for writes, and as many for queries (512).")
-  int connections = 512;
+      description =
+          "The most connections to a node for writes, and as many for queries (512, or 8192 with query-flood).")
+  private @Nullable Integer connections;
+
+  /** With few connections, a flood would wait in the generator and never reach the nodes. */
+  int connections(boolean flood) {
+    return Objects.requireNonNullElse(connections, flood ? 8_192 : 512);
+  }
 
   Access access(List<URI> nodes, String dataset) throws IOException, GeneralSecurityException {
-    String token =
-        tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : Files.readString(tokenFile);
+    String token = token();
     var headers = new HashMap<String, String>();
     if (token != null) {
       headers.put("Authorization", "Bearer " + token.strip());
@@ -56,9 +63,22 @@ final class AccessOptions {
 
   /** Refuses the URLs of two clusters. */
   private Optional<String> clusterId() throws IOException {
-    var client =
-        Gridfold.at(urls.stream().map(URI::toString).toList())
-            .onRetry(failure -> System.err.println("waiting: " + failure.getMessage()));
-    return (caFile == null ? client : client.caFile(caFile)).build().clusterId();
+    return client(urls)
+        .onRetry(failure -> System.err.println("waiting: " + failure.getMessage()))
+        .build()
+        .clusterId();
+  }
+
+  ClientBuilder client(List<URI> nodes) throws IOException {
+    ClientBuilder client = Gridfold.at(nodes.stream().map(URI::toString).toList());
+    String token = token();
+    if (token != null) {
+      client.token(token);
+    }
+    return caFile == null ? client : client.caFile(caFile);
+  }
+
+  private @Nullable String token() throws IOException {
+    return tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : Files.readString(tokenFile);
   }
 }

@@ -6,6 +6,7 @@ import io.gridfold.bench.cluster.Probe;
 import io.gridfold.bench.cluster.Processes;
 import io.gridfold.bench.http.Access;
 import io.gridfold.bench.http.Api;
+import io.gridfold.bench.http.ClientTarget;
 import io.gridfold.bench.http.HttpTarget;
 import io.gridfold.bench.http.Json;
 import io.gridfold.bench.load.Clock;
@@ -63,6 +64,11 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean searchFeed;
 
   @Option(
+      names = "--java-client",
+      description = "Send writes and queries through the Java client, with its hedges and retries.")
+  private boolean javaClient;
+
+  @Option(
       names = "--part",
       paramLabel = "I/N",
       description = "This load machine's number, from 0, and how many there are (0/1).")
@@ -111,15 +117,18 @@ public final class BenchCommand implements Callable<Integer> {
   /** Runs the benchmark that the options describe, and writes its progress to {@code log}. */
   public Report measure(PrintWriter log) throws Exception {
     boolean ownCluster = remote.urls.isEmpty();
-    if (!ownCluster && drill.drills.stream().anyMatch(Drills.Drill::needsLocalCluster)) {
-      throw new IllegalArgumentException("the kill, pause and empty drills cannot take --url");
-    }
+    drill.check(ownCluster, search, searchFeed);
     if ((search || searchFeed) && !workload.hasSteps()) {
       throw new IllegalArgumentException("a search needs a --duration above 0");
     }
     try (Meeting meeting = meeting(ownCluster);
         LocalCluster cluster =
-            ownCluster ? local.start(workload.fleet.base().sharesCores(), log) : null) {
+            ownCluster
+                ? local.start(
+                    workload.fleet.base().sharesCores(),
+                    drill.drills.contains(Drills.Drill.FULL_DISK),
+                    log)
+                : null) {
       List<URI> urls = cluster == null ? remote.urls : cluster.awaitNodes();
       if (local.loadCores != null) {
         Processes.pinSelf(local.loadCores);
@@ -129,7 +138,11 @@ public final class BenchCommand implements Callable<Integer> {
       String dataset = "kestrel-" + plan.startMillis();
       log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
       Access access = remote.access(urls, dataset);
-      try (var target = new HttpTarget(access, remote.connections);
+      int connections = remote.connections(drill.floodsQueries());
+      try (var target =
+              javaClient
+                  ? new ClientTarget(remote.client(urls), dataset, urls.size(), connections)
+                  : new HttpTarget(access, connections);
           var api = new Api(access)) {
         var traffic = new Traffic(target, workload.patience());
         return drive(plan, traffic, api, meeting, cluster, log);
@@ -175,7 +188,7 @@ public final class BenchCommand implements Callable<Integer> {
         steps.add(run.step(step));
       }
     }
-    var drills = new Drills(run, api, cluster, drill.settings(), rates.getFirst());
+    var drills = new Drills(run, api, cluster, drill.settings(capacity.found()), rates.getFirst());
     var drilled = new ArrayList<StepResult>();
     for (Drills.Drill each : drill.drills) {
       for (Step step : drills.steps(each)) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -78,7 +79,8 @@ public final class ClusterOptions {
     return first + "-" + (all.length() - 1);
   }
 
-  LocalCluster start(boolean sharedByDefault, PrintWriter log) throws IOException {
+  LocalCluster start(boolean sharedByDefault, boolean fillsADisk, PrintWriter log)
+      throws IOException, InterruptedException {
     var options = new ArrayList<>(List.of("--nodes", "" + nodes, "--port", "" + port));
     if (cores != null) {
       boolean shared = shareCores == null ? sharedByDefault : shareCores;
@@ -90,14 +92,15 @@ public final class ClusterOptions {
     settings.forEach(setting -> options.addAll(List.of("--set", setting)));
     log.printf(
         "%s local %s%n", launcher == null ? "gridfold" : launcher, String.join(" ", options));
+    var onOwnDisk = fillsADisk ? OptionalInt.of(nodes - 1) : OptionalInt.empty();
     if (launcher != null) {
-      return new LocalCluster(launcher.toAbsolutePath(), true, dir, options);
+      return new LocalCluster(launcher.toAbsolutePath(), true, dir, options, onOwnDisk);
     }
     String own = System.getProperty("gridfold.launcher");
     if (own == null) {
       throw new IllegalArgumentException(
           "run this through bin/gridfold, or give --launcher or --url");
     }
-    return new LocalCluster(Path.of(own), false, dir, options);
+    return new LocalCluster(Path.of(own), false, dir, options, onOwnDisk);
   }
 }

@@ -4,6 +4,7 @@ import io.gridfold.bench.run.Drills;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The options for what happens after the steady steps. */
@@ -19,7 +20,7 @@ final class DrillOptions {
       names = "--drill-time",
       converter = DurationConverter.class,
       paramLabel = "TIME",
-      description = "How long merging stops, or another user is busy (30s).")
+      description = "How long a flood or a lasting fault goes on, or another user is busy (30s).")
   Duration time = Duration.ofSeconds(30);
 
   @Option(
@@ -28,6 +29,40 @@ final class DrillOptions {
       paramLabel = "TIME",
       description = "How long a node stays killed or paused (5s).")
   Duration downTime = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--gone-time",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "How long one node has been gone when a second restarts (1m).")
+  Duration goneTime = Duration.ofMinutes(1);
+
+  @Option(
+      names = "--outage",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "How far behind the feed is when it resumes (10m).")
+  Duration outage = Duration.ofMinutes(10);
+
+  @Option(
+      names = "--recovery-time",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "The longest that a drill waits for the cluster to be level (5m).")
+  Duration recoveryTime = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "RATE",
+      description = "The highest query rate that holds, for query-flood (what --search finds).")
+  private double capacity;
+
+  @Option(
+      names = "--feed-limit",
+      paramLabel = "RATE",
+      description =
+          "The highest reading rate that holds, for feed-flood (what --search-feed finds).")
+  private double feedLimit;
 
   @Option(
       names = "--watches",
@@ -42,7 +77,37 @@ final class DrillOptions {
       description = "The time between a stream's events (5s).")
   Duration watchStep = Duration.ofSeconds(5);
 
-  Drills.Settings settings() {
-    return new Drills.Settings(time, downTime, watches, watchStep);
+  /** Refuses drills that could not run, before any time is spent. */
+  void check(boolean ownCluster, boolean searchesQueries, boolean searchesFeed) {
+    for (Drills.Drill drill : drills) {
+      if (drill.needsLocalCluster() && !ownCluster) {
+        throw new IllegalArgumentException("the " + drill + " drill cannot take --url");
+      }
+    }
+    if (floodsQueries() && !(capacity > 0) && !searchesQueries) {
+      throw new IllegalArgumentException("the query-flood drill needs --capacity or --search");
+    }
+    if (drills.contains(Drills.Drill.FEED_FLOOD) && !(feedLimit > 0) && !searchesFeed) {
+      throw new IllegalArgumentException(
+          "the feed-flood drill needs --feed-limit or --search-feed");
+    }
+  }
+
+  boolean floodsQueries() {
+    return drills.contains(Drills.Drill.QUERY_FLOOD);
+  }
+
+  /** Limits that were not given are those that the searches {@code found}. */
+  Drills.Settings settings(Map<String, Double> found) {
+    return new Drills.Settings(
+        time,
+        downTime,
+        goneTime,
+        outage,
+        recoveryTime,
+        capacity > 0 ? capacity : found.getOrDefault("queries_s", 0.0),
+        feedLimit > 0 ? feedLimit : found.getOrDefault("readings_s", 0.0),
+        watches,
+        watchStep);
   }
 }

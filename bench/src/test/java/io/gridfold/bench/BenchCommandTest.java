@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,6 +138,40 @@ class BenchCommandTest {
       assertFalse(report.timeline().isEmpty());
       assertTrue(report.verdict().exact() > 0);
       assertTrue(report.summary().length() < 2_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, 0", "LOSES_REPLIES, 0", "DROPS_ROWS, 1"})
+  void answersThroughTheJavaClientAreCheckedToo(Flaw flaw, int exitCode) throws IOException {
+    try (var store = new ListStore(flaw)) {
+      Report report = bench(store, " --java-client --mix 0,0,1,1 --heat-maps 0.1", exitCode);
+      assertTrue(exitCode == 1 || report.verdict().exact() > 0, report.summary());
+      assertTrue(report.steps().getFirst().latency("node any").count() > 0);
+    }
+  }
+
+  @Test
+  void answersStayCheckableThroughFloodsAndAnOutage() throws IOException {
+    try (var store = new ListStore(Flaw.NONE)) {
+      String options =
+          " --duration 0 --drill query-flood,feed-flood,outage --drill-time 500ms --capacity 50"
+              + " --feed-limit 100 --outage 10s --recovery-time 500ms";
+      Outcome outcome =
+          run(new BenchCommand(), store, SMALL.replace(" --duration 1s", "") + options);
+      assertEquals(0, outcome.exitCode(), outcome.output());
+      for (String note : List.of("of capacity", "of the limit stored", "the feed is")) {
+        assertTrue(outcome.output().contains(note), outcome.output());
+      }
+    }
+  }
+
+  @Test
+  void aFloodWithoutALimitIsRefusedAtOnce() throws IOException {
+    try (var store = new ListStore(Flaw.NONE)) {
+      Outcome refused = run(new BenchCommand(), store, SMALL + " --drill query-flood");
+      assertTrue(refused.output().contains("needs --capacity or --search"), refused.output());
+      assertEquals(0, store.lines().size());
     }
   }
 

@@ -145,8 +145,8 @@ final class ListStore implements AutoCloseable {
             .filter(row -> row.lonE7 <= box[2] && row.latE7 <= box[3])
             .toList();
     long now = System.currentTimeMillis();
-    long start = now - millis(asked.get("from"));
-    long end = now - millis("0" + asked.get("to"));
+    long start = time(asked.get("from"), now);
+    long end = time(asked.get("to"), now);
     if (asked.containsKey("cols")) {
       return "{\"cut\": %d, %s, \"cells\": [%s]}"
           .formatted(at, times(start, end), cells(during(inBox, start, end), box));
@@ -205,6 +205,10 @@ final class ListStore implements AutoCloseable {
 
   private static long fixed(String decimal, int places) {
     return new BigDecimal(decimal).movePointRight(places).longValue();
+  }
+
+  private static long time(String text, long now) {
+    return text.startsWith("now") ? now - millis("0" + text) : Instant.parse(text).toEpochMilli();
   }
 
   private static long millis(String duration) {

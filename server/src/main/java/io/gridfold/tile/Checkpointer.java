@@ -119,6 +119,10 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
+    if (tiles.strain().isFoldingPaused() && !urgent && memoryBytes < tuning.memoryBytes() / 4) {
+      // Sealing would fold the drill's backlog.
+      return;
+    }
     Dirty oldest = Collections.max(dirty, Comparator.comparingLong(Dirty::nanos));
     // Tiles that are born together drift apart, because each falls due at an age of its own.
     long dueNanos =

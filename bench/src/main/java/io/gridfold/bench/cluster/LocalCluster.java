@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import tools.jackson.databind.JsonNode;
 public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final boolean temporary;
+  private final @Nullable ShrinkingDisk lastDisk;
   private final Process launcher;
   private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
   private List<JsonNode> nodes = List.of();
@@ -33,9 +35,15 @@ public final class LocalCluster implements AutoCloseable {
    * Starts the launcher. Without a folder it makes one, and deletes it at the end.
    *
    * @param build whether the launcher may build its checkout first
+   * @param onOwnDisk the last node's number, if it is to have a disk that can be filled
    */
-  public LocalCluster(Path launcherPath, boolean build, @Nullable Path folder, List<String> options)
-      throws IOException {
+  public LocalCluster(
+      Path launcherPath,
+      boolean build,
+      @Nullable Path folder,
+      List<String> options,
+      OptionalInt onOwnDisk)
+      throws IOException, InterruptedException {
     temporary = folder == null;
     dir = folder == null ? Files.createTempDirectory("gridfold-bench") : folder;
     // A cluster that was stopped leaves no nodes.json, and a drill would empty its nodes' folders.
@@ -43,6 +51,10 @@ public final class LocalCluster implements AutoCloseable {
       throw new IOException(dir + " holds a cluster already; a benchmark needs a new folder");
     }
     Files.createDirectories(dir);
+    lastDisk =
+        onOwnDisk.isPresent()
+            ? ShrinkingDisk.mount(dir.resolve("node-" + onOwnDisk.getAsInt()))
+            : null;
     var command = new ArrayList<>(List.of(launcherPath.toString(), "local", "--dir", "" + dir));
     command.addAll(options);
     launcher = spawn(command, build);
@@ -68,6 +80,12 @@ public final class LocalCluster implements AutoCloseable {
     end(process(node));
   }
 
+  /** Sends SIGTERM, and waits for the node to end. */
+  public void stop(int node) {
+    process(node).destroy();
+    process(node).onExit().join();
+  }
+
   public void pause(int node) throws IOException, InterruptedException {
     Processes.signal("STOP", process(node));
   }
@@ -78,13 +96,24 @@ public final class LocalCluster implements AutoCloseable {
 
   public void empty(int node) throws IOException {
     Path folder = Path.of(nodes.get(node).required("dir").stringValue());
-    Processes.deleteTree(folder);
-    Files.createDirectories(folder);
+    try (Stream<Path> entries = Files.list(folder)) {
+      for (Path entry : entries.toList()) {
+        Processes.deleteTree(entry);
+      }
+    }
   }
 
   public void restart(int node) throws IOException {
     var command = nodes.get(node).required("command").valueStream().map(JsonNode::stringValue);
     processes.put(node, spawn(command.toList(), false).toHandle());
+  }
+
+  public ShrinkingDisk lastDisk() {
+    return Objects.requireNonNull(lastDisk);
+  }
+
+  public int size() {
+    return nodes.size();
   }
 
   public boolean alive(int node) {
@@ -123,11 +152,16 @@ public final class LocalCluster implements AutoCloseable {
         .forEach(LocalCluster::end);
     end(launcher.toHandle());
     try {
+      if (lastDisk != null) {
+        lastDisk.unmount();
+      }
       if (temporary) {
         Processes.deleteTree(dir);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -31,7 +31,7 @@ public final class Processes {
     }
   }
 
-  private static void run(String... command) throws IOException, InterruptedException {
+  static void run(String... command) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = String.join(" ", process.inputReader().readAllLines());
     if (process.waitFor() != 0) {

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * A Gridfold cluster, over HTTP/1.1. Writes and queries have event loops of their own, so that
  * making CSV never delays a query. With many nodes, each is served by one loop of each kind.
  */
-public final class HttpTarget implements Target, AutoCloseable {
+public final class HttpTarget implements Target {
   private static final ThreadLocal<Csv> CSV = ThreadLocal.withInitial(Csv::new);
   private static final int MOST_LOOPS = 12;
 
@@ -72,11 +72,14 @@ public final class HttpTarget implements Target, AutoCloseable {
    */
   public HttpTarget(Access access, int connectionsPerNode) {
     this.access = access;
-    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
-    int most =
-        withinLimit(connectionsPerNode, access.urls().size(), system.getMaxFileDescriptorCount());
+    int most = withinLimit(connectionsPerNode, access.urls().size());
     this.writes = Lanes.open("writes", access, most);
     this.queries = Lanes.open("queries", access, most);
+  }
+
+  static int withinLimit(int connectionsPerNode, int nodes) {
+    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    return withinLimit(connectionsPerNode, nodes, system.getMaxFileDescriptorCount());
   }
 
   /** Writes and queries get a third of the files each. The rest is for probes and the check. */
@@ -128,7 +131,7 @@ public final class HttpTarget implements Target, AutoCloseable {
             + "&window="
             + query.windowMillis()
             + "ms&step="
-            + Query.STEP_MILLIS
+            + query.stepMillis()
             + "ms"
         : "aggregate" + range;
   }

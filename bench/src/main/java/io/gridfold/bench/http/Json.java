@@ -44,14 +44,18 @@ public final class Json {
     return MAPPER.readTree(body).required("windows").valueStream().map(Json::window).toList();
   }
 
-  /** Every cell of a heat map, the empty ones too, row by row from the south-west. */
   static List<Answer.Window> cells(byte[] body) {
     JsonNode map = MAPPER.readTree(body);
+    return cells(map.required("cells"), millis(map, "from"), millis(map, "to"));
+  }
+
+  /** Every cell of a heat map, the empty ones too, row by row from the south-west. */
+  static List<Answer.Window> cells(JsonNode listed, long fromMillis, long toMillis) {
     int side = Query.GRID_SIDE;
     var cells = new Answer.Window[side * side];
-    var empty = new Answer.Window(millis(map, "from"), millis(map, "to"), Totals.EMPTY);
+    var empty = new Answer.Window(fromMillis, toMillis, Totals.EMPTY);
     Arrays.fill(cells, empty);
-    for (JsonNode cell : map.required("cells")) {
+    for (JsonNode cell : listed) {
       int at =
           Objects.checkIndex(cell.required("row").intValue(), side) * side
               + Objects.checkIndex(cell.required("col").intValue(), side);
@@ -64,7 +68,7 @@ public final class Json {
     return List.of(cells);
   }
 
-  private static Answer.Window window(JsonNode json) {
+  static Answer.Window window(JsonNode json) {
     return new Answer.Window(millis(json, "from"), millis(json, "to"), totals(json));
   }
 

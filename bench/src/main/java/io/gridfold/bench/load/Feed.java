@@ -102,9 +102,11 @@ public final class Feed {
     }
   }
 
-  /** Sends old readings beside the queries, as fast as they are taken, until it is interrupted. */
-  public void runBackfill(long untilMillis) throws InterruptedException {
-    while (fleet.dueMillis(nextSlot + settings.rows()) < untilMillis) {
+  /**
+   * Sends old readings beside the queries, as fast as they are taken, up to a time that may move.
+   */
+  public void runBackfill(LongSupplier untilMillis) throws InterruptedException {
+    while (fleet.dueMillis(nextSlot + settings.rows()) < untilMillis.getAsLong()) {
       bulkRoom.acquire();
       Write write = nextWrite(settings.rows(), BULK_TIMEOUT);
       start(write, settings.rows(), Clock.nanos(), bulkRoom, receipt(write));

@@ -5,6 +5,7 @@ import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.QueryMix;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -26,7 +27,10 @@ public final class Queries {
   public Queries(Traffic traffic, Sampler sampler) {
     this.traffic = traffic;
     this.sampler = sampler;
-    this.nodeNames = IntStream.range(0, traffic.target().nodes()).mapToObj(i -> NODE + i).toList();
+    this.nodeNames =
+        IntStream.range(0, traffic.target().nodes())
+            .mapToObj(i -> NODE + (traffic.target().choosesNodes() ? "any" : i))
+            .toList();
   }
 
   /** Sends the mix with Poisson arrivals, until the thread is interrupted. */
@@ -37,37 +41,38 @@ public final class Queries {
       dueNanos += (long) (random.nextExponential() * 1e9 / perSecond);
       Query query = mix.next(dueNanos / 1_000_000, random);
       Clock.sleepUntil(dueNanos);
-      send(query, dueNanos, traffic.tallies());
+      var _ = send(query, dueNanos, traffic.tallies());
     }
   }
 
-  public void send(Query query, long dueNanos, List<Tally> tallies) {
+  /** The future completes once the reply has been counted. */
+  public CompletableFuture<Reply> send(Query query, long dueNanos, List<Tally> tallies) {
     int node = traffic.balancer().pick();
     long floorCut = traffic.highestCut();
     long sentNanos = Clock.nanos();
     unanswered.incrementAndGet();
-    var _ =
-        traffic
-            .target()
-            .query(
-                node,
-                query,
-                traffic.patience().query(),
-                () -> Tally.timeSince(dueNanos, Tally.SEND_DELAYS, tallies))
-            .thenAccept(reply -> {
-              long nanos = Clock.nanos() - dueNanos;
-              switch (reply) {
-                case Reply.Done done -> {
-                  traffic.sawCut("a query", node, floorCut, done.cut());
-                  sample(query, dueNanos / 1_000_000, nanos, done);
-                }
-                case Reply.Failed failed -> traffic.failed(node, failed);
-              }
-              if (traffic.balancer().healthySince(node, sentNanos)) {
-                count(query, node, nanos, reply, tallies);
-              }
-              unanswered.decrementAndGet();
-            });
+    return traffic
+        .target()
+        .query(
+            node,
+            query,
+            traffic.patience().query(),
+            () -> Tally.timeSince(dueNanos, Tally.SEND_DELAYS, tallies))
+        .thenApply(reply -> {
+          long nanos = Clock.nanos() - dueNanos;
+          switch (reply) {
+            case Reply.Done done -> {
+              traffic.sawCut("a query", node, floorCut, done.cut());
+              sample(query, dueNanos / 1_000_000, nanos, done);
+            }
+            case Reply.Failed failed -> traffic.failed(node, failed);
+          }
+          if (traffic.counts(node, sentNanos)) {
+            count(query, node, nanos, reply, tallies);
+          }
+          unanswered.decrementAndGet();
+          return reply;
+        });
   }
 
   private void sample(Query query, long askedMillis, long nanos, Reply.Done done) {
@@ -86,7 +91,12 @@ public final class Queries {
         tally.add(Tally.MISSES, 1);
         tally.add(Tally.MISSES + ": " + how, 1);
         tally.add(nodeNames.get(node), 1);
+        if (failed.overloaded()) {
+          tally.time(nanos, Tally.REFUSALS);
+        }
       }
+    } else {
+      tallies.forEach(tally -> tally.time(nanos, Tally.ANSWERS));
     }
     if (counted > SLOW_NANOS) {
       lastSlowEndNanos.accumulateAndGet(Clock.nanos(), Math::max);

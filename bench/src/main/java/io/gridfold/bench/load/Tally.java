@@ -23,6 +23,14 @@ public final class Tally {
   public static final String MISSES = "misses";
   public static final String RETRIES = "retries";
 
+  /** The retries that no drill's victim caused. */
+  public static final String REFUSED_WRITES = "refused writes";
+
+  /** The true times of the queries that were answered, and of those that got 429. */
+  public static final String ANSWERS = "answered";
+
+  public static final String REFUSALS = "429";
+
   /** A tally as it travels between load machines. */
   public record Encoded(Map<String, byte[]> latencies, Map<String, Long> counts) {}
 

@@ -4,13 +4,14 @@ import io.gridfold.bench.workload.Batch;
 import io.gridfold.bench.workload.Query;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A store under load. Any thread may call it, no call blocks, and every future completes normally
  * at about its time-out at the latest. It runs {@code taken} when a request has stopped waiting for
  * this machine's threads, so that any further wait is the store's doing.
  */
-public interface Target {
+public interface Target extends AutoCloseable {
   int nodes();
 
   /** How long it holds writes back on purpose, to send them together. */
@@ -18,7 +19,18 @@ public interface Target {
     return Duration.ZERO;
   }
 
+  /** Whether it chooses among the nodes itself, and ignores the one that a call names. */
+  default boolean choosesNodes() {
+    return false;
+  }
+
+  /** Names whom to tell of each refused write that the target then sends again by itself. */
+  default void onRetry(Consumer<Reply.Failed> listener) {}
+
   CompletableFuture<Reply> write(int node, Batch batch, Duration timeout, Runnable taken);
 
   CompletableFuture<Reply> query(int node, Query query, Duration timeout, Runnable taken);
+
+  @Override
+  default void close() {}
 }

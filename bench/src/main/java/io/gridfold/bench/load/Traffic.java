@@ -42,6 +42,7 @@ public final class Traffic {
     this.target = target;
     this.patience = patience;
     this.balancer = new Balancer(target.nodes());
+    target.onRetry(failure -> retried(0, failure, true));
   }
 
   public Target target() {
@@ -75,6 +76,26 @@ public final class Traffic {
   /** Whether every write has ended. */
   public boolean idle() {
     return unfinished.isEmpty();
+  }
+
+  /** How long the oldest write has been waiting. */
+  public Duration oldestWrite() {
+    long now = Clock.nanos();
+    return Duration.ofNanos(
+        now - unfinished.stream().mapToLong(Write::sentNanos).min().orElse(now));
+  }
+
+  /** Whether a request that went to this node at this time counts, or met a drill's victim. */
+  boolean counts(int node, long sentNanos) {
+    return target.choosesNodes() || balancer.healthySince(node, sentNanos);
+  }
+
+  void retried(int node, Reply.Failed failure, boolean counts) {
+    failed(node, failure);
+    for (Tally tally : open) {
+      tally.add(Tally.RETRIES, 1);
+      tally.add(Tally.REFUSED_WRITES, counts ? 1 : 0);
+    }
   }
 
   Set<Write> unfinished() {
@@ -128,8 +149,10 @@ public final class Traffic {
   }
 
   void failed(int node, Reply.Failed failure) {
-    balancer.failed(node, failure);
-    lastFailure = "node %d: %s".formatted(node, failure.cause().strip());
+    if (!target.choosesNodes()) {
+      balancer.failed(node, failure);
+    }
+    lastFailure = (target.choosesNodes() ? "" : "node " + node + ": ") + failure.cause().strip();
     trouble();
   }
 

@@ -68,12 +68,16 @@ final class Write {
       return;
     }
     int node = traffic.balancer().pick();
+    long attemptNanos = Clock.nanos();
     var _ =
-        traffic.target().write(node, batch, timeout, taken).thenAccept(reply -> ended(node, reply));
+        traffic
+            .target()
+            .write(node, batch, timeout, taken)
+            .thenAccept(reply -> ended(node, attemptNanos, reply));
   }
 
-  private void ended(int node, Reply reply) {
-    metDrill |= !traffic.balancer().healthySince(node, sentNanos);
+  private void ended(int node, long attemptNanos, Reply reply) {
+    metDrill |= !traffic.counts(node, sentNanos);
     switch (reply) {
       case Reply.Done done -> {
         traffic.sawCut("a write", node, floorCut, done.cut());
@@ -88,8 +92,7 @@ final class Write {
           outcome.completeExceptionally(
               new IllegalStateException("a write was refused: " + failed.cause()));
       case Reply.Failed failed -> {
-        traffic.failed(node, failed);
-        traffic.tallies().forEach(tally -> tally.add(Tally.RETRIES, 1));
+        traffic.retried(node, failed, traffic.counts(node, attemptNanos));
         long pauseMillis =
             Math.min(LONGEST_PAUSE_MILLIS, 25L * (failed.overloaded() ? failures + 1 : failures));
         failures++;

@@ -22,7 +22,7 @@ public record Answer(Query query, long askedMillis, long cut, List<Window> windo
       return false;
     }
     for (int k = 0; k < windows.size(); k++) {
-      long from = fromMillis() + (query.heatMap() ? 0 : k * Query.STEP_MILLIS);
+      long from = fromMillis() + (query.heatMap() ? 0 : k * query.stepMillis());
       Window window = windows.get(k);
       if (window.fromMillis() != from || window.toMillis() != from + query.windowMillis()) {
         return false;

@@ -2,9 +2,11 @@ package io.gridfold.bench.run;
 
 import io.gridfold.bench.cluster.LocalCluster;
 import io.gridfold.bench.http.Api;
+import io.gridfold.bench.http.Json;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Queries;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the name of a drill into steps: something happens while the usual load goes on. */
 public final class Drills {
   private static final Duration AFTERMATH = Duration.ofSeconds(15);
+  private static final Duration COUNTING = Duration.ofSeconds(1);
   private static final int MOST_VICTIMS = 5;
 
   /** The drills, which the command line names in kebab case. */
@@ -22,6 +25,15 @@ public final class Drills {
     KILL,
     PAUSE,
     EMPTY,
+    ROLLING_RESTART,
+    SLOW,
+    FULL_DISK,
+    SECOND_RESTART,
+    POWER_LOSS,
+    QUERY_FLOOD,
+    FEED_FLOOD,
+    LONG_SERIES,
+    OUTAGE,
     MERGE_STOP,
     BACKLOG,
     DASHBOARDS,
@@ -32,7 +44,11 @@ public final class Drills {
     CROWD;
 
     public boolean needsLocalCluster() {
-      return this == KILL || this == PAUSE || this == EMPTY;
+      return switch (this) {
+        case KILL, PAUSE, EMPTY, ROLLING_RESTART, SLOW, FULL_DISK, SECOND_RESTART, POWER_LOSS ->
+            true;
+        default -> false;
+      };
     }
 
     @Override
@@ -44,10 +60,27 @@ public final class Drills {
   /**
    * The drills' sizes.
    *
-   * @param time how long merging stops, or another user is busy
+   * @param time how long a flood or a lasting fault goes on, or another user is busy
    * @param downTime how long a node stays killed or paused
+   * @param goneTime how long one node has been gone when a second restarts
+   * @param outage how far behind the feed is when it resumes
+   * @param recoveryTime the longest wait for the cluster to be level again
+   * @param capacity the highest query rate that holds, as {@code feedLimit} is of readings
    */
-  public record Settings(Duration time, Duration downTime, int watches, Duration watchStep) {}
+  public record Settings(
+      Duration time,
+      Duration downTime,
+      Duration goneTime,
+      Duration outage,
+      Duration recoveryTime,
+      double capacity,
+      double feedLimit,
+      int watches,
+      Duration watchStep) {
+    double seconds() {
+      return time.toMillis() / 1e3;
+    }
+  }
 
   private final Run run;
   private final Api api;
@@ -66,11 +99,23 @@ public final class Drills {
 
   public List<Step> steps(Drill drill) {
     var neighbours = new Neighbours(run, api, settings.time());
+    var floods = new Floods(run, settings);
+    int last = api.access().urls().size() - 1;
     return switch (drill) {
       case KILL -> eachNode(drill, node -> _ -> faults().kill(node, false));
       case EMPTY -> eachNode(drill, node -> _ -> faults().kill(node, true));
       case PAUSE -> eachNode(drill, node -> _ -> faults().pause(node));
-      case MERGE_STOP -> led(drill, _ -> pauseMerging("slice"));
+      case ROLLING_RESTART -> led(drill, _ -> faults().rollingRestart());
+      case SLOW -> led(drill, _ -> faults().slow(last));
+      case FULL_DISK -> led(drill, _ -> faults().fullDisk());
+      case SECOND_RESTART -> led(drill, _ -> faults().secondRestart(last, 0));
+      case POWER_LOSS -> led(drill, _ -> faults().powerLoss());
+      case QUERY_FLOOD -> led(drill, queries -> floods.queries(queries, usual.queriesPerSecond()));
+      case FEED_FLOOD ->
+          List.of(step("feed-flood", _ -> floods.readings()).fed(2 * settings.feedLimit()));
+      case LONG_SERIES -> led(drill, floods::longSeries);
+      case OUTAGE -> List.of(step("outage", _ -> floods.outage()));
+      case MERGE_STOP -> led(drill, _ -> stopMerging());
       case BACKLOG -> led(drill, this::backlog);
       case DASHBOARDS -> led(drill, neighbours::dashboards);
       case HUGE_QUERY -> led(drill, _ -> neighbours.hugeQueries());
@@ -101,26 +146,38 @@ public final class Drills {
     if (cluster == null) {
       throw new IllegalStateException("only a cluster that bench has started can take faults");
     }
-    return new Faults(cluster, run.traffic(), api, settings.downTime());
+    return new Faults(cluster, run.traffic(), api, settings);
   }
 
-  private String pauseMerging(String stage) throws IOException, InterruptedException {
-    String path =
-        "/v1/drills/pause-merging?stage=%s&for=%dms".formatted(stage, settings.time().toMillis());
-    for (int node = 0; node < api.access().urls().size(); node++) {
-      api.post(node, path);
-    }
+  private String stopMerging() throws IOException, InterruptedException {
+    pause("slice", settings.time());
     Thread.sleep(settings.time());
     run.traffic().trouble();
     return "";
   }
 
+  private void pause(String stage, Duration time) throws IOException, InterruptedException {
+    String path = "/v1/drills/pause-merging?stage=%s&for=%dms".formatted(stage, time.toMillis());
+    for (int node = 0; node < api.access().urls().size(); node++) {
+      api.post(node, path);
+    }
+  }
+
+  /** Folding stays stopped a little longer, while a query over everything counts the backlog. */
   private String backlog(Queries queries) throws IOException, InterruptedException {
-    pauseMerging("fold");
-    long releasedNanos = Clock.nanos();
+    Duration stop = settings.time().plus(COUNTING);
+    long releasedNanos = Clock.nanos() + stop.toNanos();
+    pause("fold", stop);
+    Thread.sleep(settings.time());
+    run.traffic().trouble();
+    long rows;
+    try (InputStream reply = api.stream(0, api.access().path("aggregate"))) {
+      rows = Json.MAPPER.readTree(reply).required("stats").required("rows_buffered").longValue();
+    }
+    Clock.sleepUntil(releasedNanos);
+    run.traffic().trouble();
     Thread.sleep(AFTERMATH);
-    double rows = usual.readingsPerSecond() * (double) settings.time().toMillis() / 1e3;
-    return Lines.number(rows) + " rows held, " + recovery(queries, releasedNanos);
+    return Lines.number((double) rows) + " rows unfolded, " + recovery(queries, releasedNanos);
   }
 
   private String crowd(Queries queries) throws IOException, InterruptedException {

@@ -51,7 +51,7 @@ public final class Lines {
 
   static String step(StepResult step) {
     Double lag = step.cluster().get("lag_p99_ms");
-    return "%s: %s q/s %s, %d missed%s%s; %s rows/s%s ack %s, stall %s%s%s"
+    return "%s: %s q/s %s, %d missed%s%s; %s rows/s%s ack %s, stall %s%s%s%s"
         .formatted(
             step.name(),
             number(step.answeredPerSecond()),
@@ -63,6 +63,9 @@ public final class Lines {
             step.heldFeed() ? "" : " (of " + number(step.feedRate()) + ")",
             spread(step.latency(Tally.ACKS)),
             millis(step.latency(Tally.ACK_GAPS).maxMs()),
+            step.count(Tally.REFUSED_WRITES) == 0
+                ? ""
+                : ", " + step.count(Tally.REFUSED_WRITES) + " refused",
             lag != null ? "; lag p99 " + number(lag) : "",
             step.note().isEmpty() ? "" : "; " + step.note());
   }
@@ -89,11 +92,6 @@ public final class Lines {
             .filter(kind -> step.latency(kind).count() > 0)
             .map(kind -> kind + " " + spread(step.latency(kind)))
             .collect(joining(", "));
-    String misses =
-        step.counts().entrySet().stream()
-            .filter(count -> count.getKey().startsWith(Tally.MISSES + ":"))
-            .map(count -> ", " + count.getKey() + " x" + count.getValue())
-            .collect(joining());
     return "  %s\n  %s\n  cluster: %s\n  load: %s cores, send delay %s, write delay %s, %d write retries%s"
         .formatted(
             kinds,
@@ -103,7 +101,33 @@ public final class Lines {
             spread(step.latency(Tally.SEND_DELAYS)),
             spread(step.latency(Tally.WRITE_DELAYS)),
             step.count(Tally.RETRIES),
-            misses);
+            misses(step.counts()));
+  }
+
+  /** How many queries failed in each way. */
+  static String misses(Map<String, Long> counts) {
+    return counts.entrySet().stream()
+        .filter(count -> count.getKey().startsWith(Tally.MISSES + ":"))
+        .map(count -> ", " + count.getKey() + " x" + count.getValue())
+        .collect(joining());
+  }
+
+  static String share(double part, double whole) {
+    return Math.round(100 * part / whole) + "%";
+  }
+
+  /** What clients saw during one stretch of a drill. */
+  static String stretch(Tally tally, double seconds) {
+    Tally.Spread refusals = tally.spread(Tally.REFUSALS);
+    return "%s answers/s %s%s%s; %s rows/s ack %s, %d writes refused"
+        .formatted(
+            number(tally.spread(Tally.ANSWERS).count() / seconds),
+            spread(tally.spread(Tally.ANSWERS)),
+            misses(tally.counts()),
+            refusals.count() == 0 ? "" : ", a 429 takes " + spread(refusals),
+            number(tally.count(Tally.ROWS) / seconds),
+            spread(tally.spread(Tally.ACKS)),
+            tally.count(Tally.REFUSED_WRITES));
   }
 
   /** The slowest nodes, and the nodes with no miss taken together. */

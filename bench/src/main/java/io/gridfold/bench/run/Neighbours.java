@@ -40,7 +40,7 @@ record Neighbours(Run run, Api api, Duration duration) {
     do {
       Clock.sleepUntil(dueNanos);
       for (Query query : boxes) {
-        queries.send(query, dueNanos, List.of(tally));
+        var _ = queries.send(query, dueNanos, List.of(tally));
       }
       dueNanos += MINUTE_NANOS;
     } while (dueNanos < endNanos);
@@ -92,7 +92,8 @@ record Neighbours(Run run, Api api, Duration duration) {
   /** Loads old readings as fast as they are taken. Every part takes a share. */
   String backfill() throws InterruptedException {
     Feed feed = run.backfill();
-    var loader = new Background("backfill", () -> feed.runBackfill(Clock.millis()));
+    long nowMillis = Clock.millis();
+    var loader = new Background("backfill", () -> feed.runBackfill(() -> nowMillis));
     Thread.sleep(duration);
     loader.stop();
     double readings = (double) feed.sentReadings() * run.meeting().parts();

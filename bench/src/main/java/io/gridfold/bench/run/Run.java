@@ -240,6 +240,30 @@ public final class Run {
     return fleets.add(plan.cars(), Plan.PERIOD_MILLIS, originMillis, bulk);
   }
 
+  /**
+   * Replaces the feed with one of as many other cars that is {@code outage} behind. That one sends
+   * in order, as fast as it is taken, and runs live once it has caught up. Every part must ask.
+   */
+  Feed resumeAfter(Duration outage) throws IOException, InterruptedException {
+    for (Background feed : liveFeeds) {
+      feed.stop();
+    }
+    liveFeeds.clear();
+    Feed.Settings live = plan.feed();
+    int inFlight = Math.ceilDiv(live.bulkWrites() * live.bulkRows(), live.rows());
+    var settings = new Feed.Settings(live.rows(), live.rows(), inFlight, live.repeatShare(), true);
+    long originMillis = meeting.agree(Clock.millis()) - outage.toMillis();
+    Feed feed = fleets.add(plan.cars(), Plan.PERIOD_MILLIS, originMillis, settings);
+    liveFeeds.add(
+        new Background(
+            "feed",
+            () -> {
+              feed.runBackfill(Clock::millis);
+              feed.runLive();
+            }));
+    return feed;
+  }
+
   public QueryMix mix() {
     return mix;
   }

@@ -4,7 +4,7 @@ package io.gridfold.bench.workload;
  * An aggregate over a box and a window, or a heat map of them.
  *
  * @param saved whether the box is one that dashboards ask for again and again
- * @param windows 1, or the length of a series whose windows start {@link #STEP_MILLIS} apart
+ * @param windows 1, or the length of a series whose windows start {@link #stepMillis} apart
  * @param endsAgoMillis how long before now the last window ends
  * @param heatMap whether the box is divided into {@link #GRID_SIDE} columns and as many rows
  */
@@ -18,6 +18,7 @@ public record Query(
     boolean heatMap) {
   public static final long STEP_MILLIS = 60_000;
   public static final int GRID_SIDE = 64;
+  static final int LONG_SERIES_WINDOWS = 600;
 
   /** A class of boxes, by the length of their sides. */
   public enum Size {
@@ -39,8 +40,17 @@ public record Query(
     return windows > 1;
   }
 
+  /** Whether it is a chart's series, whose windows follow each other without a gap. */
+  public boolean longSeries() {
+    return windows >= LONG_SERIES_WINDOWS;
+  }
+
+  public long stepMillis() {
+    return longSeries() ? windowMillis : STEP_MILLIS;
+  }
+
   /** From the start of the first window to the end of the last. */
   public long spanMillis() {
-    return windowMillis + (windows - 1) * STEP_MILLIS;
+    return windowMillis + (windows - 1) * stepMillis();
   }
 }

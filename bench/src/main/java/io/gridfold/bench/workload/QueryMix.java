@@ -97,6 +97,12 @@ public final class QueryMix {
     return new Query(box, drawn.size(), false, windowMillis, windows, endsAgoMillis, false);
   }
 
+  /** Each second of the last ten minutes, over a city. */
+  public Query longSeries(RandomGenerator random) {
+    return new Query(
+        overACity(random), Size.CITY, false, 1_000, Query.LONG_SERIES_WINDOWS, 0, false);
+  }
+
   private SizeClass sizeClass(double quantile) {
     double left = quantile;
     for (SizeClass candidate : classes) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +18,9 @@ class LocalClusterTest {
     var refusal =
         assertThrows(
             IOException.class,
-            () -> new LocalCluster(dir.resolve("launcher"), false, dir, List.of()));
+            () ->
+                new LocalCluster(
+                    dir.resolve("launcher"), false, dir, List.of(), OptionalInt.empty()));
     assertEquals(
         dir + " holds a cluster already; a benchmark needs a new folder", refusal.getMessage());
   }

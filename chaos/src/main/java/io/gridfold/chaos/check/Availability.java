@@ -32,6 +32,7 @@ public final class Availability {
         .collect(groupingBy(Availability::group, TreeMap::new, toList()))
         .forEach(
             (group, requests) -> print(group, requests.stream().map(Request::call).toList(), out));
+    printUnsent(only(Event.Unsent.class, events), out);
     List<Sample> samples = only(Sample.class, events);
     out.printf(
         "seen in the status: %d leaders, tile ids up to %d, %d tiles moving at once,"
@@ -47,6 +48,20 @@ public final class Availability {
             .filter(horizonMs -> horizonMs > 0)
             .distinct()
             .count());
+  }
+
+  private static void printUnsent(List<Event.Unsent> all, PrintWriter out) {
+    if (all.isEmpty()) {
+      out.println("not sent: nothing");
+    }
+    all.stream()
+        .collect(groupingBy(Event.Unsent::kind, TreeMap::new, toList()))
+        .forEach((kind, unsent) -> {
+          var seconds = new BitSet();
+          unsent.forEach(each -> seconds.set((int) (each.atMicros() / 1_000_000)));
+          out.printf(
+              "not sent: %,d of kind '%s', in seconds%s%n", unsent.size(), kind, spans(seconds));
+        });
   }
 
   private static String group(Request request) {

@@ -73,6 +73,9 @@ public sealed interface Event {
    */
   record ClusterNamed(long atMicros, String node, String id) implements Event {}
 
+  /** A request that was due, and was left out because too many of its kind waited on every node. */
+  record Unsent(long atMicros, String kind) implements Event {}
+
   /** A step of the nemesis. */
   record Fault(long atMicros, String text) implements Event {}
 

@@ -35,15 +35,19 @@ public final class Targets {
     return all.get(ThreadLocalRandom.current().nextInt(all.size()));
   }
 
-  /** Runs {@code request} on a node with fewer than {@code limit} of its kind, if there is one. */
-  void withAny(String kind, int limit, Consumer<Target> request) {
+  /**
+   * Runs {@code request} on a node with fewer than {@code limit} of its kind, and says whether
+   * there was one.
+   */
+  boolean withAny(String kind, int limit, Consumer<Target> request) {
     List<Target> all = all();
     int first = ThreadLocalRandom.current().nextInt(all.size());
     for (int i = 0; i < all.size(); i++) {
       if (with(all.get((first + i) % all.size()), kind, limit, request)) {
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   /**

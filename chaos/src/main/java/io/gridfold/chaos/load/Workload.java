@@ -4,6 +4,7 @@ import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.fleet.Crowd;
 import io.gridfold.chaos.fleet.Fleet;
 import io.gridfold.chaos.history.Call;
+import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.History;
 import io.gridfold.chaos.history.Promise;
 import io.gridfold.chaos.history.Query;
@@ -204,7 +205,13 @@ public final class Workload {
 
   private void onAnyNode(
       String kind, double perSecond, int limit, BiConsumer<Target, SplittableRandom> request) {
-    every(perSecond, random -> targets.withAny(kind, limit, node -> request.accept(node, random)));
+    every(
+        perSecond,
+        random -> {
+          if (!targets.withAny(kind, limit, node -> request.accept(node, random))) {
+            history.add(new Event.Unsent(history.nowMicros(), kind));
+          }
+        });
   }
 
   private void every(double perSecond, Consumer<SplittableRandom> request) {
