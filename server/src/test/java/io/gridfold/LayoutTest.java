@@ -38,7 +38,8 @@ class LayoutTest {
   /** Each package may use these, and whatever they may use. */
   private static final Map<String, List<String>> BELOW =
       Map.ofEntries(
-          entry("reading", List.of()),
+          entry("region", List.of()),
+          entry("reading", List.of("region")),
           entry("env", List.of("reading")),
           entry("api", List.of("reading")),
           entry("input", List.of("reading")),

@@ -2,6 +2,7 @@ package io.gridfold.api;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.time.Duration;
 import java.util.List;
@@ -67,8 +68,12 @@ public interface Service extends Changes {
   /** Answers at a fresh cut. A box across the antimeridian is two parts. */
   CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts);
 
-  /** Opens the readings in some disjoint boxes, at a fresh cut. */
-  CompletableFuture<Export> export(String dataset, List<Box> boxes);
+  /** Opens the selected readings in some disjoint boxes, at a fresh cut, for one region at most. */
+  CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection);
+
+  default CompletableFuture<Export> export(String dataset, List<Box> boxes) {
+    return export(dataset, boxes, Selection.ALL);
+  }
 
   /** Opens every reading of every dataset, at one fresh cut. */
   CompletableFuture<Export> exportAll();

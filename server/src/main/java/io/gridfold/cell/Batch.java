@@ -9,6 +9,11 @@ final class Batch {
   static final int CAPACITY = 64;
 
   final Cells cells = new Cells(CAPACITY);
+
+  /** Each cell's masks, in a search with a {@link Selector}. */
+  final long[] crossing = new long[CAPACITY];
+
+  final long[] covering = new long[CAPACITY];
   private final @Nullable Run[] runs = new Run[CAPACITY];
 
   /** Adds the cells that a mask names. */
@@ -16,6 +21,15 @@ final class Batch {
     for (int rest = mask; rest != 0; rest &= rest - 1) {
       runs[cells.size()] = run;
       cells.add(siblings, Integer.numberOfTrailingZeros(rest));
+    }
+  }
+
+  /** Takes the masks of the cells that are added next. */
+  void note(Selector selector, int mask) {
+    int at = cells.size();
+    for (int rest = mask; rest != 0; rest &= rest - 1, at++) {
+      crossing[at] = selector.crossing[Integer.numberOfTrailingZeros(rest)];
+      covering[at] = selector.covering[Integer.numberOfTrailingZeros(rest)];
     }
   }
 

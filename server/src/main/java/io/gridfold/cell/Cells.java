@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
 
 /**
  * A block of up to {@link #MAX} sibling cells: four levels of the k-d tree in one read. Each has
@@ -111,6 +112,10 @@ final class Cells {
 
   int latMax(int cell) {
     return Pairs.low(words[cell * WORDS + LAT]);
+  }
+
+  Extent extent(int cell) {
+    return new Extent(lonMin(cell), latMin(cell), lonMax(cell), latMax(cell));
   }
 
   long timeMin(int cell) {

@@ -1,5 +1,7 @@
 package io.gridfold.cell;
 
+import io.gridfold.region.Points;
+
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on
@@ -108,6 +110,19 @@ final class Leaf {
     long least = Math.max(0, from - bases[column]);
     long most = Math.min((1L << bits[column]) - 1, until - 1 - bases[column]);
     Planes.keepBetween(planes(column), strips, bits[column], least, most, mask);
+  }
+
+  /** Keeps the rows whose value is from one to another, both within the cell's bounds. */
+  void keepValues(long leastE6, long greatestE6, long[] mask) {
+    long least = Math.ceilDiv(leastE6 - bases[VALUE], valueStep());
+    long most = (greatestE6 - bases[VALUE]) / valueStep();
+    Planes.keepBetween(planes(VALUE), strips, bits[VALUE], least, most, mask);
+  }
+
+  void decode(Points points) {
+    points.setRows(rows);
+    Planes.unpack(planes(LON), strips, bits[LON], (int) bases[LON], points.lonsE7);
+    Planes.unpack(planes(LAT), strips, bits[LAT], (int) bases[LAT], points.latsE7);
   }
 
   /** How many rows are earlier than a time, which is no earlier than the first. */

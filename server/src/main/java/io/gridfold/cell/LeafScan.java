@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 
 /**
@@ -28,12 +29,16 @@ final class LeafScan {
     axes = new Axis[] {question.lons, question.lats, question.times};
   }
 
-  /** Names the columns that {@link #add} will read. */
-  void want(Run run, Cells cells, int cell, Prefetch blocks) {
+  /** Names the columns that a scan will read. A region's edge needs both coordinates. */
+  void want(Run run, Cells cells, int cell, boolean crossed, Prefetch blocks) {
     Leaf leaf = scratch.leaf;
     leaf.open(run, cells, cell);
     locate(cells, cell);
-    leaf.want(firsts[0] < lasts[0], firsts[1] < lasts[1], firsts[2] < lasts[2], blocks);
+    leaf.want(
+        crossed || firsts[0] < lasts[0],
+        crossed || firsts[1] < lasts[1],
+        firsts[2] < lasts[2],
+        blocks);
   }
 
   void add(Run run, Cells cells, int cell) {
@@ -41,16 +46,60 @@ final class LeafScan {
     leaf.open(run, cells, cell);
     totals.addWork(0, leaf.rows(), 0);
     if (locate(cells, cell) > MAX_MASKED_BUCKETS) {
-      addEachRow(leaf);
+      addEachRow(0, allRows());
     } else {
-      long[] mask = scratch.masks[3];
-      Planes.first(leaf.rows(), leaf.strips(), mask);
-      if (question.onePlace) {
-        keepInside(0, mask);
-        keepInside(1, mask);
-      }
-      divide(2, mask, 0, cells.max(cell));
+      divide(2, rowsInBox(), 0, cells.min(cell), cells.max(cell));
     }
+  }
+
+  /** As {@link #add}, for the places of a selection that cross the leaf and those that cover it. */
+  void addSelected(Run run, Cells cells, int cell, long crossing, long covering) {
+    Leaf leaf = scratch.leaf;
+    leaf.open(run, cells, cell);
+    totals.addWork(0, leaf.rows(), 0);
+    boolean masked = locate(cells, cell) <= MAX_MASKED_BUCKETS;
+    long[] matching = rowsInBox();
+    Selection selection = question.selection;
+    long least = Math.max(cells.min(cell), selection.minE6());
+    long greatest = Math.min(cells.max(cell), selection.maxE6());
+    if (!selection.takesAll(cells.min(cell), cells.max(cell))) {
+      leaf.keepValues(least, greatest, matching);
+    }
+    if (Planes.count(matching, leaf.strips()) == 0) {
+      return;
+    }
+    if (crossing != 0) {
+      leaf.decode(scratch.points);
+    }
+    long[] mask = scratch.masks[4];
+    for (long rest = crossing | covering; rest != 0; rest &= rest - 1) {
+      int place = Long.numberOfTrailingZeros(rest);
+      System.arraycopy(matching, 0, mask, 0, leaf.strips() + Planes.PADDING);
+      if ((crossing >>> place & 1) != 0) {
+        selection.regions().get(place).keep(cells.extent(cell), scratch.points, mask);
+      }
+      if (masked) {
+        divide(2, mask, place, least, greatest);
+      } else {
+        addEachRow(place, mask);
+      }
+    }
+  }
+
+  private long[] allRows() {
+    long[] mask = scratch.masks[3];
+    Planes.first(scratch.leaf.rows(), scratch.leaf.strips(), mask);
+    return mask;
+  }
+
+  /** Leaves the edges of a grid to {@link #divide}. */
+  private long[] rowsInBox() {
+    long[] mask = allRows();
+    if (question.onePlace) {
+      keepInside(0, mask);
+      keepInside(1, mask);
+    }
+    return mask;
   }
 
   /** Drops the rows outside an axis's one interval. */
@@ -73,18 +122,24 @@ final class LeafScan {
     return 1L + lasts[axis] - firsts[axis];
   }
 
-  private void addEachRow(Leaf leaf) {
+  private void addEachRow(int place, long[] mask) {
+    Leaf leaf = scratch.leaf;
     long[] lon = leaf.decode(Leaf.LON);
     long[] value = leaf.decode(Leaf.VALUE);
     long[] lat = leaf.decode(Leaf.LAT);
     long[] time = leaf.decode(Leaf.TIME);
     for (int row = 0; row < leaf.rows(); row++) {
-      question.add((int) lon[row], (int) lat[row], time[row], value[row]);
+      if ((mask[row >>> 6] >>> row & 1) != 0) {
+        question.add(place, (int) lon[row], (int) lat[row], time[row], value[row]);
+      }
     }
   }
 
-  /** Divides the leaf's masked rows among the intervals of one axis, then of those before it. */
-  private void divide(int axis, long[] rest, int outerBucket, long leafMax) {
+  /**
+   * Divides the leaf's masked rows among the intervals of one axis, then of those before it. Their
+   * values lie between two bounds.
+   */
+  private void divide(int axis, long[] rest, int outerBucket, long least, long greatest) {
     Axis edges = axes[axis];
     for (int interval = firsts[axis]; interval <= lasts[axis]; interval++) {
       long[] rows = rest;
@@ -97,14 +152,14 @@ final class LeafScan {
       }
       int bucket = outerBucket * edges.intervals() + interval;
       if (axis == 0 || question.onePlace) {
-        addMasked(rows, bucket, leafMax);
+        addMasked(rows, bucket, least, greatest);
       } else {
-        divide(axis - 1, rows, bucket, leafMax);
+        divide(axis - 1, rows, bucket, least, greatest);
       }
     }
   }
 
-  private void addMasked(long[] mask, int bucket, long leafMax) {
+  private void addMasked(long[] mask, int bucket, long least, long greatest) {
     Leaf leaf = scratch.leaf;
     int strips = leaf.strips();
     int count = Planes.count(mask, strips);
@@ -119,10 +174,10 @@ final class LeafScan {
     boolean first = totals.count(bucket) == 0;
     long min = totals.minE6(bucket);
     long max = totals.maxE6(bucket);
-    if (first || base < min) {
+    if (first || least < min) {
       min = base + step * Planes.extreme(planes, strips, bits, mask, false);
     }
-    if (first || leafMax > max) {
+    if (first || greatest > max) {
       max = base + step * Planes.extreme(planes, strips, bits, mask, true);
     }
     var sum = new Summary();

@@ -1,19 +1,25 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Selection;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Walks the leaves of a run that overlap a box. One thread uses it at a time. */
+/**
+ * Walks the leaves of a run that overlap a box, and may hold selected rows. One thread uses it at a
+ * time.
+ */
 final class Leaves {
   private record Pending(Cells siblings, int cell) {}
 
   private final Run run;
   private final Box box;
+  private final Selection selection;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
   private final Leaf leaf = new Leaf();
 
-  Leaves(Run run, Box box) {
+  Leaves(Run run, Box box, Selection selection) {
+    this.selection = selection;
     this.run = run;
     this.box = box;
     if (!box.isEmpty()) {
@@ -25,6 +31,7 @@ final class Leaves {
   Leaves(Run run, int slab) {
     this.run = run;
     box = run.bounds();
+    selection = Selection.ALL;
     pending.push(new Pending(run.slabs(), slab));
   }
 
@@ -45,7 +52,9 @@ final class Leaves {
   private void push(Cells cells) {
     int overlapping = Pairs.high(cells.overlappingAndInside(box));
     for (int cell = cells.size() - 1; cell >= 0; cell--) {
-      if ((overlapping >>> cell & 1) != 0) {
+      if ((overlapping >>> cell & 1) != 0
+          && selection.takesAny(cells.min(cell), cells.max(cell))
+          && selection.mayTouch(cells.extent(cell))) {
         pending.push(new Pending(cells, cell));
       }
     }

@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Selection;
 import java.util.Iterator;
 
 /** Some of a tile's readings, none of which is in another part. Any thread may read it. */
@@ -27,6 +28,11 @@ public sealed interface Part permits Run, Tail {
 
   /** The rows in a box, in small batches, some of which may be empty. */
   Iterator<Rows> scan(Box box);
+
+  /** As {@link #scan}, but it may leave out rows that are not selected. */
+  default Iterator<Rows> scanNear(Box box, Selection selection) {
+    return scan(box);
+  }
 
   /** Marks the arrivals that this part holds. Only the tile's writer calls it. */
   void markHeld(Arrivals arrivals);

@@ -2,19 +2,21 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Digest;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Remembers the totals of whole slabs for the places that are asked for again and again. A slab
- * never changes, since late rows go to other slabs, so an entry is never stale. It is a
- * set-associative table in one array, made on first use. Any thread may call it.
+ * Remembers the totals of whole slabs for the places that are asked for again and again, and those
+ * of cells for the {@link Matches} of a filter. A key has 128 bits, which for a plain box are its
+ * edges. A slab never changes, since late rows go to other slabs, so an entry is never stale. It is
+ * a set-associative table in one array, made on first use. Any thread may call it.
  */
 public final class Partials {
   private static final int SLAB = 0;
-  private static final int LONS = 1;
-  private static final int LATS = 2;
+  private static final int KEY_HIGH = 1;
+  private static final int KEY_LOW = 2;
   private static final int USED = 3;
   private static final int TOTALS = 4;
   private static final int WORDS = 8;
@@ -46,9 +48,9 @@ public final class Partials {
     run.setFirstSlabNumber(nextSlab.getAndAdd(run.slabs().size()));
   }
 
-  /** Notes a place, and returns whether it has been asked for lately. Only such are remembered. */
-  boolean isRepeated(Box place) {
-    int hash = hash(place);
+  /** Notes a key, and returns whether it has been asked for lately. Only such are remembered. */
+  boolean isRepeated(Digest key) {
+    int hash = hash(key);
     int slot = Math.floorMod(hash, asked.length);
     if (asked[slot] != hash) {
       asked[slot] = hash;
@@ -66,15 +68,18 @@ public final class Partials {
     }
   }
 
-  /** Adds a slab's totals for a repeated place to a bucket, if they are known. */
-  boolean addKnown(long slab, Box place, Totals totals, int bucket) {
-    int set = set(slab, place);
+  /**
+   * Adds a slab's totals for a repeated key to a bucket, if they are known. Entries with one hash
+   * and following numbers are neighbours in the table, so that memory streams.
+   */
+  boolean addKnown(long slab, Digest key, int hash, Totals totals, int bucket) {
+    int set = set(slab, hash);
     long[] all = entries;
     synchronized (locks[set % locks.length]) {
       for (int at = set * WAYS * WORDS; at < (set + 1) * WAYS * WORDS; at += WORDS) {
         if (all[at + SLAB] == slab
-            && all[at + LONS] == lons(place)
-            && all[at + LATS] == lats(place)) {
+            && all[at + KEY_HIGH] == key.high()
+            && all[at + KEY_LOW] == key.low()) {
           all[at + USED] = age;
           long head = all[at + TOTALS];
           totals.add(
@@ -91,41 +96,39 @@ public final class Partials {
     return false;
   }
 
-  /** Remembers the one bucket of these totals. */
-  void remember(long slab, Box place, Totals totals) {
-    int set = set(slab, place);
+  /** Remembers one bucket of these totals. */
+  void remember(long slab, Digest key, int hash, Totals totals, int bucket) {
+    int set = set(slab, hash);
     long[] all = entries;
-    BigInteger sum = totals.sumE6(0);
+    BigInteger sum = totals.sumE6(bucket);
     synchronized (locks[set % locks.length]) {
       int oldest = set * WAYS * WORDS;
       for (int at = oldest; at < (set + 1) * WAYS * WORDS; at += WORDS) {
         oldest = all[at + USED] < all[oldest + USED] ? at : oldest;
       }
       all[oldest + SLAB] = slab;
-      all[oldest + LONS] = lons(place);
-      all[oldest + LATS] = lats(place);
+      all[oldest + KEY_HIGH] = key.high();
+      all[oldest + KEY_LOW] = key.low();
       all[oldest + USED] = ++age;
-      all[oldest + TOTALS] = Pairs.of((int) totals.count(0), sum.shiftRight(Long.SIZE).intValue());
+      all[oldest + TOTALS] =
+          Pairs.of((int) totals.count(bucket), sum.shiftRight(Long.SIZE).intValue());
       all[oldest + TOTALS + 1] = sum.longValue();
-      all[oldest + TOTALS + 2] = totals.minE6(0);
-      all[oldest + TOTALS + 3] = totals.maxE6(0);
+      all[oldest + TOTALS + 2] = totals.minE6(bucket);
+      all[oldest + TOTALS + 3] = totals.maxE6(bucket);
     }
   }
 
-  /** A run's slabs are neighbours in the table, so that memory streams. */
-  private int set(long slab, Box place) {
-    return (int) ((Integer.toUnsignedLong(hash(place)) + slab) % sets);
+  private int set(long slab, int hash) {
+    return (int) ((Integer.toUnsignedLong(hash) + slab) % sets);
   }
 
-  private static int hash(Box place) {
-    return Hashes.reading(0, lons(place), lats(place), 0);
+  static int hash(Digest key) {
+    return Hashes.reading(0, key.high(), key.low(), 0);
   }
 
-  private static long lons(Box place) {
-    return Pairs.of(place.lonFromE7(), place.lonUntilE7());
-  }
-
-  private static long lats(Box place) {
-    return Pairs.of(place.latFromE7(), place.latUntilE7());
+  static Digest key(Box place) {
+    return new Digest(
+        Pairs.of(place.lonFromE7(), place.lonUntilE7()),
+        Pairs.of(place.latFromE7(), place.latUntilE7()));
   }
 }

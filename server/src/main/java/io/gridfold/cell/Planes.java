@@ -1,6 +1,8 @@
 package io.gridfold.cell;
 
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -21,6 +23,11 @@ final class Planes {
   static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
   static final int PADDING = WORDS.length();
 
+  private static final VectorSpecies<Integer> INTS =
+      IntVector.SPECIES_PREFERRED.length() > 16
+          ? IntVector.SPECIES_512
+          : IntVector.SPECIES_PREFERRED;
+  private static final int[] LANE_BITS = IntStream.range(0, 16).map(lane -> 1 << lane).toArray();
   private static final long[] STRIP_STARTS =
       LongStream.range(0, strips(Shape.MAX_LEAF_ROWS) + PADDING).map(strip -> 64 * strip).toArray();
   private static final long[] LOW_HALVES = {
@@ -102,6 +109,27 @@ final class Planes {
         for (int i = 0; i < side; i++) {
           numbers[at + shift + i] = (numbers[at + i] >>> shift) & ones;
         }
+      }
+    }
+  }
+
+  /** As {@link #unpack}, for numbers of 32 bits at most, to each of which it adds a base. */
+  static void unpack(long[] planes, int strips, int bits, int base, int[] numbers) {
+    IntVector laneBits = IntVector.fromArray(INTS, LANE_BITS, 0);
+    for (int strip = 0; strip < strips; strip++) {
+      for (int row = 0; row < 64; row += 2 * INTS.length()) {
+        IntVector first = IntVector.zero(INTS);
+        IntVector second = IntVector.zero(INTS);
+        for (int bit = bits - 1; bit >= 0; bit--) {
+          IntVector plane = IntVector.broadcast(INTS, (int) (planes[bit * strips + strip] >>> row));
+          first = first.add(first).add(plane.and(laneBits).min(1));
+          second =
+              second
+                  .add(second)
+                  .add(plane.lanewise(VectorOperators.LSHR, INTS.length()).and(laneBits).min(1));
+        }
+        first.add(base).intoArray(numbers, 64 * strip + row);
+        second.add(base).intoArray(numbers, 64 * strip + row + INTS.length());
       }
     }
   }

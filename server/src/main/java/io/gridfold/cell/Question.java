@@ -2,7 +2,10 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
+import java.util.Objects;
 
 /** A search's buckets, cut down to its clip, and their totals. One thread uses it. */
 final class Question {
@@ -11,6 +14,7 @@ final class Question {
   final Axis lats;
   final Axis times;
   final Totals totals;
+  final Selection selection;
 
   /** Whether only time is divided. */
   final boolean onePlace;
@@ -26,13 +30,19 @@ final class Question {
     long fromMillis = Math.max(0, box.fromMillis());
     times = new Axis(buckets.timeEdgesMillis(), fromMillis, Math.max(0, box.untilMillis()));
     onePlace = buckets.columns() == 1 && buckets.rows() == 1;
-    oneBucket = buckets.count() == 1;
+    oneBucket = onePlace && buckets.spans() == 1;
+    selection = Objects.requireNonNullElse(buckets.selection(), Selection.ALL);
   }
 
-  /** Adds one reading, if it is in the box. */
-  void add(int lonE7, int latE7, long timeMillis, long valueE6) {
+  /** The box's place. */
+  Extent extent() {
+    return new Extent(box.lonFromE7(), box.latFromE7(), box.lonUntilE7() - 1, box.latUntilE7() - 1);
+  }
+
+  /** Adds one reading to a place of the selection, if it is in the box. */
+  void add(int place, int lonE7, int latE7, long timeMillis, long valueE6) {
     if (box.contains(lonE7, latE7, timeMillis)) {
-      totals.add(bucket(lonE7, latE7, timeMillis), valueE6);
+      totals.add(inPlace(place, bucket(lonE7, latE7, timeMillis)), valueE6);
     }
   }
 
@@ -42,14 +52,27 @@ final class Question {
     int crossed = Pairs.high(masks);
     for (int inside = Pairs.low(masks); inside != 0; inside &= inside - 1) {
       int cell = Integer.numberOfTrailingZeros(inside);
-      int bucket = bucket(cells.lonMin(cell), cells.latMin(cell), cells.timeMin(cell));
-      if (bucket == bucket(cells.lonMax(cell), cells.latMax(cell), cells.timeMax(cell))) {
+      int bucket = bucketOf(cells, cell);
+      if (bucket >= 0) {
         cells.addTo(cell, totals, bucket);
         crossed ^= 1 << cell;
       }
     }
     totals.addWork(Integer.bitCount(Pairs.high(masks) ^ crossed), 0, 0);
     return crossed;
+  }
+
+  /** The bucket that holds a cell within the box, or -1 if it spreads over several. */
+  int bucketOf(Cells cells, int cell) {
+    int bucket = bucket(cells.lonMin(cell), cells.latMin(cell), cells.timeMin(cell));
+    return bucket == bucket(cells.lonMax(cell), cells.latMax(cell), cells.timeMax(cell))
+        ? bucket
+        : -1;
+  }
+
+  /** A bucket's number among the totals, for one place of the selection. */
+  int inPlace(int place, int bucket) {
+    return place * times.intervals() * lats.intervals() * lons.intervals() + bucket;
   }
 
   /** Whether only edges in time cross a cell that overlaps the box. */

@@ -3,6 +3,7 @@ package io.gridfold.cell;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Selection;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
 import java.util.Objects;
@@ -155,7 +156,12 @@ public final class Run implements Part {
 
   @Override
   public Iterator<Rows> scan(Box box) {
-    var leaves = new Leaves(this, box);
+    return scanNear(box, Selection.ALL);
+  }
+
+  @Override
+  public Iterator<Rows> scanNear(Box box, Selection selection) {
+    var leaves = new Leaves(this, box, selection);
     var sensor = new Dictionary.Reader();
     return Stream.generate(leaves::next)
         .takeWhile(Objects::nonNull)

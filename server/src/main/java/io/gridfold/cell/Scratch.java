@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.region.Points;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,10 +11,11 @@ final class Scratch {
   final Prefetch prefetch = new Prefetch();
   final Leaf leaf = new Leaf();
   final Dictionary.Reader sensor = new Dictionary.Reader();
-  final long[][] masks = new long[4][Planes.strips(Shape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
+  final long[][] masks = new long[5][Planes.strips(Shape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
   final int[] laneMasks = new int[Shape.MAX_LEAF_ROWS / 2];
   final long[] filterWords = new long[256];
   final int[] leafRows = new int[Shape.MAX_LEAF_ROWS];
+  final Points points = new Points(Shape.MAX_LEAF_ROWS);
 
   /** Takes what was read only to warm the cache, so that the compiler keeps the reads. */
   long touched;

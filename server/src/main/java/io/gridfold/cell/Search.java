@@ -3,6 +3,7 @@ package io.gridfold.cell;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,24 +12,36 @@ import org.jspecify.annotations.Nullable;
  * Adds up parts for one question, in one descent for all its buckets. A cell that lies within one
  * bucket gives its summary, and only leaves that an edge crosses are read. Waiting for memory is
  * the main cost, so it goes down all the trees together, level by level, and fetches each batch's
- * blocks at once. The thread that makes it uses it.
+ * blocks at once. A {@link Selector} steers the same descent for regions and ranges of values. The
+ * thread that makes it uses it.
  */
 public final class Search {
-  /** A mask of a run's slabs that edges cross. */
-  private record Crossed(Run run, int slabs) {}
+  /** A mask of a run's slabs that edges cross, and one of the places that they are searched for. */
+  private record Crossed(Run run, int slabs, long places) {}
 
   private final Question question;
   private final LeafScan leaves;
   private final Scratch scratch = Scratch.get();
   private final List<Crossed> crossed = new ArrayList<>();
 
-  /** Where totals are remembered, if this is one place that has been asked for lately. */
-  private final @Nullable Partials partials;
+  private final @Nullable Partials known;
+
+  /** Null for a plain box. */
+  private final @Nullable Selector selector;
+
+  /** What each place's totals are remembered by. */
+  private Digest[] keys = {};
+
+  /** The places that the box overlaps, and those of them that have been asked for lately. */
+  private long places = 1;
+
+  private long repeated;
 
   private Search(Question question, @Nullable Partials known) {
     this.question = question;
+    this.known = known;
     leaves = new LeafScan(question);
-    partials = known != null && question.onePlace && known.isRepeated(question.box) ? known : null;
+    selector = question.selection.selectsAll() ? null : new Selector(question, known);
   }
 
   /** Adds the parts' readings that lie in both the clip and the buckets. */
@@ -40,6 +53,7 @@ public final class Search {
       @Nullable Partials known) {
     var question = new Question(clip, buckets, totals);
     var search = new Search(question, known);
+    search.notePlaces();
     for (Part part : parts) {
       if (question.box.overlaps(part.bounds())) {
         switch (part) {
@@ -51,44 +65,87 @@ public final class Search {
     search.descend();
   }
 
-  private void addSlabs(Run run) {
-    int slabs = question.summarize(run.slabs());
-    if (partials != null && run.firstSlabNumber() != 0) {
-      for (int rest = slabs; rest != 0; rest &= rest - 1) {
-        int slab = Integer.numberOfTrailingZeros(rest);
-        slabs ^= recall(partials, run, slab) ? 1 << slab : 0;
+  private void notePlaces() {
+    if (selector != null) {
+      places = selector.places();
+    }
+    if (known != null && question.onePlace) {
+      keys = selector == null ? new Digest[] {Partials.key(question.box)} : selector.keys();
+      for (long rest = places; rest != 0; rest &= rest - 1) {
+        boolean again = known.isRepeated(keys[Long.numberOfTrailingZeros(rest)]);
+        repeated |= again ? Long.lowestOneBit(rest) : 0;
       }
     }
-    crossed.add(new Crossed(run, slabs));
   }
 
-  /** Adds a slab through the remembered totals, if it lies within one span. */
-  private boolean recall(Partials known, Run run, int slab) {
+  private void addSlabs(Run run) {
+    int slabs =
+        selector == null
+            ? question.summarize(run.slabs())
+            : Pairs.high(run.slabs().overlappingAndInside(question.box));
+    int recalled = 0;
+    if (known != null && repeated != 0 && run.firstSlabNumber() != 0) {
+      for (int rest = slabs; rest != 0; rest &= rest - 1) {
+        int slab = Integer.numberOfTrailingZeros(rest);
+        recalled |= recall(known, run, slab) ? 1 << slab : 0;
+      }
+    }
+    crossed.add(new Crossed(run, slabs ^ recalled, places));
+    if (recalled != 0 && repeated != places) {
+      crossed.add(new Crossed(run, recalled, places ^ repeated));
+    }
+  }
+
+  /** Adds a slab to the repeated places through remembered totals, if it lies within one span. */
+  private boolean recall(Partials partials, Run run, int slab) {
     int span = question.times.interval(run.slabs().timeMin(slab));
     if (span != question.times.interval(run.slabs().timeMax(slab))) {
       return false;
     }
-    Box box = question.box;
     Totals totals = question.totals;
     long number = run.firstSlabNumber() + slab;
-    if (known.addKnown(number, box, totals, span)) {
-      totals.addWork(1, 0, 0);
-    } else {
-      var own = new Totals(1);
-      var search = new Search(new Question(box, Buckets.of(box), own), null);
-      search.crossed.add(new Crossed(run, 1 << slab));
-      search.descend();
-      known.remember(number, box, own);
-      totals.add(span, own, 0);
+    long unknown = 0;
+    for (long rest = repeated; rest != 0; rest &= rest - 1) {
+      int place = Long.numberOfTrailingZeros(rest);
+      Digest key = keys[place];
+      if (partials.addKnown(
+          number, key, Partials.hash(key), totals, question.inPlace(place, span))) {
+        totals.addWork(1, 0, 0);
+      } else {
+        unknown |= 1L << place;
+      }
+    }
+    if (unknown != 0) {
+      Totals own = searchAlone(new Crossed(run, 1 << slab, unknown));
+      for (long rest = unknown; rest != 0; rest &= rest - 1) {
+        int place = Long.numberOfTrailingZeros(rest);
+        partials.remember(number, keys[place], Partials.hash(keys[place]), own, place);
+        totals.add(question.inPlace(place, span), own, place);
+      }
       totals.addWork(own.cellsSummarized(), own.rowsScanned(), 0);
     }
     return true;
   }
 
+  /** One bucket for each place. */
+  private Totals searchAlone(Crossed slab) {
+    Buckets whole = Buckets.of(question.box).selecting(question.selection);
+    var own = new Totals(whole.count());
+    var search = new Search(new Question(question.box, whole, own), known);
+    search.crossed.add(slab);
+    search.descend();
+    return own;
+  }
+
   private void descend() {
     try {
       for (Crossed each : crossed) {
-        queue(each.run(), each.run().slabs(), each.slabs(), 0);
+        Run run = each.run();
+        int slabs =
+            selector == null
+                ? each.slabs()
+                : selector.summarizeSlabs(run, each.slabs(), each.places());
+        queue(run, run.slabs(), slabs, 0);
       }
       for (int depth = 0; depth < scratch.depths(); depth++) {
         enter(depth);
@@ -100,6 +157,9 @@ public final class Search {
 
   private void queue(Run run, Cells siblings, int mask, int depth) {
     Batch batch = scratch.batch(depth);
+    if (selector != null) {
+      batch.note(selector, mask);
+    }
     batch.add(run, siblings, mask);
     if (batch.isFull()) {
       enter(depth);
@@ -111,10 +171,11 @@ public final class Search {
     Batch batch = scratch.batch(depth);
     Cells cells = batch.cells;
     for (int cell = 0; cell < cells.size(); cell++) {
+      boolean onEdge = selector != null && batch.crossing[cell] != 0;
       if (cells.children(cell) == 0) {
-        leaves.want(batch.run(cell), cells, cell, scratch.prefetch);
+        leaves.want(batch.run(cell), cells, cell, onEdge, scratch.prefetch);
       } else {
-        if (cells.pieces(cell) > 0 && question.isInOnePlace(cells, cell)) {
+        if (cells.pieces(cell) > 0 && !onEdge && question.isInOnePlace(cells, cell)) {
           cells.turnToPieces(cell);
         }
         cells.wantChildren(batch.run(cell).image(), cell, scratch.prefetch);
@@ -123,11 +184,17 @@ public final class Search {
     scratch.touched += scratch.prefetch.fetch();
     for (int cell = 0; cell < cells.size(); cell++) {
       Run run = batch.run(cell);
-      if (cells.children(cell) == 0) {
+      if (cells.children(cell) > 0) {
+        Cells children = scratch.level(0).readChildren(run.image(), cells, cell);
+        int open =
+            selector == null
+                ? question.summarize(children)
+                : selector.summarize(run, children, -1, batch.crossing[cell], batch.covering[cell]);
+        queue(run, children, open, depth + 1);
+      } else if (selector == null) {
         leaves.add(run, cells, cell);
       } else {
-        Cells children = scratch.level(0).readChildren(run.image(), cells, cell);
-        queue(run, children, question.summarize(children), depth + 1);
+        leaves.addSelected(run, cells, cell, batch.crossing[cell], batch.covering[cell]);
       }
     }
     batch.clear();

@@ -24,13 +24,26 @@ final class TailScan {
         seen += rows.timeMillis()[found[i]] + rows.valueE6()[found[i]];
       }
       scratch.touched += seen;
-      for (int i = 0; i < count; i++) {
-        int row = found[i];
-        question.add(
-            rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
+      if (question.selection.selectsAll()) {
+        for (int i = 0; i < count; i++) {
+          addRow(rows, found[i], 0, question);
+        }
+      } else if (count > 0) {
+        RowSelector.select(
+            rows,
+            found,
+            count,
+            question.box,
+            question.selection,
+            (place, row) -> addRow(rows, row, place, question));
       }
     }
     question.totals.addWork(0, rows.size(), rows.size());
+  }
+
+  private static void addRow(Rows rows, int row, int place, Question question) {
+    question.add(
+        place, rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
   }
 
   /** Lists the rows that may be in the box's place. The comparing has no branch to mispredict. */

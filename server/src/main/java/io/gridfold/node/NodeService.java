@@ -12,6 +12,7 @@ import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Selection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,8 +98,8 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Export> export(String dataset, List<Box> boxes) {
-    return onLoop((node, done) -> node.roles.queries.export(dataset, boxes, done));
+  public CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection) {
+    return onLoop((node, done) -> node.roles.queries.export(dataset, boxes, selection, done));
   }
 
   @Override

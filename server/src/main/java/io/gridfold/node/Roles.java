@@ -15,6 +15,7 @@ import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.SliceServer;
 import io.gridfold.query.QueryGateway;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Selection;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.store.Stores;
 import io.gridfold.tile.CopyServer;
@@ -90,7 +91,7 @@ final class Roles {
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {
     var future = new CompletableFuture<Export>();
-    queries.export(dataset, boxes, future);
+    queries.export(dataset, boxes, Selection.ALL, future);
     return future;
   }
 }

@@ -13,6 +13,7 @@ import io.gridfold.ledger.Refusals;
 import io.gridfold.peer.Peers;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.Tiles;
 import java.util.HashMap;
@@ -80,8 +81,11 @@ public final class QueryGateway {
     admit(new AggregateQuestion(dataset, parts, done));
   }
 
-  public void export(String dataset, List<Box> boxes, CompletableFuture<Export> done) {
-    admit(new ScanQuestion(context, map -> List.of(Question.dataset(map, dataset)), boxes, done));
+  public void export(
+      String dataset, List<Box> boxes, Selection selection, CompletableFuture<Export> done) {
+    admit(
+        new ScanQuestion(
+            context, map -> List.of(Question.dataset(map, dataset)), boxes, selection, done));
   }
 
   public void exportAll(CompletableFuture<Export> done) {
@@ -104,7 +108,8 @@ public final class QueryGateway {
   }
 
   private void exportAll(List<Box> boxes, CompletableFuture<Export> done) {
-    admit(new ScanQuestion(context, map -> List.copyOf(map.datasets()), boxes, done));
+    admit(
+        new ScanQuestion(context, map -> List.copyOf(map.datasets()), boxes, Selection.ALL, done));
   }
 
   public void onResults(NodeId from, Results results) {

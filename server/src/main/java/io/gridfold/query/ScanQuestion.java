@@ -8,6 +8,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +23,7 @@ final class ScanQuestion implements Question {
   private final Context context;
   private final Function<ClusterMap, List<Dataset>> datasetsOf;
   private final List<Box> boxes;
+  private final Selection selection;
   private final CompletableFuture<Export> future;
   private final List<TileExport.Scan> scans = new ArrayList<>();
   private List<Dataset> datasets = List.of();
@@ -31,10 +33,12 @@ final class ScanQuestion implements Question {
       Context context,
       Function<ClusterMap, List<Dataset>> datasetsOf,
       List<Box> boxes,
+      Selection selection,
       CompletableFuture<Export> future) {
     this.context = context;
     this.datasetsOf = datasetsOf;
     this.boxes = boxes;
+    this.selection = selection;
     this.future = future;
   }
 
@@ -60,6 +64,7 @@ final class ScanQuestion implements Question {
         Question.addShares(map, datasets.get(part), box, part, shares);
       }
     }
+    shares.replaceAll(share -> share.scanning(selection));
     return shares;
   }
 

@@ -1,15 +1,29 @@
 package io.gridfold.reading;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A box divided along its three axes: the one shape of question that tiles answer. A plain
  * aggregate has one bucket, a series divides time, and a heat map divides place. On each axis,
  * interval {@code i} is {@code edges[i] <= x < edges[i + 1]}; equal edges make an empty interval.
+ *
+ * @param selection null if every reading counts. Each of its regions has all the buckets, one
+ *     region after another
  */
-public record Buckets(int[] lonEdgesE7, int[] latEdgesE7, long[] timeEdgesMillis) {
+public record Buckets(
+    int[] lonEdgesE7,
+    int[] latEdgesE7,
+    long[] timeEdgesMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection selection) {
   public Buckets {
     if (lonEdgesE7.length < 2 || latEdgesE7.length < 2 || timeEdgesMillis.length < 2) {
       throw new IllegalArgumentException("each axis needs 2 edges or more");
     }
+  }
+
+  public Buckets(int[] lonEdgesE7, int[] latEdgesE7, long[] timeEdgesMillis) {
+    this(lonEdgesE7, latEdgesE7, timeEdgesMillis, null);
   }
 
   /** The whole box as one bucket. */
@@ -18,6 +32,10 @@ public record Buckets(int[] lonEdgesE7, int[] latEdgesE7, long[] timeEdgesMillis
         new int[] {box.lonFromE7(), box.lonUntilE7()},
         new int[] {box.latFromE7(), box.latUntilE7()},
         new long[] {box.fromMillis(), box.untilMillis()});
+  }
+
+  public Buckets selecting(Selection some) {
+    return new Buckets(lonEdgesE7, latEdgesE7, timeEdgesMillis, some.selectsAll() ? null : some);
   }
 
   public int columns() {
@@ -33,7 +51,7 @@ public record Buckets(int[] lonEdgesE7, int[] latEdgesE7, long[] timeEdgesMillis
   }
 
   public int count() {
-    return columns() * rows() * spans();
+    return columns() * rows() * spans() * (selection == null ? 1 : selection.places());
   }
 
   /** A bucket's number in {@link Totals}. */

@@ -1,10 +1,12 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Part;
+import io.gridfold.cell.RowSelector;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Selection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -12,13 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Pages through the rows of some parts that lie in a box. One thread uses it at a time. */
 final class PartsCursor implements TileVersion.Cursor {
+  /** A page ends, even empty, once it has left out this many times the rows that it may have. */
+  private static final int MOST_LEFT_OUT = 16;
+
   private final Iterator<Part> parts;
   private final Box box;
+  private final Selection selection;
   private Iterator<Rows> batches = Collections.emptyIterator();
   private Rows batch = Rows.NONE;
   private int row;
 
-  PartsCursor(List<Part> parts, Box box) {
+  PartsCursor(List<Part> parts, Box box, Selection selection) {
+    this.selection = selection;
     this.parts = parts.iterator();
     this.box = box;
   }
@@ -30,14 +37,19 @@ final class PartsCursor implements TileVersion.Cursor {
 
   private @Nullable Rows read(int maxRows) {
     var page = new RowsBuilder(0);
+    long leftOut = 0;
     while (page.size() < Math.max(1, maxRows)) {
       if (row < batch.size()) {
         page.add(batch, row++);
+      } else if (leftOut > (long) MOST_LEFT_OUT * maxRows) {
+        return page.build();
       } else if (batches.hasNext()) {
-        batch = batches.next();
+        Rows near = batches.next();
+        batch = selection.selectsAll() ? near : RowSelector.selected(near, box, selection);
+        leftOut += near.size() - batch.size();
         row = 0;
       } else if (parts.hasNext()) {
-        batches = parts.next().scan(box);
+        batches = parts.next().scanNear(box, selection);
       } else {
         break;
       }

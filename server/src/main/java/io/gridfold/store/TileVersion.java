@@ -3,6 +3,7 @@ package io.gridfold.store;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,17 @@ import org.jspecify.annotations.Nullable;
 public interface TileVersion {
   /** Pages through readings. One thread uses it at a time. */
   interface Cursor {
-    /** About this many more rows, or null after the last. */
+    /** About this many more rows, or null after the last. Under a selection, there may be none. */
     @Nullable Rows next(int maxRows);
   }
 
-  /** Adds the readings that lie in both the clip and the buckets. */
+  /** Adds the readings that lie in both the clip and the buckets, and that the buckets select. */
   void aggregate(Box clip, Buckets buckets, Totals totals);
 
-  Cursor scan(Box box);
+  /** The selection has one region at most. */
+  Cursor scan(Box box, Selection selection);
+
+  default Cursor scan(Box box) {
+    return scan(box, Selection.ALL);
+  }
 }

@@ -8,6 +8,7 @@ import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,8 +52,8 @@ record Version(
   }
 
   @Override
-  public Cursor scan(Box box) {
-    return new PartsCursor(parts(), box);
+  public Cursor scan(Box box, Selection selection) {
+    return new PartsCursor(parts(), box, selection);
   }
 
   TileStore.Size size() {

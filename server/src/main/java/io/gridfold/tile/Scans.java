@@ -7,6 +7,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.Selection;
 import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.ScanPage;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,7 +164,8 @@ final class Scans {
   private byte @Nullable [] read(Scan scan, Pinned pinned) {
     try {
       if (scan.cursor == null) {
-        scan.cursor = pinned.version().scan(pinned.share().clip());
+        Selection selection = Objects.requireNonNullElse(pinned.share().scanned(), Selection.ALL);
+        scan.cursor = pinned.version().scan(pinned.share().clip(), selection);
       }
       Rows rows = scan.cursor.next(context.tuning().pageBytes() / ROW_BYTES);
       return rows == null ? new byte[0] : RowsCodec.encode(rows);

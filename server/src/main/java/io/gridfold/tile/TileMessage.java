@@ -1,10 +1,13 @@
 package io.gridfold.tile;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.gridfold.env.Message;
 import io.gridfold.peer.Reply;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reading and copying tiles. */
 public sealed interface TileMessage extends Message {
@@ -13,8 +16,22 @@ public sealed interface TileMessage extends Message {
    *
    * @param number its place among all the shares of the read
    * @param part which of the read's buckets it fills
+   * @param scanned which readings a scan gives, if not all
    */
-  record Share(int number, int tile, Box clip, int part) {}
+  record Share(
+      int number,
+      int tile,
+      Box clip,
+      int part,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection scanned) {
+    public Share(int number, int tile, Box clip, int part) {
+      this(number, tile, clip, part, null);
+    }
+
+    public Share scanning(Selection selection) {
+      return new Share(number, tile, clip, part, selection.selectsAll() ? null : selection);
+    }
+  }
 
   /** Asks for totals at a cut, or with no {@code parts}, opens scans at that cut. */
   record Read(long read, long cut, List<Share> shares, List<Buckets> parts) implements TileMessage {

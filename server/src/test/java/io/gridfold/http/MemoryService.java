@@ -10,7 +10,9 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Geometry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,6 +100,13 @@ final class MemoryService implements Service {
         () -> new Answer(cut, parts.stream().map(part -> scan(find(dataset), part)).toList(), 1));
   }
 
+  private static boolean selects(Selection selection, int place, Reading r) {
+    return r.value >= selection.minE6()
+        && r.value <= selection.maxE6()
+        && (selection.regions().isEmpty()
+            || Geometry.holds(selection.regions().get(place), r.lon, r.lat));
+  }
+
   static Totals scan(Iterable<Reading> all, Buckets buckets) {
     var totals = new Totals(buckets.count());
     for (Reading r : all) {
@@ -114,7 +123,12 @@ final class MemoryService implements Service {
         while (buckets.timeEdgesMillis()[span + 1] <= r.time) {
           span++;
         }
-        totals.add(buckets.index(column, row, span), r.value);
+        Selection selection = buckets.selection() == null ? Selection.ALL : buckets.selection();
+        for (int place = 0; place < selection.places(); place++) {
+          if (selects(selection, place, r)) {
+            totals.add(buckets.index(column, row, place * buckets.spans() + span), r.value);
+          }
+        }
         totals.addWork(0, 1, 0);
       }
     }
@@ -122,22 +136,23 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Export> export(String dataset, List<Box> boxes) {
-    return answer(() -> open(List.of(dataset), boxes));
+  public CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection) {
+    return answer(() -> open(List.of(dataset), boxes, selection));
   }
 
   @Override
   public CompletableFuture<Export> exportAll() {
-    return answer(() -> open(List.copyOf(readings.keySet()), List.of(Box.ALL)));
+    return answer(() -> open(List.copyOf(readings.keySet()), List.of(Box.ALL), Selection.ALL));
   }
 
-  private Export open(List<String> names, List<Box> boxes) {
+  private Export open(List<String> names, List<Box> boxes, Selection selection) {
     var all = new ArrayList<Export.Page>();
     for (String name : names) {
       var page = new RowsBuilder(0);
       for (Box box : boxes) {
         for (Reading r : find(name)) {
           if (box.contains(r.lon, r.lat, r.time)
+              && selects(selection, 0, r)
               && page.add(r.sensor, r.time, r.lat, r.lon, r.value).size() == PAGE_ROWS) {
             all.add(new Export.Page(name, page.build()));
             page = new RowsBuilder(0);

@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Geometry;
+import io.gridfold.region.RandomRegions;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Compares a version with a plain list of the readings that it should hold. */
 final class BruteForce {
@@ -34,10 +38,10 @@ final class BruteForce {
   /** Asks questions whose edges fall on and beside readings, within a box. */
   static void verify(TileVersion version, Collection<Reading> held, Box within, Random random) {
     List<Reading> readings = List.copyOf(held);
-    verifyScan(version, readings, within, random);
+    verifyScan(version, readings, within, Selection.ALL, random);
     if (!readings.isEmpty()) {
-      verifyScan(
-          version, readings, buckets(readings, 1, 1, random).bounds().intersect(within), random);
+      Box box = buckets(readings, 1, 1, random).bounds().intersect(within);
+      verifyScan(version, readings, box, Selection.ALL, random);
     }
     verifyTotals(version, readings, within, random);
   }
@@ -61,15 +65,66 @@ final class BruteForce {
     }
   }
 
-  private static void verifyScan(TileVersion version, List<Reading> all, Box box, Random random) {
+  /** Asks for regions and ranges of values, often enough for totals to be remembered. */
+  static void verifySelections(TileVersion version, Collection<Reading> held, Random random) {
+    List<Reading> readings = List.copyOf(held);
+    for (int i = 0; i < 4; i++) {
+      Selection selection = selection(readings, i == 3 ? 4 : i % 2 + i / 2, random);
+      Box clip = random.nextInt(3) == 0 ? buckets(readings, 1, 1, random).bounds() : Box.ALL;
+      if (selection.places() == 1) {
+        verifyScan(version, readings, clip, selection, random);
+      }
+      Box place = i == 0 ? buckets(readings, 1, 1, random).bounds() : selection.bounds();
+      for (int spans : new int[] {1, 3, 1, 200}) {
+        Buckets around = Buckets.of(place);
+        long[] times = edges(readings, Reading::time, spans, random);
+        var series = new Buckets(around.lonEdgesE7(), around.latEdgesE7(), times);
+        verifyBuckets(version, readings, clip, series.selecting(selection));
+      }
+      // The same place with other values, and the same values in other places.
+      Buckets always = Buckets.of(place.during(0, Box.FOREVER));
+      Selection others = selection(readings, 0, random).in(selection.regions());
+      verifyBuckets(version, readings, clip, always.selecting(selection));
+      verifyBuckets(version, readings, clip, always.selecting(others));
+      Buckets grid = buckets(readings, i == 0 ? 20 : 2, 1, random);
+      verifyBuckets(version, readings, clip, grid.selecting(selection.in(List.of())));
+    }
+  }
+
+  private static Selection selection(List<Reading> all, int regions, Random random) {
+    var draws =
+        new RandomRegions(
+            random,
+            () -> {
+              Reading corner = all.get(random.nextInt(all.size()));
+              return new long[] {corner.lon(), corner.lat()};
+            });
+    long one = all.get(random.nextInt(all.size())).value() + random.nextInt(-1, 2);
+    long other = all.get(random.nextInt(all.size())).value() + random.nextInt(-1, 2);
+    return new Selection(
+        Stream.generate(draws::next).limit(regions).toList(),
+        regions > 0 && random.nextBoolean() ? Long.MIN_VALUE : Math.min(one, other),
+        random.nextBoolean() ? Long.MAX_VALUE : Math.max(one, other));
+  }
+
+  private static boolean selects(Selection selection, int place, Reading reading) {
+    return reading.value() >= selection.minE6()
+        && reading.value() <= selection.maxE6()
+        && (selection.regions().isEmpty()
+            || Geometry.holds(selection.regions().get(place), reading.lon(), reading.lat()));
+  }
+
+  private static void verifyScan(
+      TileVersion version, List<Reading> all, Box box, Selection selection, Random random) {
     var found = new ArrayList<Reading>();
-    TileVersion.Cursor cursor = version.scan(box);
+    TileVersion.Cursor cursor = version.scan(box, selection);
     for (Rows page = cursor.next(3); page != null; page = cursor.next(random.nextInt(1, 900))) {
       for (int row = 0; row < page.size(); row++) {
         found.add(Reading.of(page, row));
       }
     }
-    List<Reading> expected = all.stream().filter(reading -> reading.in(box)).toList();
+    List<Reading> expected =
+        all.stream().filter(reading -> reading.in(box) && selects(selection, 0, reading)).toList();
     assertEquals(expected.size(), found.size());
     assertEquals(new HashSet<>(expected), new HashSet<>(found));
   }
@@ -79,13 +134,16 @@ final class BruteForce {
     Map<Integer, Answer> expected = new TreeMap<>();
     long[] lons = Arrays.stream(buckets.lonEdgesE7()).asLongStream().toArray();
     long[] lats = Arrays.stream(buckets.latEdgesE7()).asLongStream().toArray();
+    Selection selection = buckets.selection() == null ? Selection.ALL : buckets.selection();
     for (Reading each : all) {
-      if (each.in(clip) && each.in(buckets.bounds())) {
-        int span = interval(buckets.timeEdgesMillis(), each.time());
-        expected.merge(
-            buckets.index(interval(lons, each.lon()), interval(lats, each.lat()), span),
-            new Answer(1, BigInteger.valueOf(each.value()), each.value(), each.value()),
-            Answer::plus);
+      for (int place = 0; place < selection.places(); place++) {
+        if (each.in(clip) && each.in(buckets.bounds()) && selects(selection, place, each)) {
+          int span = place * buckets.spans() + interval(buckets.timeEdgesMillis(), each.time());
+          expected.merge(
+              buckets.index(interval(lons, each.lon()), interval(lats, each.lat()), span),
+              new Answer(1, BigInteger.valueOf(each.value()), each.value(), each.value()),
+              Answer::plus);
+        }
       }
     }
     var totals = new Totals(buckets.count());

@@ -1,0 +1,60 @@
+package io.gridfold.reading;
+
+import io.gridfold.region.Extent;
+import io.gridfold.region.Overlap;
+import io.gridfold.region.Region;
+import java.util.List;
+
+/**
+ * Which of a box's readings a question is about.
+ *
+ * @param regions each is answered by itself; with none, the whole box is
+ * @param minE6 the least value that counts
+ * @param maxE6 the greatest
+ */
+public record Selection(List<Region> regions, long minE6, long maxE6) {
+  /** A search keeps a bit for each region. */
+  public static final int MAX_REGIONS = Long.SIZE;
+
+  public static final Selection ALL = new Selection(List.of(), Long.MIN_VALUE, Long.MAX_VALUE);
+
+  public Selection {
+    if (regions.size() > MAX_REGIONS) {
+      throw new IllegalArgumentException(
+          "a selection may have " + MAX_REGIONS + " regions, but has " + regions.size());
+    }
+  }
+
+  /** How many answers it gives for each bucket. */
+  public int places() {
+    return Math.max(1, regions.size());
+  }
+
+  public boolean selectsAll() {
+    return regions.isEmpty() && takesAll(Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Whether every value from one to another counts. */
+  public boolean takesAll(long leastE6, long greatestE6) {
+    return leastE6 >= minE6 && greatestE6 <= maxE6;
+  }
+
+  public boolean takesAny(long leastE6, long greatestE6) {
+    return greatestE6 >= minE6 && leastE6 <= maxE6;
+  }
+
+  public boolean mayTouch(Extent cell) {
+    return regions.isEmpty()
+        || regions.stream().anyMatch(region -> region.overlap(cell) != Overlap.NONE);
+  }
+
+  public Selection in(List<Region> newRegions) {
+    return new Selection(newRegions, minE6, maxE6);
+  }
+
+  /** A box around all the regions, of which there is one at least, for all time. */
+  public Box bounds() {
+    Extent all = regions.stream().map(Region::bounds).reduce(Extent::union).orElseThrow();
+    return new Box(all.west(), all.east() + 1, all.south(), all.north() + 1, 0, Box.FOREVER);
+  }
+}
