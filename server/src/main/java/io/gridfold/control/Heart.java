@@ -98,7 +98,8 @@ public final class Heart {
   private void beat() {
     Holdings holdings = Holdings.of(context, tiles);
     behind = !holdings.behind().isEmpty() || holdings.strained();
-    caughtUp = caughtUp || (holdings.caughtUp() && othersCaughtUp.getAsBoolean());
+    boolean whole = othersCaughtUp.getAsBoolean();
+    caughtUp = caughtUp || (holdings.caughtUp() && whole);
     List<Holdings.Load> loads = null;
     if (context.nowNanos() - loadsSentAtNanos
         >= Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS)) {
@@ -121,6 +122,7 @@ public final class Heart {
             ++sequence,
             context.view().cut(),
             caughtUp,
+            whole,
             holdings,
             freeBytes,
             context.env().wallClock().millis(),

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A node's news for the leader.
  *
  * @param cut the cut whose map the holdings refer to
+ * @param whole whether it now holds all its share of the ledger and of the buffer
  * @param loads sent about once a second, and null between
  * @param featureLevel the highest that its release understands
  * @param warnings what only the node itself can know; null from a release that sends none
@@ -21,6 +22,7 @@ public record Heartbeat(
     long sequence,
     long cut,
     boolean ready,
+    boolean whole,
     Holdings holdings,
     long freeBytes,
     long wallMillis,

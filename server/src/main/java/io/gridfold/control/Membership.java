@@ -92,13 +92,20 @@ final class Membership implements Policy {
       } else if (heartbeats.silentNanos(node.id())
           > FORGET_GIVE_UPS * context.tuning().giveUpNanos()) {
         onDuty = onDuty != null ? onDuty : onDuty(draft.map, voters.get());
-        if (!onDuty.contains(node.id())) {
+        if (!onDuty.contains(node.id()) && !standsForAThirdMachine(draft, node)) {
           LOG.info("node {} holds nothing, and has left the cluster", node.id());
           draft.removedNodes.add(node.id());
         }
       }
     }
     inviteTheSilent(draft.map);
+  }
+
+  /** Without it the cluster would pass for one of two machines, and put two copies on one. */
+  private static boolean standsForAThirdMachine(Draft draft, NodeInfo node) {
+    return draft.map.isOnThreeMachines()
+        && !draft.map.canSpare(
+            node, other -> !other.draining() && !draft.removedNodes.contains(other.id()));
   }
 
   /** A node that starts knows only its founders or seeds, and those may all have left since. */

@@ -187,6 +187,8 @@ final class StatusBuilder {
     }
     if (areSeatsChanging()) {
       warnings.add("The ledger's members are changing. Wait for that before you stop a node.");
+    } else {
+      warnings.addAll(missingVoters());
     }
     long thin = tiles.stream().filter(tile -> healthy(tile).size() < copies).count();
     if (thin > 0) {
@@ -216,9 +218,23 @@ final class StatusBuilder {
     return warnings;
   }
 
+  private List<String> missingVoters() {
+    if (voters.size() == 2) {
+      return List.of(
+          "The ledger has only two members, %s and %s, so nothing is served while either is away. It takes a third as soon as one is up."
+              .formatted(voters.getFirst(), voters.getLast()));
+    }
+    return voters.stream()
+        .filter(voter -> !map.isUp(voter))
+        .map(
+            "Ledger member %s is away, and another that restarts would wait for it. Restart none while this warning stands."
+                ::formatted)
+        .toList();
+  }
+
   private boolean areSeatsChanging() {
     Seats seats = map.header().seats();
-    return !seats.next().isEmpty() || !seats.current().containsAll(voters);
+    return !seats.next().isEmpty() || !Set.copyOf(seats.current()).equals(Set.copyOf(voters));
   }
 
   /** Whether some set is in fewer places than it should have copies. */

@@ -2,17 +2,19 @@ package io.gridfold.control;
 
 import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Chooses the one node to add to the ledger's voters, or to swap for one of them. With one change
- * at a time, the voters span three machines before and after each. It lives for one plan.
+ * Chooses the one node to add to the ledger's voters, to swap for one of them, or to drop. With one
+ * change at a time, a swap leaves them on three machines. It lives for one plan.
  */
 final class VoterChoice {
   /**
@@ -28,11 +30,13 @@ final class VoterChoice {
           .thenComparingLong(set -> span(set, NodeInfo::zone));
 
   private final Context context;
+  private final LastHeartbeats heartbeats;
   private final Group group;
   private final Placement placement;
 
   VoterChoice(Context context, LastHeartbeats heartbeats, Group group) {
     this.context = context;
+    this.heartbeats = heartbeats;
     this.group = group;
     placement = new Placement(context, heartbeats);
   }
@@ -51,7 +55,49 @@ final class VoterChoice {
         }
       }
     }
+    for (List<NodeInfo> stayers : waysToMakeRoom(voters)) {
+      if (isLeftToTwo(voters, stayers)
+          && candidates.stream().noneMatch(candidate -> mayJoin(candidate, stayers))
+          && isAllHeldTwice()) {
+        best = stayers;
+      }
+    }
     return best.stream().map(NodeInfo::id).toList();
+  }
+
+  /**
+   * Whether the third voter has been silent for long. The other two then decide alone anyway, and
+   * once it is dropped, either can restart without waiting to hear from it.
+   */
+  private boolean isLeftToTwo(List<NodeInfo> voters, List<NodeInfo> stayers) {
+    return voters.size() == Placement.COPIES
+        && voters.stream()
+            .filter(voter -> !stayers.contains(voter) && !voter.isUp())
+            .anyMatch(
+                voter -> heartbeats.silentNanos(voter.id()) > context.tuning().dropVoterNanos());
+  }
+
+  /**
+   * Whether the nodes that are up could lose any one machine's disks, and still have every
+   * acknowledged reading. Until then the absent voter may be needed, so it keeps its vote.
+   */
+  private boolean isAllHeldTwice() {
+    ClusterMap map = context.map();
+    return map.streams().stream().allMatch(stream -> isTwice(stream.replicas(), this::isWhole))
+        && map.tiles().stream()
+            .filter(tile -> !tile.isPlanned())
+            .allMatch(tile -> isTwice(tile.replicas(), node -> heartbeats.holds(node, tile)));
+  }
+
+  private boolean isWhole(NodeId node) {
+    return context.map().isUp(node)
+        && heartbeats.last(node) instanceof Heartbeat beat
+        && beat.whole();
+  }
+
+  private boolean isTwice(List<NodeId> replicas, Predicate<NodeId> holds) {
+    List<NodeId> holders = replicas.stream().filter(holds).toList();
+    return holders.size() >= 2 && context.map().isSpread(holders);
   }
 
   /** A learner comes first, so that it is not dropped for an equal, and then the least busy. */
@@ -76,10 +122,8 @@ final class VoterChoice {
     return ways.filter(stayers -> stayers.stream().allMatch(NodeInfo::isUp)).toList();
   }
 
-  /** Two seats on one machine are a majority, so a vacant seat is safer than a doubled one. */
   private boolean mayJoin(NodeInfo candidate, List<NodeInfo> stayers) {
-    return !context.map().isOnThreeMachines()
-        || stayers.stream().noneMatch(stayer -> stayer.machine().equals(candidate.machine()));
+    return context.map().mayVoteBeside(candidate, stayers.stream().map(NodeInfo::id).toList());
   }
 
   private static Stream<NodeInfo> living(List<NodeInfo> set) {

@@ -8,6 +8,8 @@ package io.gridfold.env;
  * @param behindNanos how late a replica may apply a cut before writes wait for it
  * @param downNanos silence after which a node gets no new work
  * @param giveUpNanos silence after which a node's data is copied elsewhere
+ * @param dropVoterNanos silence after which the ledger goes on without a voter that no node can
+ *     replace
  * @param checkpointNanos the longest that a tile keeps rows only in memory and the buffer
  * @param retileNanos the least time between two tilings of a dataset
  * @param snapshotEvery ledger entries between snapshots
@@ -27,6 +29,7 @@ public record Tuning(
     long behindNanos,
     long downNanos,
     long giveUpNanos,
+    long dropVoterNanos,
     long checkpointNanos,
     long retileNanos,
     int snapshotEvery,
@@ -66,6 +69,7 @@ public record Tuning(
         (small ? 1_000 : 120) * MILLIS,
         3 * SECONDS,
         60 * SECONDS,
+        20 * SECONDS,
         30 * SECONDS,
         10 * SECONDS,
         5_000,
@@ -88,6 +92,7 @@ public record Tuning(
         120 * MILLIS,
         SECONDS,
         3 * SECONDS,
+        2_500 * MILLIS,
         500 * MILLIS,
         SECONDS,
         20,

@@ -84,6 +84,14 @@ public final class ClusterMap {
     return onThreeMachines;
   }
 
+  /** Two voters on one machine are a majority, so a missing third is safer than such a one. */
+  public boolean mayVoteBeside(NodeInfo node, List<NodeId> voters) {
+    return !onThreeMachines
+        || voters.stream()
+            .map(nodes::get)
+            .noneMatch(voter -> voter != null && voter.machine().equals(node.machine()));
+  }
+
   /**
    * Whether the other nodes that pass a test are three, on as many machines as with it, up to
    * three.

@@ -37,6 +37,14 @@ public record Seats(
     return next.isEmpty() ? List.of(current) : List.of(current, next);
   }
 
+  /** The two nodes that rounds or Raft cannot do without, or null unless either has only two. */
+  public @Nullable List<NodeId> pair() {
+    if (raft != null && raft.voters().size() == 2) {
+      return raft.voters();
+    }
+    return groups().stream().filter(group -> group.size() == 2).findAny().orElse(null);
+  }
+
   public boolean contains(NodeId node) {
     return current.contains(node) || next.contains(node);
   }

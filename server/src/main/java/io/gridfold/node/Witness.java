@@ -2,11 +2,14 @@ package io.gridfold.node;
 
 import io.gridfold.consensus.Consensus;
 import io.gridfold.consensus.Group;
+import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LedgerMachine;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Seats;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +50,18 @@ final class Witness {
             || (seats.raft() != null && seats.raft().has(context.self()));
     return unstored() == null
         && context.freshness().counts()
+        && !isTheMissingVoter(seats)
         && (!member
             || (consensus.hasLog() && machine.appliedCut() >= context.view().incarnation()));
+  }
+
+  /** Until it votes again, stopping another node would stop the cluster. */
+  private boolean isTheMissingVoter(Seats seats) {
+    return seats.pair() instanceof List<NodeId> pair
+        && !pair.contains(context.self())
+        && context.map().node(context.self()) instanceof NodeInfo self
+        && !self.draining()
+        && context.map().mayVoteBeside(self, pair);
   }
 
   private void store() {

@@ -53,6 +53,7 @@ final class FakeLeader implements Loop {
             ++beats,
             cut,
             true,
+            true,
             holdings,
             Long.MAX_VALUE,
             0,

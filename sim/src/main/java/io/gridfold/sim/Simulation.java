@@ -16,6 +16,8 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.fault.Faults;
 import io.gridfold.sim.fault.OnlyDisk;
 import io.gridfold.sim.fault.SlowSearches;
+import io.gridfold.sim.steps.Blow;
+import io.gridfold.sim.steps.Striker;
 import io.gridfold.sim.world.World;
 import java.util.List;
 
@@ -92,15 +94,25 @@ public final class Simulation {
     return counts;
   }
 
-  /** The rest must go on, and where machines are left for it, make three copies again. */
+  /**
+   * The rest must go on, and where machines are left for it, make three copies again. Two that are
+   * left must bear a restart.
+   */
   private void loseAMachine(Workload workload) {
     List<Member> lost = cluster.on(world.pick(cluster.machines()));
+    var striker = new Striker(cluster);
+    striker.rememberDisks();
     lost.forEach(cluster::remove);
     long lostAtNanos = world.nowNanos();
     checkServes(workload);
     if (cluster.machines().size() >= cluster.replicas()) {
       rig.health().awaitWithout(lost, lostAtNanos);
       checkCopies(workload);
+    } else {
+      rig.health().awaitPair(lostAtNanos);
+      Blow blow = world.pick(List.of(Blow.RESTARTED, Blow.ROLLED_BACK, Blow.DESTROYED));
+      striker.strike(blow, cluster.on(world.pick(cluster.machines())));
+      checkServes(workload);
     }
   }
 

@@ -17,7 +17,7 @@ final class StepDrillTest {
     Report report =
         new StepDrill(1, World::new, name -> name.hashCode() % ONE_IN == 0, System.out::println)
             .run(Runtime.getRuntime().availableProcessors());
-    for (String task : List.of("JOIN", "DRAIN", "HAND_OVER", "REPAIR", "LEDGER_REPAIR")) {
+    for (String task : List.of("JOIN", "DRAIN", "HAND_OVER", "REPAIR", "LEDGER_REPAIR", "PAIR")) {
       assertTrue(report.get("trials of " + task) > 0, task);
     }
   }

@@ -100,7 +100,7 @@ final class DiskFaults {
     stage.waitSeconds(6, 8);
   }
 
-  private static void remember(Stage stage, NodeProcess node) throws IOException {
+  static void remember(Stage stage, NodeProcess node) throws IOException {
     stage.note("copy the folder of " + node);
     node.pause();
     node.folder.remember();

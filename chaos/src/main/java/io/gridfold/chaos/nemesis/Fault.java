@@ -25,6 +25,8 @@ public enum Fault {
   SPOIL_RUNNING,
   WIPE_RUNNING,
   HARD_CASE,
+  LATE_RESTART,
+  EARLY_RESTART,
   FULL_DISKS,
   BRIMMING_DISK,
   JOIN,
@@ -40,6 +42,7 @@ public enum Fault {
   boolean isPossibleOn(LocalCluster cluster) {
     return switch (this) {
       case FULL_DISKS, BRIMMING_DISK -> cluster.plan.diskSize() != null;
+      case LATE_RESTART, EARLY_RESTART -> cluster.members.size() == LocalCluster.FOUNDERS;
       case JOIN -> cluster.canJoin();
       case DRAIN, HAND_OVER, CANCEL_DRAIN, LOSS_AMID_DRAIN -> cluster.machines() > 3;
       case LOSE_FOUNDERS ->
@@ -84,6 +87,8 @@ public enum Fault {
       case SPOIL_RUNNING -> DiskFaults.spoilRunning(stage);
       case WIPE_RUNNING -> DiskFaults.wipeRunning(stage);
       case HARD_CASE -> DiskFaults.hardCase(stage);
+      case LATE_RESTART -> PairFaults.lateRestart(stage);
+      case EARLY_RESTART -> PairFaults.earlyRestart(stage);
       case FULL_DISKS -> DiskFaults.fillAll(stage);
       case BRIMMING_DISK -> DiskFaults.fillOneToTheBrim(stage);
     }

@@ -27,6 +27,7 @@ record NodeCommands(LocalCluster.Plan plan) {
   private static final Map<String, String> THRESHOLDS =
       Map.ofEntries(
           Map.entry("give-up", GIVE_UP_SECONDS + "s"),
+          Map.entry("drop-voter", "5s"),
           Map.entry("checkpoint", "2s"),
           Map.entry("retile", "3s"),
           Map.entry("snapshot-every", "300"),

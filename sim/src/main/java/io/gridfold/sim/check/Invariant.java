@@ -50,6 +50,11 @@ public enum Invariant {
   ONE_FAULT_STOPS_NOTHING,
   /** No change leaves the voters, the seats or a tile's replicas on fewer machines or zones. */
   COPIES_NEVER_THIN,
+  /**
+   * Once the ledger has dropped an absent voter, the other two serve within 30 s of a restart.
+   * Before that, they wait.
+   */
+  A_PAIR_BEARS_A_RESTART,
   /** Without faults, all nodes get ready, tiles get three replicas and the buffer is trimmed. */
   HEALS;
 

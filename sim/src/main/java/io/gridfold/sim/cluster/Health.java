@@ -136,6 +136,22 @@ public final class Health {
                 : Optional.of("a lost node is not given up"));
   }
 
+  /** Runs the world until the ledger has only two members, within the time limit from a loss. */
+  public void awaitPair(long lostAtNanos) {
+    await(
+        lostAtNanos,
+        () ->
+            warns("only two members")
+                ? Optional.empty()
+                : Optional.of("the ledger keeps a lost member"));
+  }
+
+  public boolean warns(String words) {
+    return latest().stream()
+        .flatMap(status -> status.warnings().stream())
+        .anyMatch(warning -> warning.contains(words));
+  }
+
   /** Runs the world until the condition holds. */
   public void await(BooleanSupplier fine, String complaint) {
     await(world.nowNanos(), () -> fine.getAsBoolean() ? Optional.empty() : Optional.of(complaint));

@@ -22,9 +22,12 @@ public record Settings(Tuning tuning, StoreSettings store) {
 
   /** The tiny settings, varied by the world's seed. */
   public static Settings vary(World world) {
+    long memoryBytes = world.pick(List.of(1L << 17, 1L << 20, 1L << 20, 1L << 23));
+    long giveUpNanos = world.pick(List.of(1_500L, 3_000L, 20_000L)) * MILLIS;
     return tiny()
-        .with("memoryBytes", world.pick(List.of(1L << 17, 1L << 20, 1L << 20, 1L << 23)))
-        .with("giveUpNanos", world.pick(List.of(1_500L, 3_000L, 20_000L)) * MILLIS)
+        .with("memoryBytes", memoryBytes)
+        .with("giveUpNanos", giveUpNanos)
+        .with("dropVoterNanos", giveUpNanos / 3)
         .with("checkpointNanos", world.pick(List.of(100L, 500L, 500L, 2_000L)) * MILLIS)
         .with("snapshotEvery", world.pick(List.of(5, 20, 100)))
         .with("tileRowsPerSecond", world.pick(List.of(20, 60, 1_000)))

@@ -33,6 +33,7 @@ final class Probes {
   private final Set<Member> beenReady = new HashSet<>();
   private long acknowledgedNanos;
   private long longestPauseNanos;
+  private long successes;
   private int turn;
   private boolean demanding = true;
   private boolean stopped;
@@ -59,17 +60,26 @@ final class Probes {
     stopped = true;
   }
 
+  /** How many writes and queries have succeeded. */
+  long successes() {
+    return successes;
+  }
+
   long longestPauseNanos() {
     return longestPauseNanos;
   }
 
   /** Runs the world until every node has acknowledged a write, and all readings are read back. */
   void checkAllServe() {
-    for (Member node : List.copyOf(rig.cluster().members())) {
+    checkServe(List.copyOf(rig.cluster().members()));
+  }
+
+  void checkServe(List<Member> nodes) {
+    for (Member node : nodes) {
       Batch batch = batches.newBatch();
       rig.insist("a write via " + node, outcome -> rig.client().write(node, batch, outcome));
     }
-    rig.insist("an export", outcome -> rig.client().exportAll(rig.anyNode(), outcome));
+    rig.insist("an export", outcome -> rig.client().exportAll(world.pick(nodes), outcome));
   }
 
   private void probe() {
@@ -93,8 +103,10 @@ final class Probes {
         .write(
             node,
             batch,
-            acknowledged ->
-                acknowledgedNanos = acknowledged ? world.nowNanos() : acknowledgedNanos);
+            acknowledged -> {
+              successes += acknowledged ? 1 : 0;
+              acknowledgedNanos = acknowledged ? world.nowNanos() : acknowledgedNanos;
+            });
     rig.client()
         .aggregate(
             node,
@@ -102,7 +114,10 @@ final class Probes {
             List.of(Buckets.of(Box.ALL)),
             Scrutiny.WITNESS,
             _ -> {},
-            answered -> demand(answered || !isSound.test(node), node + " failed a query"));
+            answered -> {
+              successes += answered ? 1 : 0;
+              demand(answered || !isSound.test(node), node + " failed a query");
+            });
   }
 
   private void demand(boolean holds, String complaint) {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +52,8 @@ public final class StepDrill {
    */
   public Report run(int threads) {
     try (var pool = new ForkJoinPool(threads)) {
-      for (Layout layout : Layout.values()) {
-        for (Task task : Task.values()) {
-          pool.execute(() -> trials(layout, task).forEach(pool::execute));
-        }
-      }
+      Stream.concat(Trial.scenarios(), PairTrial.scenarios())
+          .forEach(scenario -> pool.execute(() -> trials(scenario).forEach(pool::execute)));
       var _ = pool.awaitQuiescence(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
     }
     var report = new Report();
@@ -67,19 +65,19 @@ public final class StepDrill {
     return report;
   }
 
-  private List<Runnable> trials(Layout layout, Task task) {
-    String prefix = layout + "/" + task;
-    List<Trial.Step> steps = run(prefix, "no fault", new World(seed), layout, task, null);
+  private List<Runnable> trials(Scenario scenario) {
+    String prefix = scenario.layout() + "/" + scenario.task();
+    List<Scenario.Step> steps = run(prefix, "no fault", new World(seed), scenario, null);
     var trials = new ArrayList<Runnable>();
     for (int i = 0; i < steps.size(); i++) {
-      Trial.Step step = steps.get(i);
+      Scenario.Step step = steps.get(i);
       for (String victim : step.victims()) {
-        for (Blow blow : Blow.values()) {
+        for (Blow blow : scenario.blows()) {
           String name = prefix + "/" + i + "/" + victim + "/" + blow;
-          var fault = new Trial.Fault(i, victim, blow);
+          var fault = new Scenario.Fault(i, victim, blow);
           if (chosen.test(name)) {
-            counts.merge("trials of " + task, 1L, Long::sum);
-            trials.add(() -> run(name, step.what(), worlds.apply(seed), layout, task, fault));
+            counts.merge("trials of " + scenario.task(), 1L, Long::sum);
+            trials.add(() -> run(name, step.what(), worlds.apply(seed), scenario, fault));
           }
         }
       }
@@ -87,18 +85,12 @@ public final class StepDrill {
     return trials;
   }
 
-  private List<Trial.Step> run(
-      String name,
-      String when,
-      World world,
-      Layout layout,
-      Task task,
-      Trial.@Nullable Fault fault) {
+  private List<Scenario.Step> run(
+      String name, String when, World world, Scenario scenario, Scenario.@Nullable Fault fault) {
     try {
-      var trial = new Trial(world, layout, task, fault);
-      List<Trial.Step> steps = trial.run();
-      longestPauseNanos.accumulateAndGet(trial.longestPauseNanos(), Math::max);
-      return steps;
+      Scenario.Result result = scenario.trial().apply(world, fault);
+      longestPauseNanos.accumulateAndGet(result.longestPauseNanos(), Math::max);
+      return result.steps();
     } catch (RuntimeException | Error failure) {
       failures.incrementAndGet();
       news.accept(name + " failed: " + failure + " (after " + when + ")");

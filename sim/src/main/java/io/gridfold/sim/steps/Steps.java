@@ -11,6 +11,7 @@ import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.Tile;
+import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,9 +42,34 @@ final class Steps implements Member.Watcher {
   private long seenCut;
   private long groupIndex;
 
-  Steps(Consumer<String> onStep, Sets sets) {
+  private Steps(Consumer<String> onStep, Sets sets) {
     this.onStep = onStep;
     this.sets = sets;
+  }
+
+  /** Call it before any node has started. It takes the network's filter. */
+  static Steps watch(Cluster cluster, Consumer<String> onStep, Sets sets) {
+    var steps = new Steps(onStep, sets);
+    cluster.watch(steps);
+    cluster
+        .world()
+        .network()
+        .setFilter((_, _, message) -> {
+          steps.onSent(message);
+          return true;
+        });
+    return steps;
+  }
+
+  /** Whether Raft and the rounds both have so many voters, and neither is changing them. */
+  boolean areSettledAt(int count) {
+    Seats seats = map().header().seats();
+    return seats.next().isEmpty()
+        && seats.current().size() == count
+        && seats.raft() instanceof Group raft
+        && raft.index() == groupIndex
+        && raft.voters().size() == count
+        && raft.learners().isEmpty();
   }
 
   /** The newest map that any node has. */
@@ -56,7 +82,7 @@ final class Steps implements Member.Watcher {
     return Objects.requireNonNull(lastSets.get(VOTERS));
   }
 
-  void onSent(Message message) {
+  private void onSent(Message message) {
     if (message instanceof RaftHandOver handOver && isNew("lead", handOver.term())) {
       onStep.accept("the lead is passed on");
     } else if (message instanceof RaftAppend append) {

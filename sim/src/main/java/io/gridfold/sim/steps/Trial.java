@@ -11,6 +11,9 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.steps.Scenario.Fault;
+import io.gridfold.sim.steps.Scenario.Result;
+import io.gridfold.sim.steps.Scenario.Step;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,17 +27,6 @@ import org.jspecify.annotations.Nullable;
  * step it is the same as the world without the fault. The calling thread owns it.
  */
 final class Trial {
-  /**
-   * The fault of a trial.
-   *
-   * @param step how many of the task's steps come before it
-   * @param victim the name of a node, or of a machine for all its nodes
-   */
-  record Fault(int step, String victim, Blow blow) {}
-
-  /** A step that the task took, and the nodes and machines that there were to strike. */
-  record Step(String what, List<String> victims) {}
-
   private final World world;
   private final Layout layout;
   private final Task task;
@@ -56,7 +48,20 @@ final class Trial {
   private boolean recording;
   private boolean mayStopDrained = true;
 
-  Trial(World world, Layout layout, Task task, @Nullable Fault fault) {
+  static Stream<Scenario> scenarios() {
+    var blows = List.of(Blow.LOST_FOR_GOOD, Blow.RESTARTED, Blow.DESTROYED, Blow.PAUSED);
+    return Stream.of(Layout.values())
+        .flatMap(layout ->
+            Stream.of(Task.values())
+                .map(task ->
+                    new Scenario(
+                        layout.name(),
+                        task.name(),
+                        blows,
+                        (world, fault) -> new Trial(world, layout, task, fault).run())));
+  }
+
+  private Trial(World world, Layout layout, Task task, @Nullable Fault fault) {
     this.world = world;
     this.layout = layout;
     this.task = task;
@@ -65,37 +70,27 @@ final class Trial {
     rig = Rig.start(world, settings, layout.nodes, layout.machines, layout::zone);
     cluster = rig.cluster();
     spread = new Spread(world, this::isAtFault);
-    steps = new Steps(this::onStep, spread);
-    cluster.watch(steps);
-    world
-        .network()
-        .setFilter((_, _, message) -> {
-          steps.onSent(message);
-          return true;
-        });
+    steps = Steps.watch(cluster, this::onStep, spread);
     rig.health().await();
     probes = new Probes(rig, member -> !isAtFault(member.host().id()) && isIn(member));
   }
 
-  /**
-   * Gives the task's steps, or throws an {@link AssertionError} that names the broken invariant.
-   */
-  List<Step> run() {
+  private Result run() {
     world.runFor(3 * SECONDS);
     rig.health().await();
     recording = true;
     begin();
     if (fault != null) {
-      rig.health().await(() -> !victims.isEmpty(), "step " + fault.step + " never came");
+      rig.health().await(() -> !victims.isEmpty(), "step " + fault.step() + " never came");
       world.runFor(Blow.AWAY_NANOS);
     }
     world.runFor(3 * SECONDS);
     if (isPastSaving) {
       rig.history().check();
-      return taken;
+      return new Result(taken, probes.longestPauseNanos());
     }
     awaitCopies();
-    if (fault != null && fault.blow == Blow.LOST_FOR_GOOD) {
+    if (fault != null && fault.blow() == Blow.LOST_FOR_GOOD) {
       replaceVictims();
     }
     rig.health().await(this::isDone, "the drain does not end");
@@ -104,11 +99,7 @@ final class Trial {
     probes.stop();
     probes.checkAllServe();
     rig.history().check();
-    return taken;
-  }
-
-  long longestPauseNanos() {
-    return probes.longestPauseNanos();
+    return new Result(taken, probes.longestPauseNanos());
   }
 
   private void begin() {
@@ -168,7 +159,7 @@ final class Trial {
       return;
     }
     world.trace(() -> "STEP " + taken.size() + ": " + what);
-    if (fault != null && fault.step == taken.size()) {
+    if (fault != null && fault.step() == taken.size()) {
       world.after(0, () -> strike(fault));
     }
     Stream<String> sharedMachines =
@@ -178,20 +169,21 @@ final class Trial {
 
   private void strike(Fault due) {
     sound()
-        .filter(member -> member.name().equals(due.victim) || member.machine().equals(due.victim))
+        .filter(
+            member -> member.name().equals(due.victim()) || member.machine().equals(due.victim()))
         .forEach(victims::add);
     // The leaver may be needed again until the lost machine has a successor.
-    mayStopDrained = due.blow != Blow.LOST_FOR_GOOD;
+    mayStopDrained = due.blow() != Blow.LOST_FOR_GOOD;
     Member lost = Objects.requireNonNull(subject);
     if (task.isRepair() && isSeated(lost) && victims.stream().anyMatch(this::isSeated)) {
       // Two of three seats are away. Nothing may be lost, and all must heal once one is back.
       probes.excuse();
-      isPastSaving = due.blow == Blow.LOST_FOR_GOOD && steps.voters().size() < 3;
+      isPastSaving = due.blow() == Blow.LOST_FOR_GOOD && steps.voters().size() < 3;
       world.after(2 * Blow.AWAY_NANOS, lost.host()::resume);
     } else if (task.isRepair()) {
       cluster.remove(lost);
     }
-    victims.forEach(victim -> due.blow.strike(cluster, victim));
+    new Striker(cluster).strike(due.blow(), victims);
   }
 
   private boolean isSeated(Member member) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * One seeded run: random faults and seat changes under load, then healing, after which the group
@@ -55,22 +56,45 @@ final class Storm {
 
   /** Also keeps the voters changing, and strikes within milliseconds of the steps of a swap. */
   Storm aimedAtSwaps() {
+    strikeAt(group -> group.swap() != null);
+    repeat(500, this::reseat);
+    return this;
+  }
+
+  /** Also keeps dropping a voter that is away and taking it back, and strikes at each step. */
+  Storm aimedAtPairs() {
+    strikeAt(_ -> true);
+    repeat(1_000, this::dropAVoter);
+    return this;
+  }
+
+  private void dropAVoter() {
+    Host away = world.pick(cluster.hosts);
+    wanted = cluster.others(away);
+    world.network().isolate(List.of(away));
+    world.after(
+        upTo(2_000),
+        () -> {
+          if (raging) {
+            world.network().heal();
+            wanted = cluster.hosts;
+          }
+        });
+  }
+
+  private void strikeAt(Predicate<Group> chosen) {
     var seen = new HashSet<Group>();
     cluster.filter =
         (_, _, message) -> {
           if (message instanceof RaftAppend append) {
             for (Entry entry : append.entries()) {
-              if (entry.group() != null
-                  && entry.group().swap() != null
-                  && seen.add(entry.group())) {
+              if (entry.group() != null && chosen.test(entry.group()) && seen.add(entry.group())) {
                 strikeSoon();
               }
             }
           }
           return true;
         };
-    repeat(500, this::reseat);
-    return this;
   }
 
   private void strikeSoon() {

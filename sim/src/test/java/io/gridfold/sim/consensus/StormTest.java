@@ -28,6 +28,12 @@ final class StormTest {
     runAll(n -> new Storm(40 * n + 10 * (1 + n % 3) + 2 + n % 8).aimedAtSwaps());
   }
 
+  @Test
+  void norWhileThreeShrinkToTwoAndGrowAgain() {
+    // These seeds have three founders, and no spare host.
+    runAll(n -> new Storm(40 * n + 2 + n % 8).aimedAtPairs());
+  }
+
   private static void runAll(LongFunction<Storm> storms) {
     long first = Long.getLong("consensus.first", 0);
     long count = Long.getLong("consensus.seeds", 300);
