@@ -1,0 +1,62 @@
+# A ledger of two
+
+## The problem
+
+Three machines are A, B and X, and X has been gone for an hour. A restarts. It cannot tell that its disk is not old, so
+it waits for B and X, and the cluster is down until an operator gives `--absent`. That option also gives up old-disk safety.
+
+## Options
+
+| option | verdict, by argument |
+| --- | --- |
+| Stop waiting for X after a time | Unsafe. A and X commit while B lags, X goes, A is rolled back, and A and B drop those entries |
+| A waits only for B, if B says that it has led or followed ever since X left | Sound for votes, but it is a second kind of membership, kept in one process's memory. It does not outlive a restart of both, and rounds would need the same again |
+| A witness on a fourth machine | The user has three |
+| **Remove X from the voters, by Raft's own change of members** | Chosen. Consensus already had pairs, and the storms already ran them. No rule of safety changes |
+
+`control.VoterChoice` asks for {A, B} when X has been silent for `drop-voter`, no node could replace it, and every stream and
+tile is whole on two machines that are up. The voters of the fresh-cut rounds follow in their usual two steps. When X or a
+new machine is up, the same policy adds it as a learner and promotes it.
+
+The timer is not `give-up`, which operators raise to spare a copy. It is 20 s because a new leader counts from zero, so a minute
+leaves room for two such changes.
+
+## Why it is safe
+
+The timer only decides when to propose a change that is safe at any time. Attack these five claims.
+
+1. **Raft.** The removal commits only on both A and B, and so does every later entry. A starting member asks the electors of
+   the newest committed group that it or any answerer knows. A, with a disk of any age, names B among them, because B is in every
+   group since A's disk, or else [a former member says so](groups-that-are-over.md). If B knows that the removal is
+   committed, B is the only other elector, and holds all that A ever confirmed and every term that A led. If B does not, A waits
+   for X as before.
+2. **X cannot come back into a majority of the old three.** B has the removal, and refuses X's shorter log. So does A, unless it has
+   lost it; and then it has restarted, and casts no vote before B has answered and told it. If X restarts, it waits for both.
+3. **Rounds.** The rounds' voters become {A, B} only after a round has shown that both know the joint entry. So X, which may
+   still believe in the old three, hears from either a cut that it must learn before it may count the reply. A restarted A
+   answers no round until it is registered, which gives it every cut.
+4. **Two processes of A.** The new one counts in Raft once B has shut out the old one, and in rounds once B knows of its
+   registration. The old one cannot do without B: it has the removal and the joint entry, or a still older one was shut out
+   by X too, while X was a voter. If A restarts between Raft's change and the rounds' last step, Raft goes on, but rounds wait for X.
+5. **Readings.** Nothing changes for streams and tiles. They keep X as a replica, a chunk still needs two machines, and the
+   buffer is still trimmed only when two have a tile in files. A's registration closes its streams, so nothing is
+   committed on the word of a disk that it may have lost. What A lacks it fetches, and missing never means empty.
+
+So the condition on chunks and tiles is not needed for a right answer: without it, a query would get 503. It is needed for
+the promise. Once the status shows a pair, either disk can be lost and everything is still served. The condition is read from
+heartbeats, so it can be a moment old. But a chunk that X helped to acknowledge is 20 s old by then, and any later one is on
+both.
+
+## What it costs
+
+- **X's return no longer makes up for A's loss.** Before, a cut-off X and B were a majority as soon as they met. Now they wait for
+  A, or for its name on an empty folder. That holds until X votes again, about a second after it is heard.
+- So a restarted X is not ready until then. Otherwise a rolling restart that waits for `/readyz` would stop A too soon.
+- A restart in the first 20 s still waits, and so does one while B is copying tiles. The status says so.
+- With a fourth machine nothing changes: X is replaced at `give-up`.
+
+## A side effect that we nearly missed
+
+With several nodes to a machine, all of X's tiles move to the other two machines, and after ten minutes its nodes are forgotten.
+The dead voter used to stay, and that alone kept the map on three machines. Without it the cluster would pass for one of
+two machines, which may acknowledge on two nodes of one. So the last node of a third machine is now never forgotten.
