@@ -4,64 +4,102 @@ import io.gridfold.api.Service;
 import io.gridfold.reading.Totals;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
 
 /** An {@code aggregate} request, or one tick of a watch. Immutable. */
 final class AggregateQuery {
-  static final List<String> PARAMETERS = List.of("bbox", "from", "to", "window", "step", "tz");
+  static final List<String> PARAMETERS =
+      Scope.withRegions(List.of("bbox", "from", "to", "window", "step", "tz"));
 
   private static final int TEXT_BYTES_A_WINDOW = 200;
   private static final int HEAP_BYTES_A_WINDOW = 1000;
 
   private final String dataset;
-  private final Area area;
+  private final Scope scope;
   private final Windows windows;
   private final long[] edges;
 
-  AggregateQuery(String dataset, Area area, Windows windows) {
+  AggregateQuery(String dataset, Scope scope, Windows windows) {
     this.dataset = dataset;
-    this.area = area;
+    this.scope = scope;
     this.windows = windows;
     edges = windows.edges();
   }
 
   static AggregateQuery parse(Parameters parameters, long nowMillis) {
     return new AggregateQuery(
-        parameters.dataset(),
-        Area.parse(parameters.get("bbox")),
-        Windows.parse(parameters, nowMillis));
+        parameters.dataset(), Scope.parse(parameters), Windows.parse(parameters, nowMillis));
+  }
+
+  /** Serves a POST, whose body has the regions. Its times count from when the request began. */
+  void serveBody(Exchange exchange, Service service) {
+    Features.read(
+        exchange,
+        windows.ranges().size(),
+        features ->
+            new AggregateQuery(dataset, scope.of(features), windows).serve(exchange, service));
   }
 
   void serve(Exchange exchange, Service service) {
-    long count = windows.ranges().size();
-    if (count * TEXT_BYTES_A_WINDOW > Shared.INLINE_BYTES) {
-      // Small queries take no lease, so they go on while writes have filled the budget.
-      exchange.lease.resize(count * HEAP_BYTES_A_WINDOW);
-    }
+    lease(exchange);
     exchange.await(
         ask(service),
-        answer ->
-            Printed.reply(exchange, Json.TYPE, count * TEXT_BYTES_A_WINDOW, () -> print(answer)));
+        answer -> Printed.reply(exchange, Json.TYPE, textBytes(), () -> print(answer)));
+  }
+
+  /** Small queries take no lease, so they go on while writes have filled the budget. */
+  void lease(Exchange exchange) {
+    if (textBytes() > Shared.INLINE_BYTES) {
+      exchange.lease.grow(textBytes() / TEXT_BYTES_A_WINDOW * HEAP_BYTES_A_WINDOW);
+    }
+  }
+
+  /** About how long the reply is. */
+  long textBytes() {
+    return (long) scope.places() * windows.ranges().size() * TEXT_BYTES_A_WINDOW;
   }
 
   CompletableFuture<Service.Answer> ask(Service service) {
-    return service.aggregate(dataset, area.during(edges));
+    return service.aggregate(dataset, scope.during(edges));
+  }
+
+  /** A bucket for each window, for one feature of the body or for the URL's one place. */
+  Totals totals(Service.Answer answer, int place) {
+    Totals spans =
+        scope.features() instanceof Features features
+            ? features.groups.spans(answer.totals(), place, edges.length - 1)
+            : Figures.addParts(answer);
+    return windows.ranges().size() == 1 ? spans : windows.combine(edges, spans);
   }
 
   byte[] print(Service.Answer answer) {
-    Totals spans = Figures.addParts(answer);
-    List<TimeRange> ranges = windows.ranges();
-    Totals totals = ranges.size() == 1 ? spans : windows.combine(edges, spans);
     return Json.object(out -> {
       out.writeNumberProperty("cut", answer.cut());
-      out.writeArrayPropertyStart("windows");
-      for (int window = 0; window < ranges.size(); window++) {
-        out.writeStartObject();
-        Figures.write(out, ranges.get(window));
-        Figures.write(out, totals, window);
-        out.writeEndObject();
+      if (scope.features() instanceof Features features) {
+        out.writeArrayPropertyStart("regions");
+        for (int place = 0; place < features.all.size(); place++) {
+          out.writeStartObject();
+          features.all.get(place).writeId(out);
+          writeWindows(out, totals(answer, place));
+          out.writeEndObject();
+        }
+        out.writeEndArray();
+      } else {
+        writeWindows(out, totals(answer, 0));
       }
-      out.writeEndArray();
-      Figures.writeStats(out, spans, answer);
+      Figures.writeStats(out, answer);
     });
+  }
+
+  private void writeWindows(JsonGenerator out, Totals totals) {
+    List<TimeRange> ranges = windows.ranges();
+    out.writeArrayPropertyStart("windows");
+    for (int window = 0; window < ranges.size(); window++) {
+      out.writeStartObject();
+      Figures.write(out, ranges.get(window));
+      Figures.write(out, totals, window);
+      out.writeEndObject();
+    }
+    out.writeEndArray();
   }
 }

@@ -6,6 +6,7 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.input.Decimals;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.region.Extent;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param crosses whether the area goes on from -180 after it has reached 180
  */
 record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses) {
-  static final long HALF_TURN_E7 = 1_800_000_000L;
-  static final long TURN_E7 = 2 * HALF_TURN_E7;
-  private static final int POLE_E7 = 900_000_000;
+  static final long HALF_TURN_E7 = Extent.HALF_TURN;
+  static final long TURN_E7 = Extent.TURN;
+  private static final int POLE_E7 = Extent.POLE;
   private static final long SWAPPED_BELOW_E7 = 300_000_000;
   private static final String ORDER = "west,south,east,north";
 
@@ -59,8 +60,7 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
 
   /** Moves by as few turns as it takes, so that 180 and -180 both stay as they are. */
   private static long wrap(long lonE7) {
-    return lonE7
-        - Long.signum(lonE7) * Math.ceilDiv(Math.abs(lonE7) - HALF_TURN_E7, TURN_E7) * TURN_E7;
+    return lonE7 - Extent.turns(lonE7) * TURN_E7;
   }
 
   private static int latitude(String text) {

@@ -37,11 +37,9 @@ record BodyParser(
 
   private static final int PARSER_BYTES = 1 << 20;
 
-  /**
-   * For choosing a thread. A gzip body's own word for its size never keeps it on the event loop.
-   */
+  /** For choosing a thread. */
   long expectedTextBytes(byte[] bytes, int length) {
-    return gzip ? Math.max(Shared.INLINE_BYTES + 1, GzipBody.declaredBytes(bytes, length)) : length;
+    return gzip ? GzipBody.expectedBytes(bytes, length) : length;
   }
 
   /** Gives one batch or more. */
@@ -61,10 +59,8 @@ record BodyParser(
       return start.length <= textBytes
           ? List.of(parseWhole(start))
           : parseInBatches(new SequenceInputStream(new ByteArrayInputStream(start), in));
-    } catch (GzipBody.TooLong e) {
-      throw Body.tooLarge(HttpLimits.BODY_BYTES);
     } catch (IOException e) {
-      throw HttpError.badRequest("the body is not whole gzip data: " + e.getMessage());
+      throw GzipBody.refusal(e);
     }
   }
 

@@ -273,7 +273,7 @@ final class Exchange {
 
   /** The client has probably gone. A change goes on, and is answered in case it has not. */
   void hangUp() {
-    if (request.method().equals(HttpMethod.GET)) {
+    if (changesNothing()) {
       channel.close();
     } else {
       runCleanUp();
@@ -339,10 +339,14 @@ final class Exchange {
     body = null;
     if (awaited == null) {
       lease.resize(0);
-    } else if (request.method().equals(HttpMethod.GET)) {
+    } else if (changesNothing()) {
       awaited.cancel(false);
     }
     runCleanUp();
+  }
+
+  private boolean changesNothing() {
+    return request.method().equals(HttpMethod.GET) || right == Right.READ;
   }
 
   private void runCleanUp() {

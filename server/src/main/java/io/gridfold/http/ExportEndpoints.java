@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * and sent, so a stream holds two however slowly it is read.
  */
 record ExportEndpoints(Service service, InstantSource clock) {
-  static final List<String> PARAMETERS = List.of("bbox", "from", "to", "tz");
+  static final List<String> PARAMETERS = Scope.withRegions(List.of("bbox", "from", "to", "tz"));
 
   /** A stream's share is taken at its start, since a refusal in the middle would break it. */
   private static final int STREAM_BYTES = 4 << 20;
@@ -34,8 +34,8 @@ record ExportEndpoints(Service service, InstantSource clock) {
 
   void readings(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
-    List<Box> boxes =
-        Area.parse(parameters.get("bbox")).boxes(TimeRange.parse(parameters, clock.millis()));
+    Scope scope = Scope.parse(parameters);
+    List<Box> boxes = scope.area().boxes(TimeRange.parse(parameters, clock.millis()));
     var csv = new CsvStream();
     var form =
         new Form(
@@ -45,7 +45,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
             csv::end,
             CsvExport.brokenStart(),
             CsvExport.brokenEnd());
-    open(exchange, () -> service.export(dataset, boxes), _ -> form);
+    open(exchange, () -> service.export(dataset, boxes, scope.selection()), _ -> form);
   }
 
   void backup(Exchange exchange) {

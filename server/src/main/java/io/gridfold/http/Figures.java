@@ -65,7 +65,11 @@ final class Figures {
   }
 
   /** Writes the work that the answer took. */
-  static void writeStats(JsonGenerator out, Totals whole, Service.Answer answer) {
+  static void writeStats(JsonGenerator out, Service.Answer answer) {
+    var whole = new Totals(0);
+    for (Totals part : answer.totals()) {
+      whole.addWork(part.cellsSummarized(), part.rowsScanned(), part.rowsBuffered());
+    }
     out.writeObjectPropertyStart("stats");
     out.writeNumberProperty("cells_summarized", whole.cellsSummarized());
     out.writeNumberProperty("rows_scanned", whole.rowsScanned());

@@ -9,9 +9,9 @@ import tools.jackson.core.JsonGenerator;
 
 /** A {@code grid} request: a heat map, as cells or as GeoJSON. */
 record GridQuery(
-    String dataset, Area area, TimeRange range, int columns, int rows, boolean geoJson) {
+    String dataset, Scope scope, TimeRange range, int columns, int rows, boolean geoJson) {
   static final List<String> PARAMETERS =
-      List.of("bbox", "from", "to", "tz", "cols", "rows", "format");
+      Scope.withValues(List.of("bbox", "from", "to", "tz", "cols", "rows", "format"));
 
   private static final int CELL_LIMIT = 65_536;
   private static final int DEFAULT_SIDE = 64;
@@ -21,7 +21,7 @@ record GridQuery(
     var query =
         new GridQuery(
             parameters.dataset(),
-            Area.parse(parameters.get("bbox")),
+            Scope.parse(parameters),
             TimeRange.parse(parameters, nowMillis),
             side(parameters, "cols"),
             side(parameters, "rows"),
@@ -49,7 +49,7 @@ record GridQuery(
   void serve(Exchange exchange, Service service) {
     exchange.lease.resize((long) columns * rows * TOTALS_BYTES_A_CELL);
     exchange.await(
-        service.aggregate(dataset, area.divide(columns, rows, range.edges())),
+        service.aggregate(dataset, scope.divide(columns, rows, range.edges())),
         answer -> {
           long filled = 0;
           for (Totals part : answer.totals()) {
@@ -83,7 +83,7 @@ record GridQuery(
         }
       }
       out.writeEndArray();
-      Figures.writeStats(out, cells, answer);
+      Figures.writeStats(out, answer);
     });
   }
 
@@ -93,7 +93,7 @@ record GridQuery(
     out.writeStartObject();
     if (geoJson) {
       out.writeStringProperty("type", "Feature");
-      CellOutline.write(out, area.cell(column, columns, row, rows));
+      CellOutline.write(out, scope.area().cell(column, columns, row, rows));
       out.writeObjectPropertyStart("properties");
     }
     out.writeNumberProperty("col", column).writeNumberProperty("row", row);

@@ -1,10 +1,14 @@
 package io.gridfold.http;
 
+import io.gridfold.input.BadInputException;
 import io.gridfold.input.WholeGzip;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Locale;
 
 /** A gzip body's text, which may not expand past the limit of a body. One thread reads it. */
 final class GzipBody extends WholeGzip {
@@ -19,8 +23,33 @@ final class GzipBody extends WholeGzip {
     super(new ByteArrayInputStream(bytes, 0, length), BUFFER_BYTES);
   }
 
+  /** Whether a request's body is gzipped. Any other coding is refused. */
+  static boolean isAnnounced(HttpHeaders headers) {
+    String encoding = String.join(", ", headers.getAll(HttpHeaderNames.CONTENT_ENCODING));
+    return switch (encoding.toLowerCase(Locale.ROOT)) {
+      case "", "identity" -> false;
+      case "gzip", "x-gzip" -> true;
+      default ->
+          throw new HttpError(
+              HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
+              "Content-Encoding may only be gzip, but is " + BadInputException.quote(encoding));
+    };
+  }
+
+  /** What to reply when reading failed. */
+  static HttpError refusal(IOException failure) {
+    return failure instanceof TooLong
+        ? Body.tooLarge(HttpLimits.BODY_BYTES)
+        : HttpError.badRequest("the body is not whole gzip data: " + failure.getMessage());
+  }
+
+  /** For choosing a thread. A body's own word for its size never keeps it on the event loop. */
+  static long expectedBytes(byte[] bytes, int length) {
+    return Math.max(Shared.INLINE_BYTES + 1, declaredBytes(bytes, length));
+  }
+
   /** The size that ends a gzip file, which is that of its last member. */
-  static long declaredBytes(byte[] bytes, int length) {
+  private static long declaredBytes(byte[] bytes, int length) {
     return length < Integer.BYTES
         ? 0
         : Integer.toUnsignedLong(

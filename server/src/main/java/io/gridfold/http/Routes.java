@@ -34,6 +34,11 @@ final class Routes {
           exchange.timeWith(shared.meters.aggregateNanos);
           AggregateQuery.parse(parameters, clock.millis()).serve(exchange, service);
         };
+    Route.Endpoint regions =
+        (exchange, parameters) -> {
+          exchange.timeWith(shared.meters.aggregateNanos);
+          AggregateQuery.parse(parameters, clock.millis()).serveBody(exchange, service);
+        };
     Route.Endpoint grid =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.gridNanos);
@@ -48,8 +53,22 @@ final class Routes {
                 (e, p) -> writes.serve(e, WriteRequest.of(e, p)))
             .readingBody(),
         new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate),
+        new Route(
+                POST,
+                DATASET + "/aggregate",
+                READ,
+                Scope.withoutPlaces(AggregateQuery.PARAMETERS),
+                regions)
+            .readingBody(),
         new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid),
         new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve),
+        new Route(
+                POST,
+                DATASET + "/watch",
+                READ,
+                Scope.withoutPlaces(WatchEndpoint.PARAMETERS),
+                watches::serveBody)
+            .readingBody(),
         new Route(
             GET, DATASET + "/readings", EXPORT, ExportEndpoints.PARAMETERS, exports::readings),
         new Route(GET, "/v1/datasets", READ, NONE, (e, _) -> status.datasets(e)),

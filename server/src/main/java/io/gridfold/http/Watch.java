@@ -7,8 +7,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +19,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from sending an event.
 final class Watch {
   /** What equal watches have in common. */
-  record Key(EventLoop loop, String dataset, Area area, Sliding sliding) {
+  record Key(EventLoop loop, String dataset, Scope scope, Sliding sliding) {
+    Key of(Features features) {
+      return new Key(loop, dataset, scope.of(features), sliding);
+    }
+
     AggregateQuery queryAt(long nowMillis) {
       TimeRange trailing = sliding.trailing(nowMillis);
-      return new AggregateQuery(dataset, area, new Windows(List.of(trailing)));
+      return new AggregateQuery(dataset, scope, new Windows(List.of(trailing)));
     }
   }
 
@@ -29,7 +35,7 @@ final class Watch {
   private final Key key;
   private final Service service;
   private final InstantSource clock;
-  private final HttpMeters meters;
+  private final Shared shared;
   private final Set<Exchange> streams = new LinkedHashSet<>();
   private final ScheduledFuture<?> ticks;
   private final @Nullable ScheduledFuture<?> keepAlives;
@@ -39,7 +45,7 @@ final class Watch {
     this.key = key;
     this.service = service;
     this.clock = clock;
-    meters = shared.meters;
+    this.shared = shared;
     long step = key.sliding().stepMillis();
     // An early first tick, at random, keeps watches that were opened together from asking together.
     long delay = ThreadLocalRandom.current().nextLong(step / 2, step + 1);
@@ -85,18 +91,21 @@ final class Watch {
     List<Exchange> audience = List.copyOf(streams);
     AggregateQuery query = key.queryAt(clock.millis());
     asked = query.ask(service);
-    asked.whenCompleteAsync(
-        (answer, failure) -> {
-          asked = null;
-          if (!streams.isEmpty()) {
-            send(
-                audience,
-                failure == null
-                    ? event("data: ", query.print(answer))
-                    : event("event: error\ndata: ", HttpError.of(failure).toJson()));
-          }
-        },
-        key.loop());
+    Executor printer = Objects.requireNonNullElse(shared.poolFor(query.textBytes()), key.loop());
+    asked
+        .thenApplyAsync(answer -> event("data: ", query.print(answer)), printer)
+        .whenCompleteAsync(
+            (event, failure) -> {
+              asked = null;
+              if (!streams.isEmpty()) {
+                send(
+                    audience,
+                    failure == null
+                        ? event
+                        : event("event: error\ndata: ", HttpError.of(failure).toJson()));
+              }
+            },
+            key.loop());
   }
 
   private void send(List<Exchange> audience, byte[] event) {
@@ -104,7 +113,7 @@ final class Watch {
       if (stream.channel.isWritable()) {
         stream.stream(event, () -> {});
       } else if (stream.channel.isOpen()) {
-        meters.slowClients.accept(1);
+        shared.meters.slowClients.accept(1);
         ClientPipeline.drop(stream.channel);
       }
     }

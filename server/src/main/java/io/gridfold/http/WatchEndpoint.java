@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * the status. It then joins the {@link Watch} of its event loop that asks the same question.
  */
 final class WatchEndpoint {
-  static final List<String> PARAMETERS = List.of("bbox", "window", "step", "tz");
+  static final List<String> PARAMETERS = Scope.withRegions(List.of("bbox", "window", "step", "tz"));
 
   private static final long MIN_STEP_MILLIS = 10;
 
@@ -28,6 +28,16 @@ final class WatchEndpoint {
   }
 
   void serve(Exchange exchange, Parameters parameters) {
+    start(exchange, key(exchange, parameters));
+  }
+
+  /** Serves a POST, whose body has the regions. */
+  void serveBody(Exchange exchange, Parameters parameters) {
+    Watch.Key key = key(exchange, parameters);
+    Features.read(exchange, 1, features -> start(exchange, key.of(features)));
+  }
+
+  private static Watch.Key key(Exchange exchange, Parameters parameters) {
     Sliding sliding = Sliding.parse(parameters);
     if (sliding == null) {
       throw HttpError.badRequest("a watch needs a window or a step, as in window=10m&step=5s");
@@ -35,29 +45,36 @@ final class WatchEndpoint {
     if (sliding.stepMillis() < MIN_STEP_MILLIS) {
       throw HttpError.badRequest("a watch's step must be " + MIN_STEP_MILLIS + "ms or longer");
     }
-    var key =
-        new Watch.Key(
-            exchange.channel.eventLoop(),
-            parameters.dataset(),
-            Area.parse(parameters.get("bbox")),
-            sliding);
+    return new Watch.Key(
+        exchange.channel.eventLoop(), parameters.dataset(), Scope.parse(parameters), sliding);
+  }
+
+  private void start(Exchange exchange, Watch.Key key) {
     exchange.onEnd(() -> leave(key, exchange));
     if (shared.watches.incrementAndGet() > shared.limits.watches()) {
       throw HttpError.overloaded(
           "this node has its limit of " + shared.limits.watches() + " watches");
     }
     AggregateQuery query = key.queryAt(clock.millis());
+    query.lease(exchange);
     exchange.await(
         query.ask(service),
-        answer -> {
-          exchange.channel.config().setOption(ChannelOption.SO_SNDBUF, HttpLimits.UNSENT_BYTES);
-          exchange.replyHeaders.set("x-accel-buffering", "no");
-          exchange.endless = true;
-          exchange.startStream("text/event-stream");
-          watches
-              .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared))
-              .join(exchange, query.print(answer));
-        });
+        answer ->
+            exchange.compute(
+                query.textBytes(),
+                () -> query.print(answer),
+                first -> {
+                  exchange
+                      .channel
+                      .config()
+                      .setOption(ChannelOption.SO_SNDBUF, HttpLimits.UNSENT_BYTES);
+                  exchange.replyHeaders.set("x-accel-buffering", "no");
+                  exchange.endless = true;
+                  exchange.startStream("text/event-stream");
+                  watches
+                      .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared))
+                      .join(exchange, first);
+                }));
   }
 
   private void leave(Watch.Key key, Exchange exchange) {

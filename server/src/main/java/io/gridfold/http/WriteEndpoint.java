@@ -1,15 +1,11 @@
 package io.gridfold.http;
 
-import static io.gridfold.input.BadInputException.quote;
-
 import io.gridfold.api.Service;
 import io.gridfold.input.Parsed;
 import io.gridfold.reading.Rows;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -25,7 +21,7 @@ record WriteEndpoint(
 
   void serve(Exchange exchange, WriteRequest write) {
     HttpHeaders headers = exchange.request.headers();
-    boolean gzip = isGzip(String.join(", ", headers.getAll(HttpHeaderNames.CONTENT_ENCODING)));
+    boolean gzip = GzipBody.isAnnounced(headers);
     var parser =
         new BodyParser(write.format(), write.options(), gzip, exchange.lease, clock.millis());
     if (service.isFullOfWrites()) {
@@ -60,17 +56,6 @@ record WriteEndpoint(
     if (service.isFullOfWrites()) {
       throw HttpError.overloaded(Service.TOO_MANY_WRITES);
     }
-  }
-
-  private static boolean isGzip(String encoding) {
-    return switch (encoding.toLowerCase(Locale.ROOT)) {
-      case "", "identity" -> false;
-      case "gzip", "x-gzip" -> true;
-      default ->
-          throw new HttpError(
-              HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
-              "Content-Encoding may only be gzip, but is " + quote(encoding));
-    };
   }
 
   private void join(

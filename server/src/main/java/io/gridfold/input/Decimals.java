@@ -35,11 +35,21 @@ public final class Decimals {
    * BadInputException} unless that is a number of at most 18 digits.
    */
   public static long parse(String text, int scale) {
+    long scaled = parseBound(text, scale);
+    if (Math.abs(scaled) == LIMIT) {
+      throw new BadInputException(BadInputException.quote(text) + " is too large");
+    }
+    return scaled;
+  }
+
+  /**
+   * As {@link #parse}, but a number of more digits comes out just beyond all those that it takes.
+   */
+  public static long parseBound(String text, int scale) {
     char[] chars = text.strip().toCharArray();
     long scaled = scan(chars, 0, chars.length, '.', scale, false);
-    if (scaled == NOT_A_NUMBER || Math.abs(scaled) == LIMIT) {
-      String fault = scaled == NOT_A_NUMBER ? " is not a decimal number" : " is too large";
-      throw new BadInputException(BadInputException.quote(text) + fault);
+    if (scaled == NOT_A_NUMBER) {
+      throw new BadInputException(BadInputException.quote(text) + " is not a decimal number");
     }
     return scaled;
   }

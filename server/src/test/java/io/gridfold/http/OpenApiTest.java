@@ -33,6 +33,8 @@ class OpenApiTest {
       export||
       aggregate||
       aggregate|from=now-3s&to=now&step=1s|
+      aggregateRegions|min_value=3|{"type":"Polygon","coordinates":[[[0,0],[9,0],[0,9]]]}
+      watchRegions||{}
       grid||
       grid|format=geojson|
       watch||
@@ -127,7 +129,7 @@ class OpenApiTest {
               "Content-Type",
               "application/json");
       assertEquals(
-          call[0].equals("watch") || call[2].equals("[{}]") ? 400 : 200, reply.status(), line);
+          call[0].startsWith("watch") || call[2].equals("[{}]") ? 400 : 200, reply.status(), line);
       String type = reply.header("content-type").replaceFirst(";.*", "");
       JsonNode content =
           resolve(operation.spec.get("responses").get(reply.status() == 200 ? "200" : "default"))

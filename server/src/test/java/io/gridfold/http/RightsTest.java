@@ -25,6 +25,8 @@ class RightsTest {
       GET /v1/datasets/{name}/aggregate read
       GET /v1/datasets/{name}/grid read
       GET /v1/datasets/{name}/watch read
+      POST /v1/datasets/{name}/aggregate read
+      POST /v1/datasets/{name}/watch read
       GET /v1/datasets read
       GET /v1/status read
       GET /v1/page-settings read

@@ -1,0 +1,95 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.region.Region;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/** The GeoJSON body of a query. Immutable, and equal only to itself. */
+final class Features {
+  /** The most features times windows of one request. */
+  static final int MOST_FIGURES = 100_000;
+
+  private static final List<String> TYPES = List.of("application/geo+json", "application/json");
+
+  /** A corner is held as text, as numbers, in messages and in the trees that searches use. */
+  private static final int HEAP_BYTES_A_BODY_BYTE = 5;
+
+  /**
+   * One feature, or a bare geometry.
+   *
+   * @param id its own as it was written, or else its index
+   */
+  record Feature(String id, boolean idIsText, Region region) {
+    void writeId(JsonGenerator out) {
+      out.writeName("id");
+      var _ = idIsText ? out.writeString(id) : out.writeNumber(id);
+    }
+  }
+
+  /** The GeoJSON text, which nobody changes. */
+  final byte[] text;
+
+  /** In the body's order. */
+  final List<Feature> all;
+
+  final RegionGroups groups;
+
+  private Features(byte[] text, int windows) {
+    this.text = text;
+    all = new GeoJsonRegions(windows).read(text);
+    groups = new RegionGroups(all.stream().map(Feature::region).toList());
+  }
+
+  /** Reads the body of a query for so many windows. Its memory stays leased. */
+  static void read(Exchange exchange, int windows, Consumer<Features> next) {
+    HttpHeaders headers = exchange.request.headers();
+    String type = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
+    if (!TYPES.contains(type.split(";", -1)[0].strip().toLowerCase(Locale.ROOT))) {
+      throw new HttpError(
+          HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
+          "Content-Type must be " + String.join(" or ", TYPES) + ", but is " + quote(type));
+    }
+    boolean gzip = GzipBody.isAnnounced(headers);
+    exchange.readBody(
+        new Body(
+            exchange,
+            HttpLimits.BODY_BYTES,
+            (bytes, length) ->
+                exchange.compute(
+                    gzip ? GzipBody.expectedBytes(bytes, length) : length,
+                    () -> {
+                      byte[] text =
+                          gzip
+                              ? unzip(bytes, length, exchange.lease)
+                              : Arrays.copyOf(bytes, length);
+                      exchange.lease.resize((long) HEAP_BYTES_A_BODY_BYTE * text.length);
+                      return new Features(text, windows);
+                    },
+                    next)));
+  }
+
+  private static byte[] unzip(byte[] bytes, int length, MemoryBudget.Lease lease) {
+    var text = new ByteArrayOutputStream();
+    try (InputStream in = new GzipBody(bytes, length)) {
+      for (byte[] more = in.readNBytes(Shared.INLINE_BYTES);
+          more.length > 0;
+          more = in.readNBytes(Shared.INLINE_BYTES)) {
+        lease.grow(3L * more.length);
+        text.writeBytes(more);
+      }
+      return text.toByteArray();
+    } catch (IOException e) {
+      throw GzipBody.refusal(e);
+    }
+  }
+}

@@ -1,0 +1,315 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.http.Features.Feature;
+import io.gridfold.input.BadInputException;
+import io.gridfold.region.Region;
+import io.gridfold.region.Stroke;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Reads regions from GeoJSON in one pass, with an object's members in any order, and stops at the
+ * first feature or corner too many. One thread uses it, once.
+ */
+final class GeoJsonRegions {
+  static final int MOST_CORNERS = 500_000;
+
+  /** The {@code coordinates} at some depth: a position at 1, a line at 2, and lists above. */
+  private record Nest(int depth, long[] cornersE7, List<Nest> inner) {}
+
+  /** What an object of any type has said. */
+  private static final class Members {
+    String type = "";
+    @Nullable String id;
+    boolean idIsText;
+    @Nullable String radius;
+    @Nullable Nest coordinates;
+    @Nullable Members geometry;
+    @Nullable List<Members> geometries;
+    boolean hasFeatures;
+  }
+
+  private final int windows;
+  private final List<Feature> features = new ArrayList<>();
+  private long[] line = new long[16];
+  private int corners;
+  private boolean inFeature;
+
+  GeoJsonRegions(int windows) {
+    this.windows = Math.max(1, windows);
+  }
+
+  List<Feature> read(byte[] text) {
+    try (JsonParser in = Json.MAPPER.createParser(text)) {
+      in.nextToken();
+      Members top = object(in, true);
+      if (in.nextToken() != null) {
+        throw new BadInputException("more follows its object; put them in a FeatureCollection");
+      }
+      if (top.type.equals("FeatureCollection") != top.hasFeatures) {
+        throw new BadInputException("a FeatureCollection, and nothing else, has \"features\"");
+      }
+      if (!top.hasFeatures) {
+        add(top);
+      }
+      return features;
+    } catch (BadInputException e) {
+      String where = inFeature ? "the feature at index " + features.size() : "the GeoJSON body";
+      throw HttpError.badRequest(where + ": " + e.getMessage());
+    } catch (JacksonException e) {
+      throw HttpError.badRequest("the body is not JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  private Members object(JsonParser in, boolean top) {
+    expect(in, JsonToken.START_OBJECT, "an object");
+    var members = new Members();
+    for (String name = in.nextName(); name != null; name = in.nextName()) {
+      JsonToken value = in.nextToken();
+      if (value == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      switch (name) {
+        case "type" -> members.type = scalar(in, name);
+        case "id" -> {
+          members.id = scalar(in, name);
+          members.idIsText = !in.currentToken().isNumeric();
+        }
+        case "properties" -> members.radius = radius(in);
+        case "coordinates" -> members.coordinates = coordinates(in);
+        case "geometry" -> members.geometry = object(in, false);
+        case "geometries" -> members.geometries = geometries(in);
+        case "features" -> members.hasFeatures = top && features(in);
+        default -> {}
+      }
+      in.skipChildren();
+    }
+    return members;
+  }
+
+  private boolean features(JsonParser in) {
+    expect(in, JsonToken.START_ARRAY, "an array of features");
+    inFeature = true;
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      add(object(in, false));
+    }
+    inFeature = false;
+    return true;
+  }
+
+  private List<Members> geometries(JsonParser in) {
+    expect(in, JsonToken.START_ARRAY, "an array of geometries");
+    var geometries = new ArrayList<Members>();
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      Members geometry = object(in, false);
+      if (geometry.coordinates == null && geometry.geometries == null) {
+        throw new BadInputException("a geometry has no coordinates");
+      }
+      geometries.add(geometry);
+    }
+    return nonEmpty(geometries);
+  }
+
+  private static @Nullable String radius(JsonParser in) {
+    String radius = null;
+    if (in.currentToken() == JsonToken.START_OBJECT) {
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        JsonToken value = in.nextToken();
+        radius = (name.equals("radius") && value != JsonToken.VALUE_NULL) ? in.getString() : radius;
+        in.skipChildren();
+      }
+    }
+    return radius;
+  }
+
+  private Nest coordinates(JsonParser in) {
+    expect(in, JsonToken.START_ARRAY, "an array of coordinates");
+    if (in.nextToken() != JsonToken.START_ARRAY) {
+      position(in, 0);
+      return new Nest(1, corners(1), List.of());
+    }
+    in.nextToken();
+    return list(in);
+  }
+
+  /** Reads a list from the first token inside its first element. */
+  private Nest list(JsonParser in) {
+    if (in.currentToken() != JsonToken.START_ARRAY) {
+      int count = 0;
+      do {
+        position(in, count++);
+      } while (entersNext(in));
+      return new Nest(2, corners(count), List.of());
+    }
+    var inner = new ArrayList<Nest>();
+    do {
+      expect(in, JsonToken.START_ARRAY, "an array of coordinates");
+      in.nextToken();
+      inner.add(list(in));
+    } while (entersNext(in));
+    return new Nest(inner.getFirst().depth + 1, new long[0], inner);
+  }
+
+  /** Moves to the first token inside a list's next element, if it has one. */
+  private static boolean entersNext(JsonParser in) {
+    if (in.nextToken() == JsonToken.END_ARRAY) {
+      return false;
+    }
+    expect(in, JsonToken.START_ARRAY, "an array of coordinates");
+    in.nextToken();
+    return true;
+  }
+
+  /** Reads from a position's first number to its end, past any height. */
+  private void position(JsonParser in, int index) {
+    // A ring's last corner may only repeat its first, and is then not counted.
+    requireRoomFor(index);
+    if (2 * index == line.length) {
+      line = Arrays.copyOf(line, 4 * index);
+    }
+    line[2 * index] = Outlines.longitude(number(in));
+    in.nextToken();
+    line[2 * index + 1] = Outlines.latitude(number(in));
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      in.skipChildren();
+    }
+  }
+
+  private long[] corners(int count) {
+    boolean closed = count > 2 && Arrays.equals(line, 0, 2, line, 2 * count - 2, 2 * count);
+    corners += closed ? count - 1 : count;
+    requireRoomFor(0);
+    return Arrays.copyOf(line, 2 * count);
+  }
+
+  private void requireRoomFor(int more) {
+    if (corners + more > MOST_CORNERS) {
+      throw HttpError.badRequest(
+          "a request may have " + MOST_CORNERS + " corners, but this has more; send it in parts");
+    }
+  }
+
+  private void add(Members feature) {
+    if ((features.size() + 1L) * windows > Features.MOST_FIGURES) {
+      throw HttpError.badRequest(
+          "a request may have "
+              + Features.MOST_FIGURES
+              + " features times windows, but this has over "
+              + features.size()
+              + " times "
+              + windows
+              + "; send it in parts");
+    }
+    Members geometry = feature.type.equals("Feature") ? feature.geometry : feature;
+    if (geometry == null) {
+      throw new BadInputException("it has no geometry");
+    }
+    var strokes = new ArrayList<Stroke>();
+    addStrokes(geometry, feature.radius, strokes);
+    String id = Objects.requireNonNullElseGet(feature.id, () -> Integer.toString(features.size()));
+    features.add(new Feature(id, feature.idIsText, Region.of(strokes)));
+  }
+
+  private static void addStrokes(Members geometry, @Nullable String radius, List<Stroke> strokes) {
+    switch (geometry.type) {
+      case "Point", "MultiPoint" -> {
+        long[] centres =
+            atDepth(geometry.coordinates, geometry.type.equals("Point") ? 1 : 2, geometry)
+                .cornersE7;
+        for (int at = 0; at < centres.length; at += 2) {
+          strokes.add(
+              Outlines.line(Arrays.copyOfRange(centres, at, at + 2), metres(geometry, radius)));
+        }
+      }
+      case "LineString", "MultiLineString" -> {
+        for (Nest line : each(geometry, 2)) {
+          strokes.add(Outlines.line(line.cornersE7, metres(geometry, radius)));
+        }
+      }
+      case "Polygon", "MultiPolygon" -> {
+        for (Nest polygon : each(geometry, 3)) {
+          Stroke.Kind kind = Stroke.Kind.SHELL;
+          for (Nest ring : polygon.inner) {
+            strokes.add(Outlines.ring(kind, atDepth(ring, 2, geometry).cornersE7));
+            kind = Stroke.Kind.HOLE;
+          }
+        }
+      }
+      case "GeometryCollection" ->
+          nonEmpty(geometry.geometries).forEach(part -> addStrokes(part, radius, strokes));
+      default ->
+          throw new BadInputException(
+              "the type must be that of a GeoJSON geometry, such as Polygon, but is "
+                  + quote(geometry.type));
+    }
+  }
+
+  /** The one piece of a geometry, or the several of its Multi kind. */
+  private static List<Nest> each(Members geometry, int depth) {
+    if (!geometry.type.startsWith("Multi")) {
+      return List.of(atDepth(geometry.coordinates, depth, geometry));
+    }
+    List<Nest> pieces = atDepth(geometry.coordinates, depth + 1, geometry).inner;
+    pieces.forEach(piece -> atDepth(piece, depth, geometry));
+    return pieces;
+  }
+
+  private static Nest atDepth(@Nullable Nest nest, int depth, Members geometry) {
+    if (nest == null || nest.depth != depth) {
+      throw new BadInputException(
+          "the coordinates of a " + geometry.type + " are missing, or nested to the wrong depth");
+    }
+    return nest;
+  }
+
+  private static double metres(Members geometry, @Nullable String radius) {
+    if (radius == null) {
+      throw new BadInputException(
+          "a " + geometry.type + " must be in a Feature with the property radius, in metres");
+    }
+    return Outlines.metres(radius);
+  }
+
+  private static List<Members> nonEmpty(@Nullable List<Members> geometries) {
+    if (geometries == null || geometries.isEmpty()) {
+      throw new BadInputException("a GeometryCollection needs one geometry or more");
+    }
+    return geometries;
+  }
+
+  private static String number(JsonParser in) {
+    if (!in.currentToken().isNumeric()) {
+      throw unexpected(in, "a longitude and a latitude as numbers");
+    }
+    return in.getString();
+  }
+
+  private static String scalar(JsonParser in, String name) {
+    if (!in.currentToken().isScalarValue()) {
+      throw unexpected(in, "text or a number as the " + name);
+    }
+    return in.getString();
+  }
+
+  private static void expect(JsonParser in, JsonToken token, String what) {
+    if (in.currentToken() != token) {
+      throw unexpected(in, what);
+    }
+  }
+
+  private static BadInputException unexpected(JsonParser in, String what) {
+    return new BadInputException(
+        "expected "
+            + what
+            + " but got "
+            + (in.hasCurrentToken() ? quote(in.getString()) : "nothing"));
+  }
+}

@@ -1,0 +1,77 @@
+package io.gridfold.http;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
+import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
+import io.gridfold.region.Region;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.locationtech.jts.shape.fractal.HilbertCode;
+
+/**
+ * A request's regions, as parts of one question. Neighbours share a part, so that one search reads
+ * the leaves that they share once, and the parts are enough to keep many cores busy. Immutable.
+ */
+final class RegionGroups {
+  private static final int FEWEST_PARTS = 16;
+  private static final int CURVE_BITS = 15;
+
+  private record Group(List<Region> regions, Box bounds) {}
+
+  private final List<Group> groups = new ArrayList<>();
+  private final int groupSize;
+
+  /** Each region's position along the curve. */
+  private final int[] ranks;
+
+  RegionGroups(List<Region> regions) {
+    long[] order = new long[regions.size()];
+    Arrays.setAll(order, at -> (long) alongCurve(regions.get(at).bounds()) << Integer.SIZE | at);
+    Arrays.sort(order);
+    ranks = new int[order.length];
+    groupSize = Math.clamp(Math.ceilDiv(order.length, FEWEST_PARTS), 1, Selection.MAX_REGIONS);
+    for (int first = 0; first < order.length; first += groupSize) {
+      var members = new ArrayList<Region>(groupSize);
+      for (int rank = first; rank < Math.min(order.length, first + groupSize); rank++) {
+        ranks[(int) order[rank]] = rank;
+        members.add(regions.get((int) order[rank]));
+      }
+      groups.add(new Group(members, Selection.ALL.in(members).bounds()));
+    }
+    if (groups.isEmpty()) {
+      groups.add(new Group(List.of(), new Box(0, 0, 0, 0, 0, 0)));
+    }
+  }
+
+  private static int alongCurve(Extent place) {
+    int shift = Integer.SIZE - CURVE_BITS;
+    return HilbertCode.encode(
+        CURVE_BITS,
+        (place.middleLon() ^ Integer.MIN_VALUE) >>> shift,
+        (place.middleLat() + Extent.POLE) >>> shift);
+  }
+
+  List<Buckets> parts(Selection values, long[] timeEdgesMillis) {
+    var parts = new ArrayList<Buckets>(groups.size());
+    for (Group group : groups) {
+      Buckets place = Buckets.of(group.bounds);
+      parts.add(
+          new Buckets(place.lonEdgesE7(), place.latEdgesE7(), timeEdgesMillis)
+              .selecting(values.in(group.regions)));
+    }
+    return parts;
+  }
+
+  /** One region's share of the parts' totals, with a bucket for each span of time. */
+  Totals spans(List<Totals> parts, int region, int spans) {
+    var own = new Totals(spans);
+    int rank = ranks[region];
+    for (int span = 0; span < spans; span++) {
+      own.add(span, parts.get(rank / groupSize), rank % groupSize * spans + span);
+    }
+    return own;
+  }
+}

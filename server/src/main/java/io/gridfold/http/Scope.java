@@ -1,0 +1,111 @@
+package io.gridfold.http;
+
+import static io.gridfold.input.BadInputException.quote;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.Decimals;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
+import io.gridfold.region.Extent;
+import io.gridfold.region.Region;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which readings a query is about, whatever their time.
+ *
+ * @param area the {@code bbox}, or a box around the URL's region
+ * @param selection the range of values, and that region
+ * @param features the regions of a body, which stand in for the area
+ */
+record Scope(Area area, Selection selection, @Nullable Features features) {
+  private static final List<String> PLACES = List.of("bbox", "polygon", "circle");
+
+  /** An endpoint's own parameters, and those that narrow it to a range of values. */
+  static List<String> withValues(List<String> own) {
+    return Stream.concat(own.stream(), Stream.of("min_value", "max_value")).toList();
+  }
+
+  /** The parameters of an endpoint that takes a box, and so any other place in its URL. */
+  static List<String> withRegions(List<String> own) {
+    return withValues(Stream.concat(own.stream(), Stream.of("polygon", "circle")).toList());
+  }
+
+  /** Those that are left when the places are in the body. */
+  static List<String> withoutPlaces(List<String> all) {
+    return all.stream().filter(name -> !PLACES.contains(name)).toList();
+  }
+
+  static Scope parse(Parameters parameters) {
+    String polygon = parameters.get("polygon");
+    String circle = parameters.get("circle");
+    Selection values = values(parameters);
+    if (polygon == null && circle == null) {
+      return new Scope(Area.parse(parameters.get("bbox")), values, null);
+    }
+    List<String> given = PLACES.stream().filter(name -> parameters.get(name) != null).toList();
+    if (given.size() > 1) {
+      throw HttpError.badRequest("give only one of " + String.join(" and ", given));
+    }
+    Region region =
+        read(parameters, given.getFirst(), polygon != null ? Outlines::polygon : Outlines::circle);
+    Extent box = region.bounds();
+    return new Scope(
+        new Area(box.west(), box.south(), box.east(), box.north(), false),
+        values.in(List.of(region)),
+        null);
+  }
+
+  private static Selection values(Parameters parameters) {
+    String least = parameters.get("min_value");
+    String greatest = parameters.get("max_value");
+    if (least == null && greatest == null) {
+      return Selection.ALL;
+    }
+    Function<String, Long> value = text -> Decimals.parseBound(text, Decimals.VALUE_SCALE);
+    long minE6 = least == null ? Long.MIN_VALUE : read(parameters, "min_value", value);
+    long maxE6 = greatest == null ? Long.MAX_VALUE : read(parameters, "max_value", value);
+    if (minE6 > maxE6) {
+      throw HttpError.badRequest(
+          "min_value "
+              + quote(parameters.require("min_value"))
+              + " is above max_value "
+              + quote(parameters.require("max_value")));
+    }
+    return new Selection(List.of(), minE6, maxE6);
+  }
+
+  private static <T> T read(Parameters parameters, String name, Function<String, T> reader) {
+    try {
+      return reader.apply(parameters.require(name));
+    } catch (BadInputException e) {
+      throw HttpError.badRequest(name + ": " + e.getMessage());
+    }
+  }
+
+  Scope of(Features body) {
+    return new Scope(area, selection, body);
+  }
+
+  /** How many answers it has for each window. */
+  int places() {
+    return features == null ? 1 : features.all.size();
+  }
+
+  /** One bucket for each place and span of time. */
+  List<Buckets> during(long[] timeEdgesMillis) {
+    return features == null
+        ? divide(1, 1, timeEdgesMillis)
+        : features.groups.parts(selection, timeEdgesMillis);
+  }
+
+  /** See {@link Area#divide}. */
+  List<Buckets> divide(int columns, int rows, long[] timeEdgesMillis) {
+    List<Buckets> parts = area.divide(columns, rows, timeEdgesMillis);
+    return selection.selectsAll()
+        ? parts
+        : parts.stream().map(part -> part.selecting(selection)).toList();
+  }
+}
