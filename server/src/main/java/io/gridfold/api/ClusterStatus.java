@@ -31,6 +31,7 @@ public record ClusterStatus(
    * @param ledger leader, member or none
    * @param tileRows readings in this node's tile replicas
    * @param sealedRows those of them that are in files, which take {@code sealedBytes}
+   * @param uncheckedTiles the replicas whose files it has not read through since it started
    */
   public record NodeStatus(
       String name,
@@ -45,7 +46,8 @@ public record ClusterStatus(
       long tileRows,
       long sealedRows,
       long sealedBytes,
-      long freeBytes) {}
+      long freeBytes,
+      int uncheckedTiles) {}
 
   /**
    * One tile.

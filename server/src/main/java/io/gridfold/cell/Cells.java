@@ -3,6 +3,7 @@ package io.gridfold.cell;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Extent;
+import java.util.Arrays;
 
 /**
  * A block of up to {@link #MAX} sibling cells: four levels of the k-d tree in one read. Each has
@@ -28,7 +29,23 @@ final class Cells {
   private int size;
 
   Cells(int capacity) {
-    words = Image.buffer(capacity * WORDS);
+    this(Image.buffer(capacity * WORDS));
+  }
+
+  private Cells(long[] words) {
+    this.words = words;
+  }
+
+  /** The cells of a {@link #copy}, to be read only. */
+  static Cells over(long[] words, int size) {
+    var cells = new Cells(words);
+    cells.size = size;
+    return cells;
+  }
+
+  /** The cells' words, and room for so many more. */
+  long[] copy(int moreWords) {
+    return Arrays.copyOf(words, size * WORDS + moreWords);
   }
 
   int size() {

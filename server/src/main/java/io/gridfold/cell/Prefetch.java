@@ -2,13 +2,15 @@ package io.gridfold.cell;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
 
 /**
  * Brings blocks into the processor's cache together. Java has no prefetch instruction, but loads in
  * a tight loop overlap just as well. The tighter the loop, the more of them overlap, so it reads by
- * address, and the caller keeps the images reachable. One thread uses it at a time.
+ * address, and keeps the images reachable meanwhile. One thread uses it at a time.
  */
 final class Prefetch {
   @SuppressWarnings("restricted")
@@ -22,6 +24,9 @@ final class Prefetch {
 
   private final long[] lines = new long[8192];
   private int size;
+
+  /** A mapping that nothing refers to may end at any time. */
+  private final ArrayList<Image> images = new ArrayList<>();
 
   /** Takes what was read from the heap, so that the compiler keeps the reads. */
   private long seen;
@@ -50,19 +55,25 @@ final class Prefetch {
           .intoArray(lines, size + line);
     }
     size += count;
+    images.add(image);
   }
 
   /** Reads a byte of every line. Returns a number to keep. */
   long fetch() {
     long sum = seen;
-    for (int line = 0; line < size; line++) {
-      sum += MEMORY.get(ValueLayout.JAVA_BYTE, lines[line]);
+    try {
+      for (int line = 0; line < size; line++) {
+        sum += MEMORY.get(ValueLayout.JAVA_BYTE, lines[line]);
+      }
+    } finally {
+      Reference.reachabilityFence(images);
     }
-    size = 0;
+    clear();
     return sum;
   }
 
   void clear() {
     size = 0;
+    images.clear();
   }
 }

@@ -5,6 +5,7 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable set of rows in k-d cells: a few slabs of time, each the root of a tree, and one
  * dictionary of sensors. Its image holds the leaves and cells, children first, then the dictionary,
- * the slabs' cells and a trailer. Only the slabs' cells are kept apart from the image.
+ * the slabs' cells and a trailer. Only its outline, which is the slabs' cells and the trailer, is
+ * kept apart from the image, so a file need be mapped only while its trees are read.
  *
  * <p>A box that matches m rows of a slab reads about 4 sqrt(m / leafRows) leaves. Any thread may
  * read a run.
@@ -26,13 +28,24 @@ public final class Run implements Part {
 
   private static final int TRAILER_WORDS = 3;
 
-  private final Image image;
+  /** What an outline has after the slabs' cells: the trailer, and the size of the sensors' text. */
+  private static final int OUTLINE_WORDS = TRAILER_WORDS + 1;
+
+  private final long[] outline;
   private final Cells slabs;
-  private final Dictionary sensors;
+  private final int sensorCount;
   private final long sensorBytes;
   private final int rows;
   private final boolean timelines;
   private final Box bounds;
+  private final Source source;
+
+  /** The dictionary, and through it the image. Null while a file is not mapped. */
+  private volatile @Nullable Dictionary sensors;
+
+  /** The same, once it must stay. */
+  private @Nullable Dictionary kept;
+
   private volatile @Nullable Filter filter;
 
   /** Set once, before the run is shared. With none, 0, the run's totals are not remembered. */
@@ -41,27 +54,97 @@ public final class Run implements Part {
   /** An estimate: a change of the filter may cross the count of the tile's writer. */
   private volatile int unfilteredProbes;
 
-  private Run(Image image) {
-    this.image = image;
-    long[] trailer = Image.buffer(TRAILER_WORDS);
-    image.read(image.words() - TRAILER_WORDS - 1, TRAILER_WORDS, trailer);
-    timelines = trailer[0] == WITH_TIMELINES;
-    if (!timelines && trailer[0] != PLAIN) {
-      throw image.damaged(
-          "expected format %x or %x but got %x".formatted(PLAIN, WITH_TIMELINES, trailer[0]));
+  /** Where a run's bytes are. */
+  public interface Source {
+    /** For errors. */
+    String name();
+
+    /** May block on the disk. */
+    MemorySegment map(Run run);
+  }
+
+  private record Fixed(String name, MemorySegment bytes) implements Source {
+    @Override
+    public MemorySegment map(Run run) {
+      return bytes;
     }
-    int slabCount = Pairs.low(trailer[1]);
-    slabs = new Cells(slabCount).read(image, Pairs.high(trailer[1]), slabCount);
-    sensors = new Dictionary(image, Pairs.low(trailer[2]), Pairs.high(trailer[2]));
-    sensorBytes = sensors.pageBytes();
+  }
+
+  private Run(long[] outline, Source source) {
+    this.outline = outline;
+    this.source = source;
+    int trailer = outline.length - OUTLINE_WORDS;
+    timelines = outline[trailer] == WITH_TIMELINES;
+    slabs = Cells.over(outline, Pairs.low(outline[trailer + 1]));
+    sensorCount = Pairs.low(outline[trailer + 2]);
+    sensorBytes = outline[trailer + TRAILER_WORDS];
     Summary all = Summary.of(slabs);
     rows = all.count;
     bounds = all.bounds();
   }
 
+  private Run(Image image) {
+    this(readOutline(image), new Fixed(image.name(), image.bytes()));
+    sensors = dictionary(image, outline[outline.length - OUTLINE_WORDS + 2]);
+  }
+
   /** Reads what {@link #bytes} gave. The name is for errors. */
   public static Run open(String name, MemorySegment bytes) {
     return new Run(new Image(name, bytes));
+  }
+
+  /** The run that has this {@link #outline}. Its bytes are mapped when they are first read. */
+  public static Run outlined(long[] outline, Source source) {
+    return new Run(outline, source);
+  }
+
+  private static long[] readOutline(Image image) {
+    long[] trailer = Image.buffer(TRAILER_WORDS);
+    image.read(image.words() - TRAILER_WORDS - 1, TRAILER_WORDS, trailer);
+    if (trailer[0] != WITH_TIMELINES && trailer[0] != PLAIN) {
+      throw image.damaged(
+          "expected format %x or %x but got %x".formatted(PLAIN, WITH_TIMELINES, trailer[0]));
+    }
+    int slabCount = Pairs.low(trailer[1]);
+    long[] outline =
+        new Cells(slabCount).read(image, Pairs.high(trailer[1]), slabCount).copy(OUTLINE_WORDS);
+    System.arraycopy(trailer, 0, outline, outline.length - OUTLINE_WORDS, TRAILER_WORDS);
+    outline[outline.length - 1] = dictionary(image, trailer[2]).pageBytes();
+    return outline;
+  }
+
+  private static Dictionary dictionary(Image image, long directory) {
+    return new Dictionary(image, Pairs.low(directory), Pairs.high(directory));
+  }
+
+  /** All that is kept of a run while it is not mapped. The caller must not change it. */
+  public long[] outline() {
+    return outline;
+  }
+
+  /** Lets go of the mapping, which ends once no reader has it either. */
+  public void unmap() {
+    sensors = null;
+  }
+
+  /** Maps the file for good, so that the run outlives its name. */
+  public synchronized void keepMapped() {
+    kept = sensors();
+  }
+
+  private synchronized Dictionary map() {
+    Dictionary known = kept != null ? kept : sensors;
+    if (known == null) {
+      var image = new Image(source.name(), source.map(this));
+      long[] found = readOutline(image);
+      // The last word is read unchecked.
+      if (!Arrays.equals(found, 0, found.length - 1, outline, 0, outline.length - 1)) {
+        throw image.damaged("it is not the segment that was written");
+      }
+      known = dictionary(image, found[found.length - OUTLINE_WORDS + 2]);
+    }
+    sensors = known;
+    return known;
   }
 
   /** Opens a writable image, after undoing a flipped bit in its trailer or its slabs' cells. */
@@ -86,7 +169,7 @@ public final class Run implements Part {
   }
 
   public MemorySegment bytes() {
-    return image.bytes();
+    return image().bytes();
   }
 
   @Override
@@ -96,7 +179,7 @@ public final class Run implements Part {
 
   @Override
   public int sensorCount() {
-    return sensors.size();
+    return sensorCount;
   }
 
   @Override
@@ -180,7 +263,7 @@ public final class Run implements Part {
       int lon = (int) lons[row];
       int lat = (int) lats[row];
       if (box.contains(lon, lat, times[row])) {
-        sensor.seek(sensors, (int) codes[row]);
+        sensor.seek(sensors(), (int) codes[row]);
         found.add(
             sensor.bytes(), sensor.from(), sensor.length(), times[row], lat, lon, values[row]);
       }
@@ -197,7 +280,7 @@ public final class Run implements Part {
   }
 
   Image image() {
-    return image;
+    return sensors().image();
   }
 
   Cells slabs() {
@@ -205,6 +288,7 @@ public final class Run implements Part {
   }
 
   Dictionary sensors() {
-    return sensors;
+    Dictionary known = sensors;
+    return known != null ? known : map();
   }
 }

@@ -10,6 +10,9 @@ public sealed interface ControlMessage extends Message {
   /** Heartbeats for the leader, or for a relay to pass on. */
   record Heartbeats(List<Heartbeat> beats, boolean passOn) implements ControlMessage {}
 
+  /** The leader has missed some of a node's loads, and wants them all. */
+  record AskLoads() implements ControlMessage {}
+
   /** Asks the leader what it knows. */
   record AskStatus(long call) implements ControlMessage {}
 

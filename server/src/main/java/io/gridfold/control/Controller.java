@@ -37,7 +37,8 @@ final class Controller {
   private long ticks;
   private long turns;
 
-  Controller(Context context, Consensus consensus, Supplier<List<NodeId>> voters) {
+  Controller(
+      Context context, Consensus consensus, Supplier<List<NodeId>> voters, Absences absences) {
     this.context = context;
     heartbeats = new LastHeartbeats(context);
     backpressure = new Backpressure(context, heartbeats);
@@ -57,7 +58,7 @@ final class Controller {
             prefixes,
             new Seating(context, heartbeats, consensus),
             new Retiler(context, heartbeats, traffic),
-            new Replicas(context, heartbeats),
+            new Replicas(context, heartbeats, absences),
             new Trimmer(context, heartbeats),
             retention);
     due.add(membership);
@@ -84,6 +85,7 @@ final class Controller {
    */
   void tick() {
     heartbeats.advance(TICK_NANOS);
+    heartbeats.ask();
     traffic.expire();
     due.addAll(quick);
     if (ticks++ % (1 + context.map().tiles().size() / TILES_PER_TICK) == 0) {

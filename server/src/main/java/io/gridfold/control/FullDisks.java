@@ -86,7 +86,8 @@ final class FullDisks {
     List<NodeId> rest = without(tile.replicas(), from);
     int spread = placement.spread(tile.replicas());
     if (rest.size() >= Placement.COPIES && placement.spread(rest) >= spread) {
-      if (rest.stream().allMatch(node -> heartbeats.serves(node, tile))) {
+      if (rest.stream().allMatch(node -> heartbeats.serves(node, tile))
+          && heartbeats.verify(rest, tile)) {
         draft.place(tile, rest, List.of());
       }
       return true;

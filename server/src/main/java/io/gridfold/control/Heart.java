@@ -9,12 +9,15 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Relays;
 import io.gridfold.tile.Holdings;
+import io.gridfold.tile.Loads;
 import io.gridfold.tile.Tiles;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends this node's heartbeats, and as a relay, those of its leaves. Owned by the main loop. */
 public final class Heart {
@@ -30,6 +33,10 @@ public final class Heart {
   private final Pacer passer;
   private final LongConsumer freeGauge;
   private List<String> warnings = List.of();
+
+  /** The leader that has been sent all the loads, and so needs only the changes. */
+  private @Nullable NodeId toldLeader;
+
   private long tokensDigest;
   private long sequence;
   private long loadsSentAtNanos;
@@ -86,6 +93,10 @@ public final class Heart {
     return warnings;
   }
 
+  public void onAskLoads() {
+    toldLeader = null;
+  }
+
   public void onLeafBeats(List<Heartbeat> beats) {
     beats.forEach(beat ->
         toPassOn.merge(
@@ -100,11 +111,14 @@ public final class Heart {
     behind = !holdings.behind().isEmpty() || holdings.strained();
     boolean whole = othersCaughtUp.getAsBoolean();
     caughtUp = caughtUp || (holdings.caughtUp() && whole);
-    List<Holdings.Load> loads = null;
-    if (context.nowNanos() - loadsSentAtNanos
-        >= Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS)) {
+    Loads loads = null;
+    boolean allLoads = !Objects.equals(toldLeader, context.view().leader());
+    if (allLoads
+        || context.nowNanos() - loadsSentAtNanos
+            >= Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS)) {
       loadsSentAtNanos = context.nowNanos();
-      loads = Holdings.loads(tiles);
+      loads = tiles.reportLoads(allLoads);
+      toldLeader = context.view().leader();
       context
           .loop()
           .offload(

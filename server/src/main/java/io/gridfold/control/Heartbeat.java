@@ -3,6 +3,7 @@ package io.gridfold.control;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.TrafficSampler;
 import io.gridfold.tile.Holdings;
+import io.gridfold.tile.Loads;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public record Heartbeat(
     Holdings holdings,
     long freeBytes,
     long wallMillis,
-    @Nullable List<Holdings.Load> loads,
+    @Nullable Loads loads,
     List<TrafficSampler.Sample> samples,
     int featureLevel,
     @Nullable List<String> warnings,

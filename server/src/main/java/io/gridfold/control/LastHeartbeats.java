@@ -5,10 +5,13 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.tile.Holdings;
+import io.gridfold.tile.Loads;
+import io.gridfold.tile.TileMessage;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,13 +28,19 @@ final class LastHeartbeats {
     long loadsAtNanos;
     Set<Integer> lacking = Set.of();
     Set<Integer> behind = Set.of();
-    Map<Integer, Activity> activity = Map.of();
+    Set<Integer> verified = Set.of();
+    final Activities activities = new Activities();
   }
 
   final Handicaps handicaps = new Handicaps();
   private final Context context;
   private final Map<NodeId, Known> nodes = new HashMap<>();
   private final Map<NodeId, Heartbeat> inTrouble = new LinkedHashMap<>();
+
+  /** What the nodes are to be asked at the next tick. */
+  private final Map<NodeId, Set<Integer>> toVerify = new LinkedHashMap<>();
+
+  private final Set<NodeId> toReportAll = new LinkedHashSet<>();
 
   /** A clock that stands still while this node does, so that its own pause blames nobody. */
   private long watchedNanos;
@@ -69,13 +78,28 @@ final class LastHeartbeats {
     known.heardAtNanos = watchedNanos;
     known.lacking = new HashSet<>(beat.holdings().lacking());
     known.behind = new HashSet<>(beat.holdings().behind());
+    known.verified = new HashSet<>(beat.holdings().verified());
     inTrouble.compute(
         beat.node(), (_, _) -> known.behind.isEmpty() && !beat.holdings().strained() ? null : beat);
-    if (beat.loads() != null) {
-      known.activity = activity(known, beat.loads());
+    if (beat.loads() instanceof Loads loads) {
+      known.activities.take(
+          loads,
+          Math.max(context.nowNanos() - known.loadsAtNanos, context.tuning().retileNanos() / 20));
       known.loadsAtNanos = context.nowNanos();
+      if (!known.activities.isComplete()) {
+        toReportAll.add(beat.node());
+      }
     }
     return true;
+  }
+
+  /** Sends what the heartbeats and the policies have left to ask. */
+  void ask() {
+    toVerify.forEach(
+        (node, tiles) -> context.send(node, new TileMessage.Verify(List.copyOf(tiles))));
+    toReportAll.forEach(node -> context.send(node, new ControlMessage.AskLoads()));
+    toVerify.clear();
+    toReportAll.clear();
   }
 
   /** Counts a registration as a sign of life. */
@@ -135,13 +159,37 @@ final class LastHeartbeats {
     return holds(node, tile) && !known(node).behind.contains(tile.id());
   }
 
+  /**
+   * Whether these nodes have all read their copies through for the present move, so that another
+   * may be dropped. Those that have not are asked to.
+   */
+  boolean verify(List<NodeId> staying, Tile tile) {
+    var unsure =
+        staying.stream()
+            .filter(node -> !holds(node, tile) || !known(node).verified.contains(tile.id()))
+            .toList();
+    unsure.forEach(
+        node -> toVerify.computeIfAbsent(node, _ -> new LinkedHashSet<>()).add(tile.id()));
+    return unsure.isEmpty();
+  }
+
+  /** Whether the node has said, in this term and since its start, that it lacks the tile. */
+  boolean lacks(NodeId node, Tile tile) {
+    return last(node) != null && known(node).lacking.contains(tile.id());
+  }
+
+  /** Whether the sizes of all its replicas are known. */
+  boolean hasAllLoads(NodeId node) {
+    return known(node).activities.isComplete();
+  }
+
   /** The last heartbeats of the nodes that were then strained, or behind with some tile. */
   Collection<Heartbeat> inTrouble() {
     return inTrouble.values();
   }
 
   Collection<Activity> activity(NodeId node) {
-    return known(node).activity.values();
+    return known(node).activities.all();
   }
 
   /** The tile's size and write rate, and the query time of all its replicas together. */
@@ -150,7 +198,8 @@ final class LastHeartbeats {
     double rowsPerSecond = 0;
     double queryCores = 0;
     for (NodeId node : tile.replicas()) {
-      if (context.map().isUp(node) && known(node).activity.get(tile.id()) instanceof Activity one) {
+      if (context.map().isUp(node)
+          && known(node).activities.of(tile.id()) instanceof Activity one) {
         queryCores += one.queryCores;
         if (one.load.rows() >= load.rows()) {
           load = one.load;
@@ -169,28 +218,5 @@ final class LastHeartbeats {
           known.heardAtNanos = watchedNanos;
           return known;
         });
-  }
-
-  private Map<Integer, Activity> activity(Known known, List<Holdings.Load> loads) {
-    double nanos =
-        Math.max(context.nowNanos() - known.loadsAtNanos, context.tuning().retileNanos() / 20);
-    var activity = new LinkedHashMap<Integer, Activity>();
-    for (Holdings.Load load : loads) {
-      Activity before = known.activity.get(load.tile());
-      activity.put(
-          load.tile(),
-          before == null
-              ? new Activity(load, 0, 0)
-              : new Activity(
-                  load,
-                  smooth(before.rowsPerSecond, (load.rows() - before.load.rows()) * 1e9 / nanos),
-                  smooth(
-                      before.queryCores, (load.queryNanos() - before.load.queryNanos()) / nanos)));
-    }
-    return activity;
-  }
-
-  private static double smooth(double before, double now) {
-    return 0.7 * before + 0.3 * Math.max(0, now);
   }
 }

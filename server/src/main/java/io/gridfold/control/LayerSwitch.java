@@ -47,8 +47,7 @@ final class LayerSwitch implements Policy {
   @Override
   public void plan(Draft draft) {
     var layers =
-        draft.map.tiles().stream()
-            .filter(Tile::isPlanned)
+        draft.map.plannedTiles().stream()
             .collect(
                 Collectors.groupingBy(
                     tile -> tile.shape().layer(), TreeMap::new, Collectors.toList()));

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Keeps each serving tile on three staying nodes of distinct machines, and on more while it is hot
  * for reads. One hand-over serves repair, draining and balancing: a node is added as incoming, it
- * becomes a replica once it has caught up, and only then is the worst replica dropped.
+ * becomes a replica once it has caught up, and the worst replica is dropped only once the others
+ * have verified their files.
  */
 final class Replicas implements Policy {
   private static final double ADD_READER_CORES = 0.35;
@@ -28,10 +29,12 @@ final class Replicas implements Policy {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final Absences absences;
   private final LongConsumer movesCounter;
   private final LongConsumer readersCounter;
 
-  Replicas(Context context, LastHeartbeats heartbeats) {
+  Replicas(Context context, LastHeartbeats heartbeats, Absences absences) {
+    this.absences = absences;
     this.context = context;
     this.heartbeats = heartbeats;
     movesCounter =
@@ -47,13 +50,14 @@ final class Replicas implements Policy {
   @Override
   public void plan(Draft draft) {
     var plan = new MovePlan(draft, Placement.withTiles(context, heartbeats));
+    var reboots = new Reboots(context, heartbeats, absences, plan);
     // The buffer is not trimmed past a node that is copying a live tile. So moves that can wait
     // pause while it fills, or one after another they would hold it until writes stop.
     boolean roomy = context.bufferFill() < MOVE_BELOW_FILL;
     // Newest first: those are the ones that are written and read.
     for (Tile tile : List.copyOf(draft.map.tiles()).reversed()) {
       if (!tile.isPlanned()) {
-        tend(plan, tile, roomy);
+        tend(plan, reboots, tile, roomy);
       }
     }
     if (roomy) {
@@ -63,13 +67,16 @@ final class Replicas implements Policy {
     }
   }
 
-  private void tend(MovePlan plan, Tile tile, boolean roomy) {
+  private void tend(MovePlan plan, Reboots reboots, Tile tile, boolean roomy) {
     if (!tile.incoming().isEmpty()) {
       admit(plan, tile);
       return;
     }
     var staying =
         tile.replicas().stream().filter(node -> !plan.placement.info(node).isLeaving()).toList();
+    if (staying.size() < plan.copies && reboots.mayWait(tile, staying)) {
+      return;
+    }
     int wanted = wanted(plan, tile, staying.size());
     if (staying.size() < wanted || plan.placement.spread(staying) < plan.bestSpread) {
       NodeId node = plan.candidate(tile, staying);
@@ -164,7 +171,10 @@ final class Replicas implements Policy {
         plan.placement.info(worst).draining()
             && heartbeats.holds(worst, tile)
             && plan.placement.spread(rest) < plan.lastingSpread;
-    if (serving.size() >= plan.copies && plan.draft.map.isSpread(serving) && !thins) {
+    if (serving.size() >= plan.copies
+        && plan.draft.map.isSpread(serving)
+        && !thins
+        && heartbeats.verify(serving, tile)) {
       plan.draft.place(tile, rest, List.of());
       plan.placement.addTile(worst, -plan.placement.heat(tile), -plan.placement.rows(tile));
     }

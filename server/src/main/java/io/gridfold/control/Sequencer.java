@@ -25,6 +25,7 @@ public final class Sequencer {
   private final Consensus consensus;
   private final PendingReports reports;
   private final CutPace pace;
+  private final Absences absences;
   private final Pacer cutter;
   private final Pacer ticker;
   private List<NodeId> voters = List.of();
@@ -36,6 +37,7 @@ public final class Sequencer {
     this.consensus = consensus;
     reports = new PendingReports(context);
     pace = new CutPace(context.tuning().pageBytes(), context.nowNanos());
+    absences = new Absences(context);
     cutter = new Pacer(context.loop(), context.view()::cutGapNanos, this::cut);
     ticker = new Pacer(context.loop(), () -> Controller.TICK_NANOS, this::tick);
   }
@@ -47,7 +49,7 @@ public final class Sequencer {
       reports.clear();
     } else if (controller == null) {
       LOG.info("{} now leads its ledger", context.self());
-      controller = new Controller(context, consensus, () -> voters);
+      controller = new Controller(context, consensus, () -> voters, absences);
       ticker.later();
       cutter.soon();
     }

@@ -123,7 +123,8 @@ final class StatusBuilder {
         loads.stream().mapToLong(Holdings.Load::rows).sum(),
         loads.stream().mapToLong(Holdings.Load::sealedRows).sum(),
         loads.stream().mapToLong(Holdings.Load::sealedBytes).sum(),
-        beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes());
+        beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes(),
+        beat == null ? 0 : beat.holdings().unchecked());
   }
 
   private static String whileUp(NodeInfo node, @Nullable Heartbeat beat) {

@@ -10,6 +10,8 @@ package io.gridfold.env;
  * @param giveUpNanos silence after which a node's data is copied elsewhere
  * @param dropVoterNanos silence after which the ledger goes on without a voter that no node can
  *     replace
+ * @param rebootNanos how much longer closed tiles may wait for a node that is given up
+ * @param scrubNanos the longest that a round over all of a node's tile files takes
  * @param checkpointNanos the longest that a tile keeps rows only in memory and the buffer
  * @param retileNanos the least time between two tilings of a dataset
  * @param snapshotEvery ledger entries between snapshots
@@ -30,6 +32,8 @@ public record Tuning(
     long downNanos,
     long giveUpNanos,
     long dropVoterNanos,
+    long rebootNanos,
+    long scrubNanos,
     long checkpointNanos,
     long retileNanos,
     int snapshotEvery,
@@ -70,6 +74,8 @@ public record Tuning(
         3 * SECONDS,
         60 * SECONDS,
         20 * SECONDS,
+        15 * 60 * SECONDS,
+        7 * 24 * 3_600 * SECONDS,
         30 * SECONDS,
         10 * SECONDS,
         5_000,
@@ -93,6 +99,8 @@ public record Tuning(
         SECONDS,
         3 * SECONDS,
         2_500 * MILLIS,
+        5 * SECONDS,
+        2 * SECONDS,
         500 * MILLIS,
         SECONDS,
         20,

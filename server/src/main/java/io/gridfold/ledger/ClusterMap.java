@@ -22,6 +22,7 @@ public final class ClusterMap {
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
   private final Map<String, Dataset> datasetsByName = new HashMap<>();
   private final Map<Integer, Tile> tiles = new LinkedHashMap<>();
+  private final Map<Integer, Tile> planned = new TreeMap<>();
   private final Map<Integer, Tiling> tilings = new HashMap<>();
   private Change.Header header = Change.Header.NONE;
   private long changedAt;
@@ -147,6 +148,10 @@ public final class ClusterMap {
     return Collections.unmodifiableCollection(tiles.values());
   }
 
+  public Collection<Tile> plannedTiles() {
+    return Collections.unmodifiableCollection(planned.values());
+  }
+
   public @Nullable Tile tile(int id) {
     return tiles.get(id);
   }
@@ -183,11 +188,13 @@ public final class ClusterMap {
     }
     for (Tile tile : change.tiles()) {
       Tile before = tiles.put(tile.id(), tile);
+      planned.compute(tile.id(), (_, _) -> tile.isPlanned() ? tile : null);
       if (before == null || !before.shape().equals(tile.shape())) {
         tilings.remove(tile.shape().dataset());
       }
     }
     for (int id : change.removedTiles()) {
+      planned.remove(id);
       tilings.remove(Objects.requireNonNull(tiles.remove(id)).shape().dataset());
     }
   }

@@ -99,13 +99,14 @@ public final class CutLog {
       if (stream != null && stream.open() && report.key().index() == before.length) {
         ChunkRef chunk = report.knowingTilesBelow(map.header().nextIds().tile());
         progress.put(stream.id(), new Progress(stream.id(), before.trimmed, before.length + 1));
-        touch(lastTouch, chunk, number);
+
         count(chunk, 1);
         accepted.add(chunk);
       }
     }
     if (!accepted.isEmpty()) {
       cuts.add(new Cut(number, List.copyOf(accepted)));
+      touch(lastTouch, cuts.getLast());
     }
   }
 
@@ -124,9 +125,9 @@ public final class CutLog {
         int stream = chunk.key().stream();
         progress.put(
             stream, new Progress(stream, chunk.key().index() + 1, progress(stream).length));
-        touch(trimmedTouch, chunk, cut.number);
         count(chunk, -1);
       }
+      touch(trimmedTouch, cut);
     }
     trimmed.clear();
   }
@@ -158,7 +159,9 @@ public final class CutLog {
     }
   }
 
-  private static void touch(Long2LongHashMap touches, ChunkRef chunk, long cut) {
-    chunk.tiles().forEach(tile -> touches.replace(tile, cut));
+  private static void touch(Long2LongHashMap touches, Cut cut) {
+    TileSet.forEachOfAny(
+        cut.chunks.stream().map(ChunkRef::tiles).toList(),
+        tile -> touches.replace(tile, cut.number));
   }
 }

@@ -38,7 +38,7 @@ public final class LedgerView {
   }
 
   /** The change that the newest cut made. Null if it made none, or came in a snapshot. */
-  @Nullable Change change() {
+  public @Nullable Change change() {
     return change;
   }
 

@@ -3,6 +3,7 @@ package io.gridfold.ledger;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,34 @@ public record TileSet(@JsonProperty("runs") int[] runs) {
   public boolean contains(int id) {
     int at = Arrays.binarySearch(runs, id);
     return (at >= 0 ? at : -at - 2) % 2 == 0;
+  }
+
+  /** Visits those of the ids that are among these, at a cost that the others do not add to. */
+  public void forEachIn(BitSet among, IntConsumer action) {
+    int id = runs.length == 0 ? -1 : among.nextSetBit(runs[0]);
+    for (int i = 0; i < runs.length && id >= 0; i += 2) {
+      id = id < runs[i] ? among.nextSetBit(runs[i]) : id;
+      for (; id >= 0 && id < runs[i + 1]; id = among.nextSetBit(id + 1)) {
+        action.accept(id);
+      }
+    }
+  }
+
+  /** Visits each id of any of the sets once. */
+  static void forEachOfAny(List<TileSet> sets, IntConsumer action) {
+    int least =
+        sets.stream()
+            .filter(set -> set.runs.length > 0)
+            .mapToInt(set -> set.runs[0])
+            .min()
+            .orElse(0);
+    var any = new BitSet();
+    for (TileSet set : sets) {
+      for (int i = 0; i < set.runs.length; i += 2) {
+        any.set(set.runs[i] - least, set.runs[i + 1] - least);
+      }
+    }
+    any.stream().forEach(id -> action.accept(least + id));
   }
 
   public void forEach(IntConsumer action) {

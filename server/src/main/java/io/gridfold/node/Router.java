@@ -79,6 +79,8 @@ record Router(Context context, Sequencer sequencer, StatusDesk statusDesk, Roles
       case TileMessage.EndRead end -> roles.reads.onEnd(from, end.read());
       case TileMessage.KeepRead keep -> roles.reads.onKeep(from, keep.read());
       case TileMessage.NextPage ask -> roles.reads.onNextPage(from, ask);
+      case TileMessage.Verify verify -> roles.tiles.verify(verify.tiles());
+      case ControlMessage.AskLoads _ -> roles.heart.onAskLoads();
       case TileMessage.AskCopy ask -> roles.copies.onAskCopy(from, ask);
       case TileMessage.AskBytes ask -> roles.copies.onAskBytes(from, ask);
       case ControlMessage.Heartbeats beats -> roles.heart.onLeafBeats(beats.beats());

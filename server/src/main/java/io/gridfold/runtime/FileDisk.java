@@ -83,6 +83,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public MemorySegment map(String path) {
+    MappingRoom.await();
     return reading(
         path,
         () -> {

@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Run;
 import io.gridfold.env.Disk;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -15,10 +16,16 @@ import java.util.zip.CRC32C;
  */
 public record Checkpoint(long cut, byte[] manifest, List<File> files) {
   /** An immutable file, named within the tile's folder. */
-  public record File(String name, MemorySegment contents) {
+  public record File(String name, long bytes, Run run) {
+    /** May block on the disk, and may meet damage. */
+    public MemorySegment contents() {
+      return run.bytes();
+    }
+
     /** Writes and syncs it, and returns its CRC32C. Blocks on the disk. */
     public int writeTo(Disk disk, String folder) {
       var crc = new CRC32C();
+      MemorySegment contents = contents();
       byte[] chunk = new byte[(int) Math.min(Disk.HUGE_PAGE_BYTES, contents.byteSize())];
       try (Disk.Output out = disk.create(folder + "/" + name)) {
         for (long at = 0; at < contents.byteSize(); at += chunk.length) {

@@ -9,8 +9,9 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +20,17 @@ import org.jspecify.annotations.Nullable;
  * compacting. Any thread may leave a request. Its job owns the plain fields.
  */
 final class DiskWork {
+  private record Scrubbing(Scrub scrub, long bytes, CompletableFuture<Void> ended) {}
+
   final Job job;
 
   private final NodeStores node;
   private final Contents contents;
   private final Sealer sealer;
-  private final Scrubber scrubber;
+  private final Folder folder;
   private final Consumer<DamagedFileException> onDamage;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private final AtomicLong scrubBytes = new AtomicLong();
+  private final Queue<Scrubbing> scrubs = new ConcurrentLinkedQueue<>();
   private volatile boolean closing;
 
   /** The box for which no segment is worth trimming. */
@@ -46,7 +49,7 @@ final class DiskWork {
     this.contents = contents;
     this.onDamage = onDamage;
     sealer = new Sealer(node, contents, folder, manifest);
-    scrubber = new Scrubber(folder);
+    this.folder = folder;
     job = new Job(node.background, this::step);
   }
 
@@ -54,9 +57,11 @@ final class DiskWork {
     return sealer.durable();
   }
 
-  void scrub(long bytes) {
-    scrubBytes.accumulateAndGet(bytes, Math::max);
+  CompletableFuture<Void> scrub(Scrub scrub, long bytes) {
+    var ended = new CompletableFuture<Void>();
+    scrubs.add(new Scrubbing(scrub, bytes, ended));
     job.run();
+    return ended;
   }
 
   CompletableFuture<Void> close() {
@@ -89,7 +94,9 @@ final class DiskWork {
     }
     if (closing) {
       now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
+      folder.close();
       closed.complete(null);
+      scrubs.forEach(left -> left.ended.complete(null));
       return false;
     }
     return scrubSome(now.version()) || (!stalled && tidy(now.version()));
@@ -115,12 +122,15 @@ final class DiskWork {
   }
 
   private boolean scrubSome(Version version) {
-    long bytes = scrubBytes.getAndSet(0);
-    Checkpoint durable = sealer.durable();
-    if (bytes <= 0 || durable == null) {
+    if (!(scrubs.poll() instanceof Scrubbing asked)) {
       return false;
     }
-    node.scrubbedBytes.accept(scrubber.scrub(durable.manifest(), version.segments(), bytes));
+    try {
+      node.scrubbedBytes.accept(
+          asked.scrub.step(folder, sealer.durable(), version.segments(), asked.bytes));
+    } finally {
+      asked.ended.complete(null);
+    }
     return true;
   }
 

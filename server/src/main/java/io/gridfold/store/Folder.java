@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +23,20 @@ final class Folder {
   private static final String MANIFEST = "manifest";
 
   private final Disk disk;
+  private final Mappings mappings;
   private final String path;
 
   /** Files that no manifest on the disk can name. */
   private final List<String> uncommitted = new ArrayList<>();
 
+  /** The runs of the files that are in use, by the files' numbers. */
+  private final Map<Long, Run> runs = new TreeMap<>();
+
   private long nextNumber = 1;
 
-  Folder(Disk disk, String path) {
+  Folder(Disk disk, Mappings mappings, String path) {
     this.disk = disk;
+    this.mappings = mappings;
     this.path = path;
   }
 
@@ -84,7 +91,7 @@ final class Folder {
     long number = segmentNumbers().stream().max(Long::compare).orElse(0L);
     var files = new ArrayList<Manifest.Entry>();
     for (Manifest.Entry file : manifest.segments()) {
-      var moved = new Manifest.Entry(++number, file.bytes(), file.crc32c());
+      var moved = file.with(++number, file.outline());
       uncommitted.add(moved.name());
       disk.rename(copy.pathOf(file.name()), pathOf(moved.name()));
       files.add(moved);
@@ -100,11 +107,44 @@ final class Folder {
     }
   }
 
-  /** Maps a manifest's segments. */
+  /** Throws unless each of a manifest's segments is there. It reads only the folder's names. */
+  void requireNames(Manifest manifest) {
+    var names = new HashSet<>(disk.list(path));
+    for (Manifest.Entry file : manifest.segments()) {
+      if (!names.contains(file.name())) {
+        throw new DamagedFileException(pathOf(file.name()), "it is missing");
+      }
+    }
+  }
+
+  /** Gives a manifest from before 0.4.0 its outlines, and stores it if there is room. */
+  Manifest outline(Manifest manifest) {
+    if (manifest.segments().stream().allMatch(file -> file.outline() != null)) {
+      return manifest;
+    }
+    var files =
+        manifest.segments().stream().map(file -> file.with(file.number(), outline(file))).toList();
+    var outlined = new Manifest(manifest.cut(), files);
+    try {
+      commit(outlined);
+      return outlined;
+    } catch (DiskFullException _) {
+      return manifest;
+    }
+  }
+
+  private long[] outline(Manifest.Entry file) {
+    String name = pathOf(file.name());
+    return file.outline() instanceof long[] known
+        ? known
+        : DamagedFileException.whileMapped(() -> Run.open(name, disk.map(name)).outline());
+  }
+
+  /** A manifest's segments. None is read until it is needed. */
   List<Segment> load(Manifest manifest) {
     var segments = new ArrayList<Segment>();
     for (Manifest.Entry file : manifest.segments()) {
-      segments.add(map(file));
+      segments.add(open(file));
       nextNumber = Math.max(nextNumber, file.number() + 1);
     }
     return List.copyOf(segments);
@@ -115,16 +155,19 @@ final class Folder {
     long number = nextNumber++;
     String name = Manifest.Entry.name(number);
     uncommitted.add(name);
-    int crc = new Checkpoint.File(name, run.bytes()).writeTo(disk, path);
-    Segment segment = map(new Manifest.Entry(number, run.bytes().byteSize(), crc));
+    long bytes = run.bytes().byteSize();
+    int crc = new Checkpoint.File(name, bytes, run).writeTo(disk, path);
+    Segment segment = open(new Manifest.Entry(number, bytes, crc, run.outline()));
     segment.run().setFilter(run.filter());
+    // Reads its end back, and spares the first query the wait.
+    DamagedFileException.whileMapped(segment.run()::bytes);
     return segment;
   }
 
-  private Segment map(Manifest.Entry file) {
-    String name = pathOf(file.name());
-    return new Segment(
-        file, DamagedFileException.whileMapped(() -> Run.open(name, disk.map(name))));
+  private Segment open(Manifest.Entry file) {
+    Run run = Run.outlined(outline(file), mappings.source(path, file.number()));
+    runs.put(file.number(), run);
+    return new Segment(file, run);
   }
 
   /** Makes a manifest the folder's own. After a {@link DiskFullException} the old one stands. */
@@ -138,15 +181,23 @@ final class Folder {
     deleteUnnamed(manifest);
   }
 
-  /** Makes the manifest's name durable, then deletes the files that it does not name. */
+  /** Deletes the files that a manifest does not name, once its own name is durable. */
   void sweep(Manifest manifest) {
-    disk.syncFolder(path);
-    deleteUnnamed(manifest);
+    if (disk.list(path).size() > 1 + manifest.segments().size()) {
+      disk.syncFolder(path);
+      deleteUnnamed(manifest);
+    }
   }
 
   private void deleteUnnamed(Manifest manifest) {
     var named = new HashSet<>(List.of(MANIFEST));
     manifest.segments().forEach(file -> named.add(file.name()));
+    for (long number : List.copyOf(runs.keySet())) {
+      if (!named.contains(Manifest.Entry.name(number)) && runs.remove(number) instanceof Run run) {
+        // Earlier versions still read it.
+        Mappings.keep(run);
+      }
+    }
     for (String name : disk.list(path)) {
       if (!named.contains(name)) {
         disk.delete(pathOf(name));
@@ -156,8 +207,15 @@ final class Folder {
 
   /** Deletes what was written since the last commit. */
   void abandon() {
+    runs.keySet().removeIf(number -> uncommitted.contains(Manifest.Entry.name(number)));
     uncommitted.forEach(name -> disk.delete(pathOf(name)));
     uncommitted.clear();
+  }
+
+  /** Lets the versions that are still in use outlive the folder. */
+  void close() {
+    runs.values().forEach(mappings::keepIfRoom);
+    runs.clear();
   }
 
   String pathOf(String name) {

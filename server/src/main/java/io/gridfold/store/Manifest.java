@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
@@ -7,16 +8,27 @@ import io.gridfold.env.Stored;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that hold a tile's readings at a cut. Stored as {@link Stored} bytes and a CRC32C.
  */
 record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<Entry> segments) {
-  /** A segment's file. */
+  /**
+   * A segment's file.
+   *
+   * @param outline see {@link io.gridfold.cell.Run#outline}; null in a manifest from before 0.4.0
+   */
   record Entry(
       @JsonProperty("number") long number,
       @JsonProperty("bytes") long bytes,
-      @JsonProperty("crc32c") int crc32c) {
+      @JsonProperty("crc32c") int crc32c,
+      @JsonProperty("outline") @JsonInclude(JsonInclude.Include.NON_NULL)
+          long @Nullable [] outline) {
+    Entry with(long newNumber, long @Nullable [] newOutline) {
+      return new Entry(newNumber, bytes, crc32c, newOutline);
+    }
+
     String name() {
       return name(number);
     }

@@ -35,6 +35,7 @@ final class NodeStores implements Stores {
   private final LongConsumer builtRows;
   private final LongConsumer cellSplits;
   private final Disk disk;
+  private final Mappings mappings;
   private final Workspaces workspaces = new Workspaces();
 
   /** Counts the weight of the rows that merges have unpacked, which take much memory. */
@@ -50,6 +51,7 @@ final class NodeStores implements Stores {
 
   NodeStores(Disk disk, Executor background, Meters meters, StoreSettings settings) {
     this.disk = disk;
+    mappings = new Mappings(disk, settings.cacheBytes());
     this.background = background;
     this.settings = settings;
     merging = new Gate(settings.mergingRows());
@@ -69,19 +71,20 @@ final class NodeStores implements Stores {
 
   @Override
   public TileStore create(String path, Consumer<DamagedFileException> onDamage) {
-    var folder = new Folder(disk, path);
+    var folder = new Folder(disk, mappings, path);
     folder.clear();
     return new Store(this, folder, null, List.of(), onDamage);
   }
 
   @Override
   public @Nullable TileStore open(String path, Consumer<DamagedFileException> onDamage) {
-    var folder = new Folder(disk, path);
+    var folder = new Folder(disk, mappings, path);
     Manifest manifest = folder.readManifest();
     if (manifest == null) {
       return null;
     }
-    folder.verify(manifest);
+    folder.requireNames(manifest);
+    manifest = folder.outline(manifest);
     List<Segment> segments = folder.load(manifest);
     folder.sweep(manifest);
     return new Store(this, folder, manifest, segments, onDamage);
@@ -90,10 +93,10 @@ final class NodeStores implements Stores {
   @Override
   public TileStore install(
       String copyPath, String path, byte[] bytes, Consumer<DamagedFileException> onDamage) {
-    var copy = new Folder(disk, copyPath);
+    var copy = new Folder(disk, mappings, copyPath);
     Manifest copied = copy.decode(bytes);
     copy.verify(copied);
-    var folder = new Folder(disk, path);
+    var folder = new Folder(disk, mappings, path);
     try {
       Manifest manifest = folder.adopt(copy, copied);
       List<Segment> segments = folder.load(manifest);

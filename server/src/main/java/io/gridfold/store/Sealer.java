@@ -78,7 +78,8 @@ final class Sealer {
   private static Checkpoint describe(Manifest manifest, List<Segment> segments) {
     List<Checkpoint.File> files =
         segments.stream()
-            .map(segment -> new Checkpoint.File(segment.file().name(), segment.run().bytes()))
+            .map(segment ->
+                new Checkpoint.File(segment.file().name(), segment.file().bytes(), segment.run()))
             .toList();
     return new Checkpoint(manifest.cut(), manifest.encode(), files);
   }

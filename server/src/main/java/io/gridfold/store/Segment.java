@@ -2,5 +2,5 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Run;
 
-/** A sealed run: one whose bytes are a mapped file. */
+/** A sealed run: one whose bytes are a file, which is mapped while it is read. */
 record Segment(Manifest.Entry file, Run run) {}

@@ -84,8 +84,8 @@ final class Store implements TileStore {
   }
 
   @Override
-  public void scrub(long bytes) {
-    files.scrub(bytes);
+  public CompletableFuture<Void> scrub(Scrub scrub, long bytes) {
+    return files.scrub(scrub, bytes);
   }
 
   @Override

@@ -15,7 +15,7 @@ public final class StoredTile {
 
   public StoredTile(Disk disk, String path) {
     this.disk = disk;
-    folder = new Folder(disk, path);
+    folder = new Folder(disk, new Mappings(disk, 0), path);
   }
 
   /** The cut of its checkpoint, or 0 if it has no manifest that can be read. */
@@ -24,6 +24,15 @@ public final class StoredTile {
       return folder.readManifest() instanceof Manifest manifest ? manifest.cut() : 0;
     } catch (DamagedFileException _) {
       return 0;
+    }
+  }
+
+  /**
+   * Compares every byte with the manifest, and throws {@link DamagedFileException} if one differs.
+   */
+  public void verify() {
+    if (folder.readManifest() instanceof Manifest manifest) {
+      folder.verify(manifest);
     }
   }
 

@@ -29,9 +29,9 @@ public interface Stores {
   TileStore create(String folder, Consumer<DamagedFileException> onDamage);
 
   /**
-   * The store at the folder's last checkpoint, or null if there is none. Throws {@link
-   * DamagedFileException} if a file is missing or damaged. Only once all are found whole are the
-   * files that the manifest does not name deleted.
+   * The store at the folder's last checkpoint, or null if there is none. It reads only the manifest
+   * and the files' names, and throws {@link DamagedFileException} if that is damaged or one is
+   * missing. If not, the files that the manifest does not name are deleted.
    */
   @Nullable TileStore open(String folder, Consumer<DamagedFileException> onDamage);
 

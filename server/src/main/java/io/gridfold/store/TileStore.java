@@ -47,8 +47,10 @@ public interface TileStore {
   /** Says that no later call asks for readings outside this box, so their room may be reclaimed. */
   void retain(Box box);
 
-  /** Checks about this many more bytes of the files, in the background, round and round. */
-  void scrub(long bytes);
+  /**
+   * Takes a scrub up to this many bytes further, in the background. The future ends with the step.
+   */
+  CompletableFuture<Void> scrub(Scrub scrub, long bytes);
 
   Size size();
 

@@ -9,6 +9,7 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class Acquirer {
   private static final Logger LOG = LoggerFactory.getLogger(Acquirer.class);
   private static final int AT_ONCE = 4;
   private static final int QUIET_AT_ONCE = 2;
+  private static final int OPENING_AT_ONCE = 16;
   private static final long RETRY_NANOS = 200 * Tuning.MILLIS;
 
   private final Context context;
@@ -45,6 +47,10 @@ final class Acquirer {
   private final Set<Replica> handingOver = new HashSet<>();
 
   private final Set<Replica> running = new HashSet<>();
+  private final Set<Replica> opening = new HashSet<>();
+
+  /** Those that have yet to try their own files. At a start that is all of history. */
+  private final ArrayDeque<Replica> unopened = new ArrayDeque<>();
 
   Acquirer(Context context, Tiles tiles, Stores stores, RowSource rowSource) {
     this.context = context;
@@ -63,26 +69,47 @@ final class Acquirer {
     pacer.soon();
   }
 
+  /** Takes a replica that is new to this process. */
+  void open(Replica replica) {
+    if (isQuiet(replica)) {
+      unopened.addLast(replica);
+    } else {
+      unopened.addFirst(replica);
+    }
+    wake();
+  }
+
+  boolean isOpening() {
+    return !unopened.isEmpty() || !opening.isEmpty();
+  }
+
+  private void openSome() {
+    while (opening.size() < OPENING_AT_ONCE && unopened.poll() instanceof Replica replica) {
+      if (!replica.retired) {
+        opening.add(replica);
+        replica.busy = true;
+        new Attempt(replica).start();
+      }
+    }
+  }
+
   private boolean isQuiet(Replica replica) {
     return !replica.tile.isPlanned()
         && context.cuts().lastTouch(replica.id()) <= context.view().trim();
   }
 
   private void startSome() {
+    openSome();
     var idle =
-        tiles.all().stream()
-            .filter(replica -> replica.follower == null && !replica.busy)
-            .sorted(
-                Comparator.comparing(this::isQuiet)
-                    .thenComparing(replica -> replica.triedOwnFiles)
-                    .thenComparingInt(replica -> -replica.id()))
+        tiles.awake().stream()
+            .filter(replica -> replica.follower == null && !replica.busy && replica.triedOwnFiles)
+            .sorted(Comparator.comparing(this::isQuiet).thenComparingInt(replica -> -replica.id()))
             .toList();
     for (Replica replica : idle) {
       Set<Replica> lane = replica.tile.isPlanned() ? handingOver : running;
       if (context.nowNanos() - replica.retryAtNanos < 0) {
         retrier.later();
-      } else if (lane.size()
-          < (isQuiet(replica) && replica.triedOwnFiles ? QUIET_AT_ONCE : AT_ONCE)) {
+      } else if (lane.size() < (isQuiet(replica) ? QUIET_AT_ONCE : AT_ONCE)) {
         lane.add(replica);
         replica.busy = true;
         new Attempt(replica).start();
@@ -116,6 +143,7 @@ final class Acquirer {
                 end();
                 tiles.settle(replica);
               } else {
+                tiles.doubt(replica);
                 succeed(opened, Objects.requireNonNull(opened.durable()).cut());
               }
             });
@@ -166,6 +194,9 @@ final class Acquirer {
                   this::reportDamage),
           installed -> {
             copiesCounter.accept(1);
+            if (replica.tile.incoming().contains(context.self())) {
+              tiles.vouch(replica);
+            }
             succeed(installed, cut);
           });
     }
@@ -219,7 +250,11 @@ final class Acquirer {
     private void end() {
       handingOver.remove(replica);
       running.remove(replica);
-      wake();
+      if (opening.remove(replica)) {
+        openSome();
+      } else {
+        wake();
+      }
     }
 
     private void reportDamage(DamagedFileException damage) {

@@ -73,6 +73,10 @@ final class Backlog {
     return needs.isEmpty() ? null : needs.firstEntry().getValue();
   }
 
+  boolean isEmpty() {
+    return needs.isEmpty() && early.isEmpty();
+  }
+
   long heldBytes() {
     return heldBytes;
   }

@@ -16,13 +16,11 @@ import java.util.function.LongConsumer;
 
 /**
  * Decides when replicas write their rows to files: after a while, sooner when the buffer is
- * filling, and at once when they take too much memory. It also paces scrubbing. Owned by the main
- * loop.
+ * filling, and at once when they take too much memory. Owned by the main loop.
  */
 final class Checkpointer {
   private static final int AT_ONCE = 3;
   private static final int SLICE_BYTES_A_ROW = 25;
-  private static final long SCRUB_BYTES_PER_TICK = 1 << 20;
 
   private final Context context;
   private final Tiles tiles;
@@ -33,7 +31,6 @@ final class Checkpointer {
   private long memoryBytes;
   private long unfoldedRows;
   private long retryAtNanos;
-  private int scrubTurn;
 
   Checkpointer(Context context, Tiles tiles, Stores stores) {
     this.stores = stores;
@@ -71,10 +68,8 @@ final class Checkpointer {
   }
 
   void tick() {
-    var held = tiles.all().stream().filter(replica -> replica.follower != null).toList();
-    if (!held.isEmpty()) {
-      follower(held.get(Math.floorMod(scrubTurn++, held.size()))).store.scrub(SCRUB_BYTES_PER_TICK);
-    }
+    var held = tiles.awake().stream().filter(replica -> replica.follower != null).toList();
+
     choose(stores.isBuildingMuch());
     if (hasTooManyTails()) {
       // Open tails would otherwise wait for the very rows that they keep out.
@@ -99,7 +94,7 @@ final class Checkpointer {
     var dirty = new ArrayList<Dirty>();
     memoryBytes = 0;
     unfoldedRows = 0;
-    for (Replica replica : tiles.all()) {
+    for (Replica replica : tiles.awake()) {
       if (replica.follower instanceof Follower adding) {
         onAdding(adding.addingBytes());
       }

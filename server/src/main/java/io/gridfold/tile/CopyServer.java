@@ -57,9 +57,7 @@ public final class CopyServer {
     // A repeated request must be offered the files that the first one was.
     checkpoint = offers.put(from, ask.call(), checkpoint);
     var files =
-        checkpoint.files().stream()
-            .map(file -> new FileSize(file.name(), file.contents().byteSize()))
-            .toList();
+        checkpoint.files().stream().map(file -> new FileSize(file.name(), file.bytes())).toList();
     context.send(
         from,
         new CopyOffer(
@@ -84,12 +82,13 @@ public final class CopyServer {
    */
   private static byte[] read(Checkpoint checkpoint, AskBytes ask) {
     if (ask.file() >= checkpoint.files().size()
-        || ask.offset() + ask.length() > checkpoint.files().get(ask.file()).contents().byteSize()) {
+        || ask.offset() + ask.length() > checkpoint.files().get(ask.file()).bytes()) {
       return new byte[0];
     }
-    var range = checkpoint.files().get(ask.file()).contents().asSlice(ask.offset(), ask.length());
+    Checkpoint.File file = checkpoint.files().get(ask.file());
     try {
-      return DamagedFileException.whileMapped(() -> range.toArray(ValueLayout.JAVA_BYTE));
+      return DamagedFileException.whileMapped(
+          () -> file.contents().asSlice(ask.offset(), ask.length()).toArray(ValueLayout.JAVA_BYTE));
     } catch (DamagedFileException _) {
       return new byte[0];
     }

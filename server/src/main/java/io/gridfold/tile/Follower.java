@@ -133,6 +133,16 @@ final class Follower {
     return hasCaughtUp() && behindNanos() < CURRENT_NANOS;
   }
 
+  /** Whether its ticks have nothing to do, until a cut or a slice comes. */
+  boolean isIdle() {
+    return !isDirty()
+        && applying == null
+        && backlog.isEmpty()
+        && versions.isSingle()
+        && mergeLag.isEmpty()
+        && hasCaughtUp();
+  }
+
   long mergeLagNanos() {
     return Math.max(behindNanos(), mergeLag.nanos(context.nowNanos()));
   }

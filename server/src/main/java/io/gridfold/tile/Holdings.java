@@ -2,7 +2,6 @@ package io.gridfold.tile;
 
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
-import io.gridfold.store.TileStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param lacking the tiles that it could not rebuild from its files and the buffer
  * @param behind the tiles that it holds, but whose cuts it applies late, or that it is too cold to
  *     take on
+ * @param verified the tiles whose files it has read through since their move began
+ * @param unchecked how many tiles it has not read through since it started
  * @param caughtUp whether every tile that queries may ask it for has drawn level with the cuts
  * @param strained whether merging cannot keep up with the writers
  */
@@ -25,6 +26,8 @@ public record Holdings(
     @Nullable List<Integer> newcomers,
     List<Integer> lacking,
     List<Integer> behind,
+    List<Integer> verified,
+    int unchecked,
     boolean caughtUp,
     boolean strained,
     long mergeLagNanos) {
@@ -47,12 +50,13 @@ public record Holdings(
     var newcomers = new ArrayList<Integer>();
     var lacking = new ArrayList<Integer>();
     var behind = new ArrayList<Integer>();
+    var verified = new ArrayList<Integer>();
     boolean caughtUp = true;
     long lagNanos = 0;
-    for (Tile tile : context.map().tiles()) {
+    for (Tile tile : tiles.awakeTiles()) {
       boolean serves = tile.replicas().contains(context.self());
-      if (!serves && !tile.incoming().contains(context.self())) {
-        continue;
+      if (tiles.isVerified(tile.id())) {
+        verified.add(tile.id());
       }
       Follower follower = tiles.follower(tile.id());
       long through;
@@ -87,25 +91,10 @@ public record Holdings(
         newcomers,
         lacking,
         behind,
+        verified,
+        tiles.uncheckedCount(),
         caughtUp,
         tiles.strain().wantsRelief(),
         lagNanos);
-  }
-
-  public static List<Load> loads(Tiles tiles) {
-    var loads = new ArrayList<Load>();
-    for (Replica replica : tiles.all()) {
-      if (replica.follower != null) {
-        TileStore.Size size = replica.follower.store.size();
-        loads.add(
-            new Load(
-                replica.id(),
-                size.rows(),
-                size.sealedRows(),
-                size.sealedBytes(),
-                replica.queryNanos.get()));
-      }
-    }
-    return loads;
   }
 }

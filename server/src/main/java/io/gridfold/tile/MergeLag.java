@@ -32,4 +32,8 @@ final class MergeLag {
   long nanos(long nowNanos) {
     return inTail.isEmpty() ? 0 : nowNanos - inTail.element().seenAtNanos;
   }
+
+  boolean isEmpty() {
+    return inTail.isEmpty();
+  }
 }

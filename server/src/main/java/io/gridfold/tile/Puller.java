@@ -120,7 +120,7 @@ final class Puller {
 
   private void pull() {
     var wanted = new LinkedHashMap<Lane, TreeMap<Long, List<Shape>>>();
-    for (Replica replica : tiles.all()) {
+    for (Replica replica : tiles.awake()) {
       Follower follower = replica.follower;
       if (follower == null || follower.backlog.first() == null) {
         continue;

@@ -25,6 +25,9 @@ final class Replica {
   /** Whether a task is using the folder to fill, close or delete it. */
   boolean busy;
 
+  /** Whether it has been woken since the last report of the loads. */
+  boolean used;
+
   /** Whether the map has taken the tile away. */
   boolean retired;
 
@@ -37,6 +40,10 @@ final class Replica {
   /** The damaged store's checkpoint, if no peer has the tile. Mappings outlive deleted files. */
   @Nullable Checkpoint mapped;
 
+  /** Whether its files were lately found whole, for the sake of a move. */
+  boolean verified;
+
+  long verifiedAtNanos;
   int attempts;
   long retryAtNanos;
 

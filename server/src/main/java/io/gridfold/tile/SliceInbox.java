@@ -40,6 +40,7 @@ public final class SliceInbox {
       if (tiles.follower(slice.tile()) instanceof Follower follower) {
         int stream = slice.chunk().stream();
         boolean committed = slice.chunk().index() < context.cuts().progress(stream).length();
+        tiles.wake(slice.tile());
         follower.backlog.offer(slice, committed, context.nowNanos());
         if (pushed) {
           puller.onPushed(slice.chunk());

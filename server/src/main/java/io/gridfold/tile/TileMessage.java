@@ -101,6 +101,11 @@ public sealed interface TileMessage extends Message {
     }
   }
 
+  /**
+   * The leader would drop a copy of these tiles, once this node's are {@link Holdings#verified}.
+   */
+  record Verify(List<Integer> tiles) implements TileMessage {}
+
   /** Asks a replica for its newest checkpoint. */
   record AskCopy(long call, int tile) implements TileMessage {}
 

@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
@@ -11,8 +12,11 @@ import io.gridfold.reading.Box;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -22,21 +26,35 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The replicas that the map gives this node. It hands each the cuts that touch it, and lets go of
- * those that are moved away, damaged or left behind by a trim. Owned by the main loop, and started
- * only once the node is registered.
+ * those that are moved away, damaged or left behind by a trim. A replica with nothing to do rests,
+ * and then costs nothing for a cut, a tick or a heartbeat. Owned by the main loop, and started only
+ * once the node is registered.
  */
 public final class Tiles {
   private static final Logger LOG = LoggerFactory.getLogger(Tiles.class);
-  private static final long TICK_NANOS = 100 * Tuning.MILLIS;
+  static final long TICK_NANOS = 100 * Tuning.MILLIS;
+
+  /** A drop that has waited this long needs the other copies verified again. */
+  private static final long VERIFIED_NANOS = 3_600 * Tuning.SECONDS;
+
+  private static final int COPIES = 3;
 
   private final Context context;
   private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
+  private final BitSet ids = new BitSet();
+
+  /** The replicas that do not rest, retired ones included. */
+  private final Set<Replica> awake = new LinkedHashSet<>();
+
+  private final Loads.Reporter loads = new Loads.Reporter();
   private final List<Runnable> progressListeners = new ArrayList<>();
   private final Puller puller;
   private final Checkpointer checkpointer;
   private final Acquirer acquirer;
+  private final Scrubber scrubber;
   private final Follower.Host host;
   private final LongConsumer damageCounter;
+  private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
   private final Strain strain;
   private final Warmth warmth;
@@ -51,6 +69,11 @@ public final class Tiles {
     puller = new Puller(context, this, worker);
     checkpointer = new Checkpointer(context, this, stores);
     acquirer = new Acquirer(context, this, stores, rowSource);
+    scrubber = new Scrubber(context, this);
+    awakeGauge =
+        context.gauge(
+            "gridfold_awake_tiles",
+            "Tile replicas that are written, read, moved or looked at just now.");
     inbox = new SliceInbox(context, this, puller);
     strain = new Strain(context, stores);
     damageCounter =
@@ -80,7 +103,7 @@ public final class Tiles {
       if (!isMine(context.map().tile(found.tile()))) {
         // Done as a replica, so that nothing else uses the folder until it is gone.
         var stray = Replica.stray(found);
-        replicas.put(found.tile(), stray);
+        add(stray);
         settle(stray);
       }
     }
@@ -91,21 +114,28 @@ public final class Tiles {
 
   /** Catches up with the view. It must run before anything reads a replica at a new cut. */
   public void advance() {
-    if (seenCut < context.view().trim() || seenMapCut != context.map().changedAt()) {
+    Change change = seenCut + 1 == context.view().cut() ? context.view().change() : null;
+    if (change != null && change.datasets().isEmpty()) {
+      reconcile(change);
+    } else if (seenCut < context.view().trim() || seenMapCut != context.map().changedAt()) {
       reconcile();
     }
-    var touched = new ArrayList<Follower>();
+    var touched = new LinkedHashSet<Follower>();
     for (CutLog.Cut cut :
         replicas.isEmpty() ? List.<CutLog.Cut>of() : context.cuts().after(seenCut)) {
       for (ChunkRef chunk : cut.chunks()) {
         chunk
             .tiles()
-            .forEach(tile -> {
-              if (follower(tile) instanceof Follower follower) {
-                follower.need(cut.number(), chunk);
-                touched.add(follower);
-              }
-            });
+            .forEachIn(
+                ids,
+                tile -> {
+                  if (follower(tile) instanceof Follower follower) {
+                    follower.need(cut.number(), chunk);
+                    if (touched.add(follower)) {
+                      wake(tile);
+                    }
+                  }
+                });
       }
     }
     seenCut = context.view().cut();
@@ -136,13 +166,93 @@ public final class Tiles {
     progressListeners.add(listener);
   }
 
-  /** A copy, so that callers may change the set as they go through it. */
+  /** Reads these tiles' files through, and then says so in the heartbeats. */
+  public void verify(List<Integer> wanted) {
+    wanted.stream().map(replicas::get).filter(Objects::nonNull).forEach(scrubber::verify);
+  }
+
+  /** Notes that every byte of a replica's files was right just now. */
+  void vouch(Replica replica) {
+    replica.verified = true;
+    replica.verifiedAtNanos = context.nowNanos();
+    wake(replica);
+  }
+
+  /** Notes that a replica starts from files that have not been read. */
+  void doubt(Replica replica) {
+    scrubber.unchecked.add(replica);
+  }
+
+  int uncheckedCount() {
+    return scrubber.unchecked.size();
+  }
+
+  /**
+   * The loads of all replicas, or of those that were awake since the last call. Only here do
+   * replicas come to rest, so the leader has been told how each ended.
+   */
+  public Loads reportLoads(boolean whole) {
+    Loads report = loads.report(whole, whole ? all() : awake());
+    awake.removeIf(this::mayRest);
+    awakeGauge.accept(awake.size());
+    return report;
+  }
+
+  private boolean mayRest(Replica replica) {
+    replica.verified &= context.nowNanos() - replica.verifiedAtNanos < VERIFIED_NANOS;
+    boolean wasUsed = replica.used;
+    replica.used = false;
+    return !wasUsed
+        && !replica.verified
+        && !replica.tile.isPlanned()
+        && replica.tile.replicas().contains(context.self())
+        && replica.follower instanceof Follower follower
+        && follower.isIdle();
+  }
+
+  void wake(int tile) {
+    if (replicas.get(tile) instanceof Replica replica) {
+      wake(replica);
+    }
+  }
+
+  /** Keeps a replica awake for a whole period between two reports of the loads. */
+  void wake(Replica replica) {
+    if (!replica.used && !replica.retired) {
+      replica.used = true;
+      awake.add(replica);
+    }
+  }
+
+  /** A copy, so that callers may change the set as they go through it. It grows with history. */
   List<Replica> all() {
     return replicas.values().stream().filter(replica -> !replica.retired).toList();
   }
 
+  /**
+   * A copy of those that do not rest. The others are whole in their files, and level with the cuts.
+   */
+  List<Replica> awake() {
+    return awake.stream().filter(replica -> !replica.retired).toList();
+  }
+
+  /** The tiles that the map gives this node, but for those that rest. */
+  List<Tile> awakeTiles() {
+    return awake.stream()
+        .map(replica -> context.map().tile(replica.id()))
+        .filter(this::isMine)
+        .map(Objects::requireNonNull)
+        .toList();
+  }
+
+  /** A replica that is about to be read. It is woken, so that its query time is reported. */
   @Nullable Replica replica(int tile) {
+    wake(tile);
     return replicas.get(tile);
+  }
+
+  boolean isVerified(int tile) {
+    return replicas.get(tile) instanceof Replica replica && replica.verified;
   }
 
   @Nullable Follower follower(int tile) {
@@ -211,11 +321,23 @@ public final class Tiles {
             },
             id -> {
               replicas.remove(id);
-              reconcile();
+              ids.clear(id);
+              awake.remove(replica);
+              reconcile(id);
             });
   }
 
+  private void add(Replica replica) {
+    replicas.put(replica.id(), replica);
+    ids.set(replica.id());
+    awake.add(replica);
+  }
+
   private void drop(Replica replica) {
+    awake.add(replica);
+    replica.verified = false;
+    scrubber.unchecked.remove(replica);
+    loads.onGone(replica.id());
     Follower follower = replica.follower;
     if (follower != null) {
       replica.follower = null;
@@ -233,25 +355,46 @@ public final class Tiles {
 
   private void reconcile() {
     seenMapCut = context.map().changedAt();
-    for (Tile tile : context.map().tiles()) {
-      if (isMine(tile) && !replicas.containsKey(tile.id())) {
-        replicas.put(tile.id(), new Replica(tile, context.nowNanos()));
-        acquirer.wake();
-      }
-    }
-    for (Replica replica : all()) {
-      Tile tile = context.map().tile(replica.id());
-      if (tile != null && isMine(tile)) {
-        update(replica, tile);
-      } else {
+    context.map().tiles().stream().filter(this::isMine).forEach(tile -> reconcile(tile.id()));
+    all().stream()
+        .map(Replica::id)
+        .filter(id -> !isMine(context.map().tile(id)))
+        .forEach(this::reconcile);
+  }
+
+  /** A trim can leave behind only those that are awake. */
+  private void reconcile(Change change) {
+    seenMapCut = context.map().changedAt();
+    change.tiles().forEach(tile -> reconcile(tile.id()));
+    change.removedTiles().forEach(this::reconcile);
+    awake().forEach(replica -> reconcile(replica.id()));
+  }
+
+  private void reconcile(int id) {
+    Tile tile = context.map().tile(id);
+    Replica replica = replicas.get(id);
+    if (tile == null || !isMine(tile)) {
+      if (replica != null && !replica.retired) {
         replica.retired = true;
         drop(replica);
       }
+    } else if (replica == null) {
+      var added = new Replica(tile, context.nowNanos());
+      add(added);
+      update(added, tile);
+      acquirer.open(added);
+    } else if (!replica.retired) {
+      update(replica, tile);
     }
   }
 
   private void update(Replica replica, Tile tile) {
     Box before = replica.kept;
+    if (tile.placedAt() != replica.tile.placedAt()) {
+      // The next move must not rest on what was verified for one that is over.
+      replica.verified &= tile.holders().size() > COPIES;
+      wake(replica);
+    }
     replica.tile = tile;
     replica.kept = context.map().datasetOf(tile).retained(tile.box());
     Follower follower = replica.follower;
@@ -266,6 +409,7 @@ public final class Tiles {
       drop(replica);
     } else if (!before.equals(replica.kept)) {
       follower.store.retain(replica.kept);
+      wake(replica);
     }
   }
 
@@ -276,11 +420,11 @@ public final class Tiles {
 
   private void tick() {
     checkpointer.tick();
+    if (!acquirer.isOpening()) {
+      scrubber.tick();
+    }
     List<Follower> followers =
-        replicas.values().stream()
-            .map(replica -> replica.follower)
-            .filter(Objects::nonNull)
-            .toList();
+        awake.stream().map(replica -> replica.follower).filter(Objects::nonNull).toList();
     followers.forEach(Follower::tick);
     strain.review(checkpointer.isBehind(), followers);
     inbox.recount(followers);

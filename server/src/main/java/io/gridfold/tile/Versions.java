@@ -20,6 +20,10 @@ final class Versions {
     kept.add(new Kept(cut, version, nowNanos));
   }
 
+  boolean isSingle() {
+    return kept.size() == 1;
+  }
+
   long newestCut() {
     return kept.getLast().cut;
   }

@@ -10,9 +10,11 @@ import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Tile;
 import io.gridfold.peer.Peers;
 import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.tile.Holdings;
+import io.gridfold.tile.Loads;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -23,8 +25,10 @@ final class FakeLeader implements Loop {
 
   final Context context;
   final LastHeartbeats heartbeats;
+  final Absences absences;
   long nowNanos;
   long tokensDigest;
+  boolean verifies = true;
   private long beats;
 
   FakeLeader() {
@@ -36,6 +40,7 @@ final class FakeLeader implements Loop {
     var peers = new Peers(SELF, env);
     context = new Context(env, tuning, peers, view, new EntryFeed(env, peers, view, null), null);
     heartbeats = new LastHeartbeats(context);
+    absences = new Absences(context);
   }
 
   static NodeInfo node(NodeId id, String machine, String zone) {
@@ -45,7 +50,10 @@ final class FakeLeader implements Loop {
   /** The node says that it holds all that the map gives it, but for the tiles that it lacks. */
   void beat(NodeId node, int featureLevel, List<Holdings.Load> loads, List<Integer> lacking) {
     long cut = context.view().cut();
-    var holdings = new Holdings(cut, cut, List.of(), lacking, List.of(), true, false, 0);
+    List<Integer> verified =
+        verifies ? context.map().tiles().stream().map(Tile::id).toList() : List.of();
+    var holdings =
+        new Holdings(cut, cut, List.of(), lacking, List.of(), verified, 0, true, false, 0);
     heartbeats.take(
         new Heartbeat(
             node,
@@ -57,7 +65,7 @@ final class FakeLeader implements Loop {
             holdings,
             Long.MAX_VALUE,
             0,
-            loads,
+            loads == null ? null : new Loads(beats, true, loads, List.of()),
             List.of(),
             featureLevel,
             null,

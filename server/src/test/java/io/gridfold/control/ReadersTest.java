@@ -55,7 +55,7 @@ class ReadersTest {
     for (int second = 0; second < seconds; second++) {
       leader.nowNanos += SECONDS;
       nodes.forEach(node -> beat(node, coresByTile));
-      leader.commit(new Replicas(context, leader.heartbeats)::plan);
+      leader.commit(new Replicas(context, leader.heartbeats, leader.absences)::plan);
       sizes.add(context.map().tile(1).replicas().size());
     }
     return sizes.stream().distinct().toList();

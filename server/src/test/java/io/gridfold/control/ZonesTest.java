@@ -81,7 +81,7 @@ class ZonesTest {
   private void runSpanning(int zones) {
     for (int step = 0; step < 60; step++) {
       map.nodes().forEach(node -> leader.beat(node.id(), Feature.LEVEL, List.of(), List.of()));
-      leader.commit(new Replicas(leader.context, leader.heartbeats)::plan);
+      leader.commit(new Replicas(leader.context, leader.heartbeats, leader.absences)::plan);
       for (ClusterStatus.TileStatus tile : status().tiles()) {
         assertTrue(
             tile.healthy().stream().map(name -> name.charAt(0)).distinct().count() >= zones,

@@ -246,7 +246,7 @@ final class MemoryService implements Service {
   public CompletableFuture<ClusterStatus> status() {
     var node =
         new ClusterStatus.NodeStatus(
-            "a", "http://127.0.0.1:1", "m", "", "up", "leader", 1, 3, 1, 5, 0, 0, 1 << 30);
+            "a", "http://127.0.0.1:1", "m", "", "up", "leader", 1, 3, 1, 5, 0, 0, 1 << 30, 0);
     var tile =
         new ClusterStatus.TileStatus(
             1,

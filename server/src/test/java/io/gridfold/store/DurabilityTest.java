@@ -102,11 +102,18 @@ class DurabilityTest {
     List<String> names = rig.disk.list("tile");
     byte[] bytes = rig.disk.bytes("tile/" + names.get(rig.random.nextInt(names.size())));
     bytes[rig.random.nextInt(bytes.length)] ^= (byte) (1 << rig.random.nextInt(8));
-    assertThrows(DamagedFileException.class, () -> rig.stores.open("tile", rig.damage::add));
-    for (int i = 0; i < 300 && rig.damage.isEmpty(); i++) {
-      rig.store.scrub(1000);
-      rig.settle();
+    assertThrows(DamagedFileException.class, new StoredTile(rig.disk, "tile")::verify);
+    try {
+      TileStore reopened = rig.stores.open("tile", _ -> {});
+      BruteForce.verify(reopened.current(), rig.held, Box.ALL, rig.random);
+    } catch (DamagedFileException refused) {
+      assertTrue(refused.getMessage().startsWith("tile/"));
     }
+    var scrub = new Scrub();
+    for (int i = 0; i < 300 && rig.damage.isEmpty(); i++) {
+      rig.scrub(scrub, 1000);
+    }
+    assertFalse(scrub.isDone());
     assertFalse(rig.damage.isEmpty());
     List<Runnable> readers =
         List.of(
@@ -126,12 +133,10 @@ class DurabilityTest {
   @Example
   void scrubbingFindsAMissingFileAndNothingInWholeOnes() {
     Rig rig = sealed(1);
-    rig.store.scrub(Long.MAX_VALUE);
-    rig.settle();
+    rig.scrub(new Scrub(), Long.MAX_VALUE);
     assertEquals(List.of(), rig.damage);
     rig.disk.delete("tile/" + rig.disk.list("tile").getFirst());
-    rig.store.scrub(Long.MAX_VALUE);
-    rig.settle();
+    rig.scrub(new Scrub(), Long.MAX_VALUE);
     assertEquals(1, rig.damage.size());
   }
 

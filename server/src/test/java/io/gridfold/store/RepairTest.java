@@ -79,8 +79,7 @@ class RepairTest {
     for (String name : sealed(1).disk.list("tile")) {
       Rig rig = sealed(1);
       rig.disk.delete("tile/" + name);
-      rig.store.scrub(1);
-      rig.settle();
+      rig.scrub(new Scrub(), 0);
       assertEquals(1, rig.damage.size(), name);
     }
   }

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
@@ -90,5 +91,12 @@ final class Rig {
   void verify() {
     assertEquals(held.size(), store.size().rows());
     BruteForce.verify(store.current(), held, Box.ALL, random);
+  }
+
+  /** Takes a scrub so many bytes further. */
+  void scrub(Scrub scrub, long bytes) {
+    var step = store.scrub(scrub, bytes);
+    settle();
+    assertTrue(step.isDone());
   }
 }

@@ -12,6 +12,7 @@ import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimMeters;
 import io.gridfold.store.StoreSettings;
+import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import io.gridfold.tile.TileFolders;
@@ -139,6 +140,7 @@ final class Holder {
 
   private @Nullable TileStore open(String folder) {
     try {
+      new StoredTile(disk, folder).verify();
       return stores.open(folder, _ -> {});
     } catch (DamagedFileException _) {
       return null;
