@@ -32,7 +32,7 @@ class StoredFormatTest {
           "io.gridfold.identity.Start$Newest", "starts",
           "io.gridfold.store.Manifest", "manifest",
           "io.gridfold.intake.Chunk", "chunk",
-          "io.gridfold.consensus.LogFile$Frame", "raft",
+          "io.gridfold.consensus.RaftLogFile$Frame", "raft",
           "io.gridfold.ledger.Entry", "entry",
           "io.gridfold.ledger.LedgerState$Image", "snapshot");
 

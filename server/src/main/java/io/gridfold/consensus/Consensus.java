@@ -113,5 +113,5 @@ public interface Consensus {
    * @param maySwap every node understands a {@link Group.Swap}. Until then, one of three voters is
    *     replaced only if it is lost
    */
-  void seat(List<NodeId> voters, boolean maySwap);
+  void changeVoters(List<NodeId> voters, boolean maySwap);
 }

@@ -34,7 +34,8 @@ public sealed interface ConsensusMessage extends Message {
    */
   record Ticket(long session, long flow) {}
 
-  record RaftAppend(int term, Position previous, List<Entry> entries, long commit, Ticket ticket)
+  record RaftAppend(
+      int term, Position previous, List<RaftEntry> entries, long commit, Ticket ticket)
       implements ConsensusMessage {}
 
   /**

@@ -69,7 +69,7 @@ final class FifthVoter {
     }
     FollowerState follower = leading.getFollowerState(fifth);
     // Followers.quorate judges who is silent.
-    follower.responseReceived(0, loop.patientMillis());
+    follower.responseReceived(0, loop.timeoutClockMillis());
     if (otherStayer() instanceof NodeId other) {
       long theirs = leading.getFollowerState(RaftModels.endpoint(other)).matchIndex();
       follower.matchIndex(Math.min(leading.flushedLogIndex(), theirs));

@@ -85,7 +85,7 @@ final class Followers {
       return;
     }
     if (accept.settled()) {
-      follower.responseReceived(accept.ticket().flow(), loop.patientMillis());
+      follower.responseReceived(accept.ticket().flow(), loop.timeoutClockMillis());
     }
     // Any other follower is fed, but it matches only what is committed without it.
     long match = Math.min(accept.index(), state.commitIndex());
@@ -117,7 +117,7 @@ final class Followers {
     if (follower != null && reject.refusedIndex() == follower.nextIndex()) {
       long next = Math.min(reject.refusedIndex() - 1, reject.lastIndex() + 1);
       if (next > follower.matchIndex()) {
-        follower.responseReceived(reject.ticket().flow(), loop.patientMillis());
+        follower.responseReceived(reject.ticket().flow(), loop.timeoutClockMillis());
         resume(from, follower, next);
       }
     }
@@ -130,7 +130,7 @@ final class Followers {
       return;
     }
     long now = loop.millis();
-    follower.responseReceived(ask.ticket().flow(), loop.patientMillis());
+    follower.responseReceived(ask.ticket().flow(), loop.timeoutClockMillis());
     Peer peer = peer(from);
     SnapshotEntry snapshot = state.log().snapshotEntry();
     if (now >= peer.nextSnapshotMillis && follower.matchIndex() < snapshot.getIndex()) {
@@ -172,7 +172,7 @@ final class Followers {
   boolean quorate(Group group) {
     return group.isQuorum(voter ->
         !(follower(voter) instanceof FollowerState follower)
-            || loop.patientMillis() - follower.responseTimestamp() < RaftLoop.TIMEOUT_MILLIS);
+            || loop.timeoutClockMillis() - follower.responseTimestamp() < RaftLoop.TIMEOUT_MILLIS);
   }
 
   private boolean recent(long millis) {

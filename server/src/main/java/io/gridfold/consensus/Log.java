@@ -1,7 +1,7 @@
 package io.gridfold.consensus;
 
-import io.gridfold.consensus.LogFile.Frame;
-import io.gridfold.consensus.LogFile.Standing;
+import io.gridfold.consensus.RaftLogFile.Frame;
+import io.gridfold.consensus.RaftLogFile.Standing;
 import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
@@ -21,8 +21,8 @@ final class Log {
 
   private static final long CLEAN = Long.MAX_VALUE;
 
-  private final LogFile file;
-  private final List<Entry> entries = new ArrayList<>();
+  private final RaftLogFile file;
+  private final List<RaftEntry> entries = new ArrayList<>();
   private Standing standing;
   private @Nullable Snapshot snapshot;
   private boolean alone;
@@ -34,7 +34,7 @@ final class Log {
 
   /** Reads the disk. The founders count only if it names none. */
   Log(Disk disk, List<NodeId> founders) {
-    file = new LogFile(disk);
+    file = new RaftLogFile(disk);
     standing = new Standing(founders, 0, null, Group.founding(founders), true);
     for (Frame frame : file.read()) {
       if (frame.standing() != null) {
@@ -86,7 +86,7 @@ final class Log {
   }
 
   /** The entries after the snapshot. */
-  List<Entry> entries() {
+  List<RaftEntry> entries() {
     return entries;
   }
 
@@ -103,7 +103,7 @@ final class Log {
     standing = next;
   }
 
-  void append(Entry entry) {
+  void append(RaftEntry entry) {
     if (entry.index() != firstIndex() + entries.size()) {
       throw new IllegalStateException(
           "expected entry " + (firstIndex() + entries.size()) + " but got " + entry.index());
@@ -119,7 +119,7 @@ final class Log {
 
   /** Takes a newer snapshot, and keeps the entries after it only if they follow from it. */
   void compact(Snapshot next) {
-    List<Entry> tail = tailFrom(next.at().index());
+    List<RaftEntry> tail = tailFrom(next.at().index());
     boolean follows = !tail.isEmpty() && tail.getFirst().term() == next.at().term();
     entries.subList(0, entries.size() - (follows ? tail.size() - 1 : 0)).clear();
     snapshot = next;
@@ -155,7 +155,7 @@ final class Log {
   }
 
   /** The files, which can be scrubbed after this log is closed too. */
-  LogFile file() {
+  RaftLogFile file() {
     return file;
   }
 
@@ -171,7 +171,7 @@ final class Log {
     return snapshot == null ? 1 : snapshot.at().index() + 1;
   }
 
-  private List<Entry> tailFrom(long index) {
+  private List<RaftEntry> tailFrom(long index) {
     return entries.subList(Math.clamp(index - firstIndex(), 0, entries.size()), entries.size());
   }
 }

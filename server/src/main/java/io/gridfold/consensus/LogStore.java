@@ -34,7 +34,7 @@ final class LogStore implements RaftStore {
    */
   RestoredRaftState restore(NodeId self) {
     var make = RaftModels.FACTORY;
-    LogFile.Standing standing = log.standing();
+    RaftLogFile.Standing standing = log.standing();
     Snapshot snapshot = log.snapshot();
     Group first = Group.founding(standing.founders());
     SnapshotEntry restored = null;

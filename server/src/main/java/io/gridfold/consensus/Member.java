@@ -61,7 +61,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final Applier applier;
   private final Random random;
   private final Participant owner;
-  private final Patience patience;
+  private final ElectionTimeout electionTimeout;
   private final RaftLoop loop;
   private final RaftNodeImpl raft;
   private final RaftState state;
@@ -69,7 +69,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final RollCall rollCall;
   private final Followers followers;
   private final FifthVoter fifthVoter;
-  private final Seating seating;
+  private final VoterChanges voterChanges;
   private final Queue<CompletableFuture<Boolean>> proposals = new ArrayDeque<>();
   private long calledMillis;
   private long acceptedMillis;
@@ -82,8 +82,8 @@ final class Member implements RaftLoop.Listener, Transport {
     this.applier = applier;
     this.random = random;
     this.owner = owner;
-    patience = new Patience(options.heartbeatNanos());
-    loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), patience, this);
+    electionTimeout = new ElectionTimeout(options.heartbeatNanos());
+    loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), electionTimeout, this);
     var store = new LogStore(log, loop, this::raftLog);
     raft =
         (RaftNodeImpl)
@@ -103,7 +103,7 @@ final class Member implements RaftLoop.Listener, Transport {
     rollCall = new RollCall(self, guard, log, raft, this::send);
     followers = new Followers(raft, loop);
     fifthVoter = new FifthVoter(self, raft, loop);
-    seating = new Seating(self, raft, followers);
+    voterChanges = new VoterChanges(self, raft, followers);
     calledMillis = loop.millis();
   }
 
@@ -158,8 +158,8 @@ final class Member implements RaftLoop.Listener, Transport {
     }
   }
 
-  void seat(List<NodeId> voters, boolean maySwap) {
-    loop.execute(() -> seating.want(voters, maySwap));
+  void changeVoters(List<NodeId> voters, boolean maySwap) {
+    loop.execute(() -> voterChanges.want(voters, maySwap));
   }
 
   void rewriteLog() {
@@ -303,7 +303,7 @@ final class Member implements RaftLoop.Listener, Transport {
     if (++ticks % TICKS_PER_REWRITE == 0) {
       log.rewrite();
     }
-    patience.onHeartbeat();
+    electionTimeout.onHeartbeat();
     rollCall.tick();
     loop.after(RaftLoop.HEARTBEAT_MILLIS, this::tick);
   }
@@ -323,14 +323,14 @@ final class Member implements RaftLoop.Listener, Transport {
     rollCall.review();
     owner.onStored(log.standing());
     NodeId leader = leader();
-    patience.onLeader(leader);
+    electionTimeout.onLeader(leader);
     if (leader != null) {
       lostElections = 0;
     }
     loop.callBack(() -> applier.show(leader, guard.known().voters()));
     if (self.equals(leader)) {
       followers.onLeading();
-      seating.step(guard.known());
+      voterChanges.step(guard.known());
     }
   }
 

@@ -33,7 +33,7 @@ final class Participant implements Consensus {
   private final DamageReports reports;
   private List<NodeId> founders;
   private @Nullable Member member;
-  private @Nullable LogFile file;
+  private @Nullable RaftLogFile file;
   private boolean founding;
   private boolean waitingForRoom;
   private long failedWakes;
@@ -129,7 +129,7 @@ final class Participant implements Consensus {
     return known;
   }
 
-  void onStored(LogFile.Standing standing) {
+  void onStored(RaftLogFile.Standing standing) {
     hasLog = !standing.blank();
     known = standing.known();
   }
@@ -152,7 +152,7 @@ final class Participant implements Consensus {
   }
 
   private void scrubFile() {
-    LogFile scrubbed = file;
+    RaftLogFile scrubbed = file;
     try {
       // After a write that found no room, the file may end in part of it.
       if (scrubbed != null && !waitingForRoom) {
@@ -220,13 +220,13 @@ final class Participant implements Consensus {
   }
 
   @Override
-  public void seat(List<NodeId> voters, boolean maySwap) {
+  public void changeVoters(List<NodeId> voters, boolean maySwap) {
     Group.checkVoters(voters);
     List<NodeId> wanted = List.copyOf(voters);
     env.consensusLoop()
         .execute(() -> {
           if (member != null) {
-            member.seat(wanted, maySwap);
+            member.changeVoters(wanted, maySwap);
           }
         });
   }

@@ -41,7 +41,7 @@ final class RaftLoop implements RaftNodeExecutor {
 
   private final Loop loop;
   private final long heartbeatNanos;
-  private final Patience patience;
+  private final ElectionTimeout electionTimeout;
   private final Listener listener;
   private long readAtNanos;
   private long runningNanos;
@@ -50,10 +50,10 @@ final class RaftLoop implements RaftNodeExecutor {
   private boolean stopped;
   private @Nullable Throwable failure;
 
-  RaftLoop(Loop loop, long heartbeatNanos, Patience patience, Listener listener) {
+  RaftLoop(Loop loop, long heartbeatNanos, ElectionTimeout electionTimeout, Listener listener) {
     this.loop = loop;
     this.heartbeatNanos = heartbeatNanos;
-    this.patience = patience;
+    this.electionTimeout = electionTimeout;
     this.listener = listener;
     readAtNanos = loop.nanoTime();
   }
@@ -70,9 +70,9 @@ final class RaftLoop implements RaftNodeExecutor {
 
   /**
    * The time by which MicroRaft judges silence. Its time-out is fixed, so this runs slower the more
-   * {@link Patience} there is. Timers, and so heartbeats, keep their pace.
+   * {@link ElectionTimeout} there is. Timers, and so heartbeats, keep their pace.
    */
-  long patientMillis() {
+  long timeoutClockMillis() {
     advance();
     return toMillis(patientNanos);
   }
@@ -81,7 +81,7 @@ final class RaftLoop implements RaftNodeExecutor {
     long now = loop.nanoTime();
     long passedNanos = Math.min(now - readAtNanos, 2 * heartbeatNanos);
     runningNanos += passedNanos;
-    patientNanos += (long) ((double) passedNanos / patience.timeouts());
+    patientNanos += (long) ((double) passedNanos / electionTimeout.timeouts());
     readAtNanos = now;
   }
 
@@ -90,7 +90,7 @@ final class RaftLoop implements RaftNodeExecutor {
   }
 
   Clock clock() {
-    InstantSource source = () -> Instant.ofEpochMilli(patientMillis());
+    InstantSource source = () -> Instant.ofEpochMilli(timeoutClockMillis());
     return source.withZone(ZoneOffset.UTC);
   }
 

@@ -94,9 +94,9 @@ final class RaftModels {
         .build();
   }
 
-  static Entry entry(LogEntry entry) {
+  static RaftEntry entry(LogEntry entry) {
     Object operation = entry.getOperation();
-    return new Entry(
+    return new RaftEntry(
         entry.getTerm(),
         entry.getIndex(),
         operation instanceof byte[] command ? command : null,
@@ -105,7 +105,7 @@ final class RaftModels {
             : null);
   }
 
-  static LogEntry logEntry(Entry entry) {
+  static LogEntry logEntry(RaftEntry entry) {
     Object operation = NEW_TERM;
     if (entry.command() != null) {
       operation = entry.command();

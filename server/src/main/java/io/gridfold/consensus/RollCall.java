@@ -112,7 +112,7 @@ final class RollCall {
         raft.toFollower(guard.floorTerm());
       }
     }
-    LogFile.Standing stored = log.standing();
+    RaftLogFile.Standing stored = log.standing();
     if (stored.known().index() != guard.known().index() || stored.blank() != guard.blank()) {
       log.know(guard.known(), guard.blank());
       log.sync();

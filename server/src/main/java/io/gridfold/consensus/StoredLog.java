@@ -18,6 +18,6 @@ public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands) {
     Snapshot snapshot = log.snapshot();
     return new StoredLog(
         snapshot == null ? null : snapshot.state(),
-        log.entries().stream().map(Entry::command).filter(Objects::nonNull).toList());
+        log.entries().stream().map(RaftEntry::command).filter(Objects::nonNull).toList());
   }
 }

@@ -2,8 +2,8 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.Voters;
 import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ record Backpressure(Context context, LastHeartbeats heartbeats) {
       }
       for (int id : beat.holdings().behind()) {
         if (served(id, beat.node()) instanceof Tile tile
-            && behind.merge(id, 1, Integer::sum) >= Seats.majority(tile.replicas().size())) {
+            && behind.merge(id, 1, Integer::sum) >= Voters.majority(tile.replicas().size())) {
           return true;
         }
       }

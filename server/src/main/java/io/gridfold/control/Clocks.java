@@ -3,7 +3,7 @@ package io.gridfold.control;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Voters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,7 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
 
   /** Null until a majority has been heard. */
   static @Nullable Clocks read(ClusterMap map, LastHeartbeats heartbeats) {
-    List<NodeId> voters = map.header().seats().current();
+    List<NodeId> voters = map.header().voters().current();
     long[] clocks =
         voters.stream()
             .filter(map::isUp)
@@ -31,7 +31,7 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
             .mapToLong(Heartbeat::wallMillis)
             .sorted()
             .toArray();
-    return clocks.length < Seats.majority(voters.size())
+    return clocks.length < Voters.majority(voters.size())
         ? null
         : new Clocks(clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
   }

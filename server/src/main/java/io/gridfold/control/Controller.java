@@ -56,7 +56,7 @@ final class Controller {
     slow =
         List.of(
             prefixes,
-            new Seating(context, heartbeats, consensus),
+            new VoterPolicy(context, heartbeats, consensus),
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats, absences),
             new Trimmer(context, heartbeats),

@@ -5,10 +5,10 @@ import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.Voters;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,7 @@ final class Draft {
   final List<Integer> removedDatasets = new ArrayList<>();
   final List<Integer> removedTiles = new ArrayList<>();
   long clusterId;
-  Seats seats;
+  Voters voters;
   long trim;
   long commandCut;
   String pressure;
@@ -44,7 +44,7 @@ final class Draft {
     this.cut = cut;
     Change.Header header = map.header();
     clusterId = header.clusterId();
-    seats = header.seats();
+    voters = header.voters();
     trim = header.trim();
     commandCut = header.commandCut();
     pressure = header.pressure();
@@ -115,7 +115,7 @@ final class Draft {
     var header =
         new Change.Header(
             clusterId,
-            seats,
+            voters,
             new Change.NextIds(nextTile, nextStream, nextDataset),
             trim,
             catalog ? cut : map.header().catalogCut(),

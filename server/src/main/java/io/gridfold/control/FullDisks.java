@@ -75,7 +75,7 @@ final class FullDisks {
     }
     var replicas = draft.map.openStreams().flatMap(stream -> stream.replicas().stream()).toList();
     // With every disk full no stream is open, and there may be no tile yet.
-    return replicas.isEmpty() ? draft.map.header().seats().current() : replicas;
+    return replicas.isEmpty() ? draft.map.header().voters().current() : replicas;
   }
 
   /** Takes the next step of a move, and says whether one is under way. */

@@ -2,10 +2,10 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
+import io.gridfold.ledger.Voters;
 import io.gridfold.reading.Box;
 import java.util.HashMap;
 import java.util.List;
@@ -81,7 +81,7 @@ final class LayerSwitch implements Policy {
 
   private boolean hasMajority(Tile tile, Predicate<NodeId> test) {
     List<NodeId> passing = tile.replicas().stream().filter(test).toList();
-    return passing.size() >= Seats.majority(tile.replicas().size())
+    return passing.size() >= Voters.majority(tile.replicas().size())
         && context.map().isSpread(passing);
   }
 

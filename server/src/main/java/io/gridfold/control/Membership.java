@@ -32,7 +32,7 @@ final class Membership implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Consensus consensus;
-  private final Supplier<List<NodeId>> voters;
+  private final Supplier<List<NodeId>> raftVoters;
   private final Map<NodeId, Join> joins = new LinkedHashMap<>();
   private long invitedAtNanos;
 
@@ -40,18 +40,18 @@ final class Membership implements Policy {
       Context context,
       LastHeartbeats heartbeats,
       Consensus consensus,
-      Supplier<List<NodeId>> voters) {
+      Supplier<List<NodeId>> raftVoters) {
     this.context = context;
     this.heartbeats = heartbeats;
     this.consensus = consensus;
-    this.voters = voters;
+    this.raftVoters = raftVoters;
     invitedAtNanos = context.nowNanos();
   }
 
   /** The nodes that the map or the Raft group still counts on. */
-  static Set<NodeId> onDuty(ClusterMap map, List<NodeId> voters) {
-    var nodes = new HashSet<>(voters);
-    map.header().seats().groups().forEach(nodes::addAll);
+  static Set<NodeId> onDuty(ClusterMap map, List<NodeId> raftVoters) {
+    var nodes = new HashSet<>(raftVoters);
+    map.header().voters().groups().forEach(nodes::addAll);
     map.streams().forEach(stream -> nodes.addAll(stream.replicas()));
     map.tiles().forEach(tile -> nodes.addAll(tile.holders()));
     return nodes;
@@ -64,7 +64,7 @@ final class Membership implements Policy {
   @Override
   public void plan(Draft draft) {
     // In the same entry as any registration, so that a start learns of every change before it.
-    draft.seats = draft.seats.withRaft(consensus.known());
+    draft.voters = draft.voters.withRaft(consensus.known());
     if (draft.clusterId == 0) {
       found(draft);
       return;
@@ -91,7 +91,7 @@ final class Membership implements Policy {
         draft.nodes.add(node.with(node.incarnation(), health, node.drain()));
       } else if (heartbeats.silentNanos(node.id())
           > FORGET_GIVE_UPS * context.tuning().giveUpNanos()) {
-        onDuty = onDuty != null ? onDuty : onDuty(draft.map, voters.get());
+        onDuty = onDuty != null ? onDuty : onDuty(draft.map, raftVoters.get());
         if (!onDuty.contains(node.id()) && !standsForAThirdMachine(draft, node)) {
           LOG.info("node {} holds nothing, and has left the cluster", node.id());
           draft.removedNodes.add(node.id());
@@ -124,8 +124,8 @@ final class Membership implements Policy {
   private void found(Draft draft) {
     draft.clusterId = context.env().random().nextLong() | 1;
     draft.featureLevel = Feature.LEVEL;
-    draft.seats = draft.seats.moved(voters.get(), List.of(), draft.cut);
-    voters
+    draft.voters = draft.voters.moved(raftVoters.get(), List.of(), draft.cut);
+    raftVoters
         .get()
         .forEach(id ->
             draft.nodes.add(

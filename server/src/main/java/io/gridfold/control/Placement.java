@@ -60,9 +60,9 @@ final class Placement {
         loadOf(node.id()).heat += heartbeats.handicaps.of(node.id()) / 2;
         loadOf(node.id()).streams += 10 * heartbeats.handicaps.of(node.id());
       }
-      for (NodeId seat : map.header().seats().current()) {
-        loadOf(seat).streams += 4;
-        addTile(seat, 0.02 * Math.min(map.nodes().size(), 50), 0);
+      for (NodeId voter : map.header().voters().current()) {
+        loadOf(voter).streams += 4;
+        addTile(voter, 0.02 * Math.min(map.nodes().size(), 50), 0);
       }
     }
   }

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plans a new layer of tiles for a dataset when its busiest {@link Sheet} is uneven, too coarse,
+ * Plans a new layer of tiles for a dataset when its busiest {@link OldLayer} is uneven, too coarse,
  * too fine or too large. The new layer takes over from some time on, and history stays where it is.
  */
 final class Retiler implements Policy {
@@ -29,7 +29,7 @@ final class Retiler implements Policy {
   private final LastHeartbeats heartbeats;
   private final Traffic traffic;
   private final TileCounts counts;
-  private final SheetJudge judge;
+  private final LayerJudge judge;
   private final TakeOver takeOver;
   private final LongConsumer hotCounter;
   private final Map<Integer, Long> nextLookNanos = new HashMap<>();
@@ -39,7 +39,7 @@ final class Retiler implements Policy {
     this.heartbeats = heartbeats;
     this.traffic = traffic;
     counts = new TileCounts(context, heartbeats);
-    judge = new SheetJudge(context, heartbeats, counts);
+    judge = new LayerJudge(context, heartbeats, counts);
     takeOver = new TakeOver(context, traffic);
     hotCounter =
         context.counter(
@@ -77,18 +77,18 @@ final class Retiler implements Policy {
     int most = counts.most();
     int sampled =
         Math.max(2_048, 128 * Math.min(most, counts.wanted(traffic.rowsPerSecond(dataset))));
-    Sheet sheet = Sheet.busiest(tiling, traffic.points(dataset, sampled));
-    if (sheet == null || !(judge.judge(dataset, sheet) instanceof SheetJudge.Verdict verdict)) {
+    OldLayer old = OldLayer.busiest(tiling, traffic.points(dataset, sampled));
+    if (old == null || !(judge.judge(dataset, old) instanceof LayerJudge.Verdict verdict)) {
       return false;
     }
-    redraw(draft, dataset, sheet, verdict);
+    redraw(draft, dataset, old, verdict);
     return true;
   }
 
-  private void redraw(Draft draft, int dataset, Sheet sheet, SheetJudge.Verdict verdict) {
+  private void redraw(Draft draft, int dataset, OldLayer old, LayerJudge.Verdict verdict) {
     Tiling tiling = draft.map.tiling(dataset);
-    Box span = sheet.span();
-    List<Shape> layer = sheet.shapes();
+    Box span = old.span();
+    List<Shape> layer = old.shapes();
     int most = counts.most();
     int count = verdict.count();
     boolean small =
@@ -130,14 +130,14 @@ final class Retiler implements Policy {
    * elsewhere then meet no more tiles than before.
    */
   private boolean splitHotTiles(Draft draft, int dataset, int count) {
-    Sheet now =
-        Sheet.busiest(draft.map.tiling(dataset), traffic.latestPoints(dataset, 128 * count));
+    OldLayer now =
+        OldLayer.busiest(draft.map.tiling(dataset), traffic.latestPoints(dataset, 128 * count));
     if (now == null) {
       return false;
     }
     var placement = Placement.withTiles(context, heartbeats);
     double share = now.weight() / count;
-    double hot = Math.min(SheetJudge.UNEVEN * share, now.weight(now.heaviestShape()));
+    double hot = Math.min(LayerJudge.UNEVEN * share, now.weight(now.heaviestShape()));
     for (Shape shape : now.shapes()) {
       double weight = now.weight(shape);
       if (weight >= hot) {

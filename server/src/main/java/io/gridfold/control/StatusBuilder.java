@@ -9,9 +9,9 @@ import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.Voters;
 import io.gridfold.reading.Box;
 import io.gridfold.tile.Holdings;
 import java.util.ArrayList;
@@ -30,13 +30,13 @@ final class StatusBuilder {
   private final Context context;
   private final ClusterMap map;
   private final LastHeartbeats heartbeats;
-  private final List<NodeId> voters;
+  private final List<NodeId> raftVoters;
 
-  StatusBuilder(Context context, LastHeartbeats heartbeats, List<NodeId> voters) {
+  StatusBuilder(Context context, LastHeartbeats heartbeats, List<NodeId> raftVoters) {
     this.context = context;
     this.map = context.map();
     this.heartbeats = heartbeats;
-    this.voters = voters;
+    this.raftVoters = raftVoters;
   }
 
   ClusterStatus asLeader(NodeId asker) {
@@ -66,7 +66,7 @@ final class StatusBuilder {
   }
 
   private ClusterStatus build(NodeId asker, boolean fresh, Stream<String> warnings) {
-    Set<NodeId> onDuty = Membership.onDuty(map, voters);
+    Set<NodeId> onDuty = Membership.onDuty(map, raftVoters);
     var nodes =
         map.nodes().stream()
             .sorted(Comparator.comparing(NodeInfo::id))
@@ -108,7 +108,7 @@ final class StatusBuilder {
     String ledger =
         fresh && node.id().equals(context.view().leader())
             ? "leader"
-            : map.header().seats().contains(node.id()) ? "member" : "none";
+            : map.header().voters().contains(node.id()) ? "member" : "none";
     var loads = heartbeats.activity(node.id()).stream().map(LastHeartbeats.Activity::load).toList();
     return new NodeStatus(
         node.id().name(),
@@ -182,11 +182,11 @@ final class StatusBuilder {
               + (copies == 1 ? "a single copy" : "only two copies")
               + " of its data. Three nodes keep three.");
     }
-    if (copies > 1 && map.header().seats().current().size() == 1) {
+    if (copies > 1 && map.header().voters().current().size() == 1) {
       warnings.add(
           "The ledger has a single member, because the cluster had one founder. Move the data to a cluster of three founders with backup and restore.");
     }
-    if (areSeatsChanging()) {
+    if (areVotersChanging()) {
       warnings.add("The ledger's members are changing. Wait for that before you stop a node.");
     } else {
       warnings.addAll(missingVoters());
@@ -198,7 +198,7 @@ final class StatusBuilder {
     }
     List<List<NodeId>> sets =
         Stream.of(
-                Stream.of(map.header().seats().current()),
+                Stream.of(map.header().voters().current()),
                 map.openStreams().map(StreamInfo::replicas),
                 tiles.stream().map(Tile::replicas))
             .flatMap(Function.identity())
@@ -220,12 +220,12 @@ final class StatusBuilder {
   }
 
   private List<String> missingVoters() {
-    if (voters.size() == 2) {
+    if (raftVoters.size() == 2) {
       return List.of(
           "The ledger has only two members, %s and %s, so nothing is served while either is away. It takes a third as soon as one is up."
-              .formatted(voters.getFirst(), voters.getLast()));
+              .formatted(raftVoters.getFirst(), raftVoters.getLast()));
     }
-    return voters.stream()
+    return raftVoters.stream()
         .filter(voter -> !map.isUp(voter))
         .map(
             "Ledger member %s is away, and another that restarts would wait for it. Restart none while this warning stands."
@@ -233,9 +233,9 @@ final class StatusBuilder {
         .toList();
   }
 
-  private boolean areSeatsChanging() {
-    Seats seats = map.header().seats();
-    return !seats.next().isEmpty() || !Set.copyOf(seats.current()).equals(Set.copyOf(voters));
+  private boolean areVotersChanging() {
+    Voters voters = map.header().voters();
+    return !voters.next().isEmpty() || !Set.copyOf(voters.current()).equals(Set.copyOf(raftVoters));
   }
 
   /** Whether some set is in fewer places than it should have copies. */

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 final class VoterChoice {
   /**
    * Voters that are not given up come first, then three machines, then voters that are not
-   * draining, then two machines, then zones. So a draining node keeps a seat that nobody else can
-   * fill.
+   * draining, then two machines, then zones. So a draining node keeps a vote that nobody else can
+   * take.
    */
   private static final Comparator<List<NodeInfo>> BY_WORTH =
       Comparator.<List<NodeInfo>>comparingLong(set -> living(set).count())

@@ -12,9 +12,9 @@ import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.Report;
-import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.TileSet;
+import io.gridfold.ledger.Voters;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -186,7 +186,7 @@ final class StreamWriter {
   }
 
   private boolean isDurable(Unconfirmed chunk) {
-    return chunk.synced.size() >= Seats.majority(stream.replicas().size())
+    return chunk.synced.size() >= Voters.majority(stream.replicas().size())
         && context.map().isSpread(chunk.synced);
   }
 

@@ -24,7 +24,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Takes clients' writes: admits or refuses each, gathers them into batches, and acknowledges them
- * once a majority of the ledger's seats know their cut. Owned by the main loop.
+ * once a majority of the ledger's voters know their cut. Owned by the main loop.
  */
 public final class WriteGateway {
   private final Context context;

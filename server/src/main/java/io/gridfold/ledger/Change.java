@@ -30,14 +30,14 @@ public record Change(
    */
   public record Header(
       @JsonProperty("clusterId") long clusterId,
-      @JsonProperty("seats") Seats seats,
+      @JsonProperty("seats") Voters voters,
       @JsonProperty("nextIds") NextIds nextIds,
       @JsonProperty("trim") long trim,
       @JsonProperty("catalogCut") long catalogCut,
       @JsonProperty("wishCut") long commandCut,
       @JsonProperty("pressure") String pressure,
       @JsonProperty("featureLevel") int featureLevel) {
-    static final Header NONE = new Header(0, Seats.NONE, new NextIds(1, 1, 1), 0, 0, 0, "", 0);
+    static final Header NONE = new Header(0, Voters.NONE, new NextIds(1, 1, 1), 0, 0, 0, "", 0);
   }
 
   /** The lowest ids that have never been used. */

@@ -45,9 +45,9 @@ public final class ClusterMap {
     return changedAt;
   }
 
-  /** No earlier than the last change to a node or a seat. */
+  /** No earlier than the last change to a node or a voter. */
   public long nodesChangedAt() {
-    return Math.max(nodesChangedAt, header.seats().changedAt());
+    return Math.max(nodesChangedAt, header.voters().changedAt());
   }
 
   public Collection<NodeInfo> nodes() {

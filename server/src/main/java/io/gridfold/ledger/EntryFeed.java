@@ -16,7 +16,7 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the view current. Seats learn entries through Raft, other nodes subscribe to a parent, and
+ * Keeps the view current. Voters learn entries through Raft, other nodes subscribe to a parent, and
  * anyone who needs a cut sooner fetches it from the node that spoke of it. Owned by the main loop.
  */
 public final class EntryFeed {
@@ -116,7 +116,7 @@ public final class EntryFeed {
       relays.parents().forEach(any -> peers.send(any, new Follow(view.cut(), false)));
       return;
     }
-    boolean hearsRaft = view.isRegistered() && view.map().header().seats().contains(peers.self());
+    boolean hearsRaft = view.isRegistered() && view.map().header().voters().contains(peers.self());
     peers.send(parent, new Follow(view.cut(), !hearsRaft));
     peers.probe(parent);
     if (!view.isRegistered()) {

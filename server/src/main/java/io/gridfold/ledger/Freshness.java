@@ -18,18 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs fresh-cut rounds, one at a time, and answers those of other nodes. A round serves everyone
- * who was waiting when it began. It needs a majority of the seats, but no leader; without one,
+ * who was waiting when it began. It needs a majority of the voters, but no leader; without one,
  * waiters are forgotten after a request's time. Owned by the main loop.
  */
 public final class Freshness {
   private static final long IN_TOUCH_NANOS = 2_500 * Tuning.MILLIS;
   private static final long MOST_PATIENCE_NANOS = 500 * Tuning.MILLIS;
   private static final Backoff RELAY_AGAIN = new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS);
-  private static final Backoff SEATS_AGAIN =
+  private static final Backoff VOTERS_AGAIN =
       new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS / 5);
 
   /**
-   * A relayed waiter needs a round with the seats themselves, or two relays could ask each other.
+   * A relayed waiter needs a round with the voters themselves, or two relays could ask each other.
    */
   private record Waiter(long deadlineNanos, boolean relayed, LongConsumer then) {}
 
@@ -56,7 +56,7 @@ public final class Freshness {
   private long confirmedCut;
   private long confirmedAtNanos;
 
-  /** The absent are seats that an operator has declared lost. */
+  /** The absent are voters that an operator has declared lost. */
   public Freshness(
       Env env, Peers peers, LedgerView view, EntryFeed feed, Relays relays, List<NodeId> absent) {
     this.loop = env.loop();
@@ -99,7 +99,7 @@ public final class Freshness {
     enqueue(false, then);
   }
 
-  /** Runs the task once a majority of the seats know a cut that the view has. */
+  /** Runs the task once a majority of the voters know a cut that the view has. */
   public void confirm(long cut, Runnable then) {
     if (cut <= confirmedCut) {
       then.run();
@@ -126,7 +126,7 @@ public final class Freshness {
     return leaderWatch;
   }
 
-  /** Whether this node, if it is a seat, counts in rounds. */
+  /** Whether this node, if it is a voter, counts in rounds. */
   public boolean counts() {
     return probation.isOver();
   }
@@ -226,7 +226,7 @@ public final class Freshness {
 
   /**
    * It grows while rounds are slow. Otherwise a thousand nodes would each ask a busy relay, and
-   * then the seats, thirty times a second.
+   * then the voters, thirty times a second.
    */
   private long patienceNanos(Round current) {
     long soFarNanos = askedAtNanos - current.startedAtNanos;
@@ -234,7 +234,7 @@ public final class Freshness {
       // As if several usual rounds had already gone by.
       return RELAY_AGAIN.nanosAfter(Math.max(soFarNanos, 6 * meanRoundNanos));
     }
-    return attempts == 0 ? Tuning.HEDGE_NANOS / 6 : SEATS_AGAIN.nanosAfter(soFarNanos);
+    return attempts == 0 ? Tuning.HEDGE_NANOS / 6 : VOTERS_AGAIN.nanosAfter(soFarNanos);
   }
 
   private void check() {
@@ -248,45 +248,45 @@ public final class Freshness {
     if (viaRelay) {
       return;
     }
-    Seats seats = view.map().header().seats();
+    Voters voters = view.map().header().voters();
     if (counts()) {
       current.onReply(peers.self(), view.cut());
     }
-    seats.groups().forEach(group -> forgetFormerProcesses(current, group));
-    long target = current.target(seats);
-    if (target <= view.cut() && current.isKnown(seats, target)) {
+    voters.groups().forEach(group -> forgetFormerProcesses(current, group));
+    long target = current.target(voters);
+    if (target <= view.cut() && current.isKnown(voters, target)) {
       end(current, target);
       return;
     }
-    for (List<NodeId> group : seats.groups()) {
-      askSeats(current, group, Math.min(target, view.cut()));
+    for (List<NodeId> group : voters.groups()) {
+      askVoters(current, group, Math.min(target, view.cut()));
     }
   }
 
   private void forgetFormerProcesses(Round current, List<NodeId> group) {
-    for (NodeId seat : group) {
-      if (view.map().node(seat) instanceof NodeInfo node
-          && current.forgetBefore(seat, node.incarnation())) {
-        askedFor.remove(seat);
+    for (NodeId voter : group) {
+      if (view.map().node(voter) instanceof NodeInfo node
+          && current.forgetBefore(voter, node.incarnation())) {
+        askedFor.remove(voter);
       }
     }
   }
 
-  private void askSeats(Round current, List<NodeId> group, long target) {
-    int missing = attempts > 0 ? group.size() : Seats.majority(group.size());
-    for (NodeId seat : group) {
-      missing -= current.knows(seat, target) ? 1 : 0;
+  private void askVoters(Round current, List<NodeId> group, long target) {
+    int missing = attempts > 0 ? group.size() : Voters.majority(group.size());
+    for (NodeId voter : group) {
+      missing -= current.knows(voter, target) ? 1 : 0;
     }
     int first =
         group.contains(peers.self())
             ? group.indexOf(quickest == null ? peers.self() : quickest)
             : peers.self().hashCode();
-    for (NodeId seat : peers.inTurn(group, first)) {
-      if (!current.knows(seat, target)
+    for (NodeId voter : peers.inTurn(group, first)) {
+      if (!current.knows(voter, target)
           && missing-- > 0
-          && askedFor.getOrDefault(seat, -1L) < target) {
-        askedFor.put(seat, target);
-        peers.send(seat, new AskCut(current.id, target, false));
+          && askedFor.getOrDefault(voter, -1L) < target) {
+        askedFor.put(voter, target);
+        peers.send(voter, new AskCut(current.id, target, false));
       }
     }
   }

@@ -5,7 +5,7 @@ import io.gridfold.env.Tuning;
 
 /**
  * Whether the ledger has a leader, and so can commit. Fresh-cut rounds need none, so their success
- * does not show it. A leader that cannot commit steps down, so a Raft member knows, and the seats
+ * does not show it. A leader that cannot commit steps down, so a Raft member knows, and the voters
  * tell the other nodes in every round. Owned by the main loop.
  */
 public final class LeaderWatch {

@@ -25,7 +25,7 @@ public sealed interface LedgerMessage extends Message {
   }
 
   /**
-   * Asks a seat for the newest cut that it knows, or a relay for a fresh one, once it knows {@code
+   * Asks a voter for the newest cut that it knows, or a relay for a fresh one, once it knows {@code
    * atLeast}.
    */
   record AskCut(long round, long atLeast, boolean relay) implements LedgerMessage {}

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps a seat that has just registered from counting in rounds. An earlier process of its name may
- * still be running, and answering. So this one counts only once every majority that has the name
- * also has a seat that knows of the registration. Owned by the main loop.
+ * Keeps a voter that has just registered from counting in rounds. An earlier process of its name
+ * may still be running, and answering. So this one counts only once every majority that has the
+ * name also has a voter that knows of the registration. Owned by the main loop.
  */
 final class Probation {
   private final Peers peers;
@@ -48,8 +48,8 @@ final class Probation {
       knowing.clear();
       knowing.addAll(absent);
       groups.clear();
-      // Any later seats take over at a cut that the earlier process cannot know and live.
-      view.map().header().seats().groups().stream()
+      // Any later voters take over at a cut that the earlier process cannot know and live.
+      view.map().header().voters().groups().stream()
           .filter(group -> group.contains(peers.self()))
           .forEach(groups::add);
       asker.soon();
@@ -67,20 +67,20 @@ final class Probation {
 
   private void review() {
     groups.removeIf(group ->
-        !view.map().header().seats().groups().contains(group)
-            || unaware(group).size() + 1 < Seats.majority(group.size())
+        !view.map().header().voters().groups().contains(group)
+            || unaware(group).size() + 1 < Voters.majority(group.size())
             || unaware(group).isEmpty());
   }
 
   private List<NodeId> unaware(List<NodeId> group) {
     return group.stream()
-        .filter(seat -> !seat.equals(peers.self()) && !knowing.contains(seat))
+        .filter(voter -> !voter.equals(peers.self()) && !knowing.contains(voter))
         .toList();
   }
 
   private void ask() {
     for (List<NodeId> group : groups) {
-      unaware(group).forEach(seat -> peers.send(seat, new AskCut(round, incarnation, false)));
+      unaware(group).forEach(voter -> peers.send(voter, new AskCut(round, incarnation, false)));
       asker.later();
     }
   }

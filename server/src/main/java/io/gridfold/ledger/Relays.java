@@ -10,7 +10,7 @@ import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shallow tree through which a large cluster reaches the ledger: the seats, about the square
+ * The shallow tree through which a large cluster reaches the ledger: the voters, about the square
  * root of the nodes as relays, and the rest. Each node works out its own place from the map, and no
  * promise depends on their agreeing. Owned by the main loop.
  */
@@ -26,7 +26,7 @@ public final class Relays {
   private boolean leaf;
   private long plannedAt = -1;
 
-  /** The contacts stand in for the seats until there is a map, and back them up after. */
+  /** The contacts stand in for the voters until there is a map, and back them up after. */
   public Relays(Peers peers, LedgerView view, int fanOut, List<NodeId> contacts) {
     this.peers = peers;
     this.view = view;
@@ -65,13 +65,13 @@ public final class Relays {
     // A seed is known here by its address but answers by its name, so its probe would go on and on.
     // And a forgotten node's address may be someone else's by now.
     peers.stopProbing(node -> map.node(node) == null);
-    Seats seats = map.header().seats();
+    Voters voters = map.header().voters();
     NodeId self = peers.self();
     List<NodeId> relays =
-        map.nodes().size() <= fanOut || seats.contains(self)
+        map.nodes().size() <= fanOut || voters.contains(self)
             ? List.of()
             : map.nodes().stream()
-                .filter(node -> node.isUp() && !seats.contains(node.id()))
+                .filter(node -> node.isUp() && !voters.contains(node.id()))
                 .map(NodeInfo::id)
                 .sorted(byHash(0))
                 .limit((long) Math.sqrt(map.nodes().size()))
@@ -82,7 +82,7 @@ public final class Relays {
     if (leaf) {
       relays.stream().sorted(mine).limit(FALLBACKS).forEach(chosen::add);
     }
-    seats.groups().forEach(group -> group.stream().sorted(mine).forEach(chosen::add));
+    voters.groups().forEach(group -> group.stream().sorted(mine).forEach(chosen::add));
     contacts.stream().sorted(mine).forEach(chosen::add);
     chosen.remove(self);
     parents = List.copyOf(chosen);

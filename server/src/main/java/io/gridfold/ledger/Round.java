@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * The arithmetic of one fresh-cut round. Its cut is at least the highest that some majority of the
- * seats reported after the round began, so it is at least every cut that was confirmed before. It
+ * voters reported after the round began, so it is at least every cut that was confirmed before. It
  * is also known to a majority, so every later round reaches it.
  */
 final class Round {
@@ -25,52 +25,52 @@ final class Round {
     this.floorCut = floorCut;
   }
 
-  void onReply(NodeId seat, long cut) {
-    firstReplies.putIfAbsent(seat, cut);
-    latestReplies.merge(seat, cut, Math::max);
+  void onReply(NodeId voter, long cut) {
+    firstReplies.putIfAbsent(voter, cut);
+    latestReplies.merge(voter, cut, Math::max);
   }
 
   /**
-   * Forgets a seat's replies if they are from before its registration, and so of an earlier
+   * Forgets a voter's replies if they are from before its registration, and so of an earlier
    * process. Says whether it did.
    */
-  boolean forgetBefore(NodeId seat, long incarnation) {
-    if (firstReplies.getOrDefault(seat, incarnation) >= incarnation) {
+  boolean forgetBefore(NodeId voter, long incarnation) {
+    if (firstReplies.getOrDefault(voter, incarnation) >= incarnation) {
       return false;
     }
-    firstReplies.remove(seat);
-    latestReplies.remove(seat);
+    firstReplies.remove(voter);
+    latestReplies.remove(voter);
     return true;
   }
 
   /** The cut that this round will give, as far as the replies so far tell. */
-  long target(Seats seats) {
-    // Cuts from before these seats took over were confirmed by other nodes.
-    long target = Math.max(floorCut, seats.changedAt());
-    for (List<NodeId> group : seats.groups()) {
+  long target(Voters voters) {
+    // Cuts from before these voters took over were confirmed by other nodes.
+    long target = Math.max(floorCut, voters.changedAt());
+    for (List<NodeId> group : voters.groups()) {
       long[] cuts = new long[group.size()];
       for (int i = 0; i < cuts.length; i++) {
         cuts[i] = firstReplies.getOrDefault(group.get(i), Long.MAX_VALUE);
       }
       Arrays.sort(cuts);
-      long ofMajority = cuts[Seats.majority(cuts.length) - 1];
+      long ofMajority = cuts[Voters.majority(cuts.length) - 1];
       target = ofMajority == Long.MAX_VALUE ? target : Math.max(target, ofMajority);
     }
     return target;
   }
 
-  boolean knows(NodeId seat, long cut) {
-    return latestReplies.getOrDefault(seat, -1L) >= cut;
+  boolean knows(NodeId voter, long cut) {
+    return latestReplies.getOrDefault(voter, -1L) >= cut;
   }
 
   /** Whether a majority has replied to this round, and knows the cut. */
-  boolean isKnown(Seats seats, long cut) {
-    for (List<NodeId> group : seats.groups()) {
+  boolean isKnown(Voters voters, long cut) {
+    for (List<NodeId> group : voters.groups()) {
       int count = 0;
-      for (NodeId seat : group) {
-        count += knows(seat, cut) ? 1 : 0;
+      for (NodeId voter : group) {
+        count += knows(voter, cut) ? 1 : 0;
       }
-      if (count < Seats.majority(group.size())) {
+      if (count < Voters.majority(group.size())) {
         return false;
       }
     }

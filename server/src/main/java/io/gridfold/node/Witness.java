@@ -8,7 +8,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Voters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,23 +41,23 @@ final class Witness {
 
   /**
    * Whether a registered node's disk holds all that it could have lost of the ledger: who the
-   * members are, and if it is one, their log. A seat must also count in rounds.
+   * members are, and if it is one, their log. A voter must also count in rounds.
    */
   boolean hasCaughtUp() {
-    Seats seats = context.map().header().seats();
+    Voters voters = context.map().header().voters();
     boolean member =
-        seats.contains(context.self())
-            || (seats.raft() != null && seats.raft().has(context.self()));
+        voters.contains(context.self())
+            || (voters.raft() != null && voters.raft().has(context.self()));
     return unstored() == null
         && context.freshness().counts()
-        && !isTheMissingVoter(seats)
+        && !isTheMissingVoter(voters)
         && (!member
             || (consensus.hasLog() && machine.appliedCut() >= context.view().incarnation()));
   }
 
   /** Until it votes again, stopping another node would stop the cluster. */
-  private boolean isTheMissingVoter(Seats seats) {
-    return seats.pair() instanceof List<NodeId> pair
+  private boolean isTheMissingVoter(Voters voters) {
+    return voters.pair() instanceof List<NodeId> pair
         && !pair.contains(context.self())
         && context.map().node(context.self()) instanceof NodeInfo self
         && !self.draining()
@@ -73,7 +73,7 @@ final class Witness {
 
   /** Until the node has registered, its folder may be of another cluster than its view. */
   private @Nullable Group unstored() {
-    Group group = context.map().header().seats().raft();
+    Group group = context.map().header().voters().raft();
     return group != null
             && group.index() > consensus.known().index()
             && context.view().isRegistered()

@@ -25,7 +25,7 @@ class LogTest {
   void fill(@TempDir Path dir) {
     disk = new FileDisk(dir);
     log = new Log(disk, GROUP.voters());
-    LongStream.rangeClosed(1, 5).forEach(index -> log.append(new Entry(1, index, null, null)));
+    LongStream.rangeClosed(1, 5).forEach(index -> log.append(new RaftEntry(1, index, null, null)));
     log.sync();
   }
 
@@ -48,8 +48,8 @@ class LogTest {
   @Test
   void entriesThatWereReplacedStayReplaced() {
     log.truncateFrom(3);
-    log.append(new Entry(2, 3, null, null));
-    log.append(new Entry(2, 4, null, null));
+    log.append(new RaftEntry(2, 3, null, null));
+    log.append(new RaftEntry(2, 4, null, null));
 
     assertEquals(List.of("1/1", "1/2", "2/3", "2/4"), entriesAfterRestart());
   }

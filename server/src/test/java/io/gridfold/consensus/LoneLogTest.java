@@ -39,7 +39,7 @@ class LoneLogTest {
     log.sync();
     for (int index = 1; index <= ENTRIES; index++) {
       long before = Files.size(file);
-      log.append(new Entry(1, index, new byte[] {7}, null));
+      log.append(new RaftEntry(1, index, new byte[] {7}, null));
       log.sync();
       lastRecordBytes = (int) (Files.size(file) - before);
     }

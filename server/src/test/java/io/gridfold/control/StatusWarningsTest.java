@@ -18,7 +18,7 @@ class StatusWarningsTest {
   StatusWarningsTest() {
     leader.commit(
         draft -> NODES.forEach(id -> draft.nodes.add(FakeLeader.node(id, id.name(), ""))));
-    seat(OLD, List.of());
+    voter(OLD, List.of());
     beat(7, 7, 7, 7);
   }
 
@@ -35,18 +35,18 @@ class StatusWarningsTest {
   }
 
   @Test
-  void aChangeOfMembersIsShownUntilTheSeatsHaveFollowed() {
+  void aChangeOfMembersIsShownUntilTheVotersHaveFollowed() {
     var changing =
         List.of("The ledger's members are changing. Wait for that before you stop a node.");
     assertEquals(changing, warnings(NEW));
-    seat(OLD, NEW);
+    voter(OLD, NEW);
     assertEquals(changing, warnings(NEW));
-    seat(NEW, List.of());
+    voter(NEW, List.of());
     assertEquals(List.of(), warnings(NEW));
   }
 
-  private void seat(List<NodeId> current, List<NodeId> next) {
-    leader.commit(draft -> draft.seats = draft.seats.moved(current, next, draft.cut));
+  private void voter(List<NodeId> current, List<NodeId> next) {
+    leader.commit(draft -> draft.voters = draft.voters.moved(current, next, draft.cut));
   }
 
   private void beat(long... digests) {

@@ -74,7 +74,7 @@ class LedgerStateTest {
   private void change(
       long cut, int nextTile, long trim, List<StreamInfo> streams, List<Tile> tiles) {
     var header =
-        new Change.Header(7, Seats.NONE, new Change.NextIds(nextTile, 2, 2), trim, 0, 0, "", 0);
+        new Change.Header(7, Voters.NONE, new Change.NextIds(nextTile, 2, 2), trim, 0, 0, "", 0);
     state.apply(
         new Entry(
             A,

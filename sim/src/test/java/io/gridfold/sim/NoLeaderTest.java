@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A ledger whose seats answer but which cannot commit. Nine nodes include relays and leaves. */
+/** A ledger whose voters answer but which cannot commit. Nine nodes include relays and leaves. */
 final class NoLeaderTest {
   private final World world = new World(1);
   private final Rig rig = Rig.start(world, Settings.tiny().with("memoryBytes", 1L << 17), 9, 9);

@@ -109,7 +109,7 @@ class OutOfStepTest {
     scene.finish();
   }
 
-  /** Until a majority of the seats know of the deletion, a query may still find the dataset. */
+  /** Until a majority of the voters know of the deletion, a query may still find the dataset. */
   @Test
   void aCommandGets404OnlyOnceTheDeletionIsConfirmed() {
     var scene = new Scene(1, Scene.oneTile(), 3);

@@ -21,11 +21,11 @@ class SlowRoundsTest {
   private final World world = new World(1);
   private final Rig rig = Rig.start(world, Settings.standard(256 << 20).with("fanOut", 4), 9, 9);
   private Member leaf;
-  private Member seat;
+  private Member voter;
   private int asks;
 
   @BeforeEach
-  void findALeafAndASeat() {
+  void findALeafAndAVoter() {
     rig.health().await();
     Set<String> leaves = new HashSet<>();
     world
@@ -42,7 +42,7 @@ class SlowRoundsTest {
             .filter(node -> leaves.contains(node.name()))
             .findFirst()
             .orElseThrow();
-    seat = rig.health().inLedger("member").getFirst();
+    voter = rig.health().inLedger("member").getFirst();
   }
 
   /** Every 30 ms, it would be 66 times. */
@@ -65,9 +65,9 @@ class SlowRoundsTest {
 
   /** Every 30 ms, it would be 66 times for each of the two others. */
   @Test
-  void aSeatAsksTheOthersLessOftenAsItsRoundGoesOn() {
-    slowDown(seat, 2 * SECONDS);
-    round(seat);
+  void aVoterAsksTheOthersLessOftenAsItsRoundGoesOn() {
+    slowDown(voter, 2 * SECONDS);
+    round(voter);
     assertTrue(asks <= 70, asks + " asks");
   }
 

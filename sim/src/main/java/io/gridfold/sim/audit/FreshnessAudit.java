@@ -2,7 +2,7 @@ package io.gridfold.sim.audit;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Voters;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.cluster.Member;
@@ -13,10 +13,11 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
- * Follows the cut that a majority of the seats know. No reply may have a later cut, since a crash
+ * Follows the cut that a majority of the voters know. No reply may have a later cut, since a crash
  * could hide it from the next request. No request that starts now may get an earlier one, since any
- * node could have confirmed it. A seat that has restarted can confirm nothing until the others know
- * of that, so until then the second rule goes by what its earlier process knew. The world owns it.
+ * node could have confirmed it. A voter that has restarted can confirm nothing until the others
+ * know of that, so until then the second rule goes by what its earlier process knew. The world owns
+ * it.
  */
 public final class FreshnessAudit implements Member.Watcher {
   private record Restart(long incarnation, long knewBefore) {}
@@ -26,7 +27,7 @@ public final class FreshnessAudit implements Member.Watcher {
   private final Map<NodeId, Long> knownCuts = new HashMap<>();
   private final Map<NodeId, Restart> restarts = new HashMap<>();
   private final Map<Long, NodeId> nodesByBoot = new HashMap<>();
-  private Seats seats = Seats.NONE;
+  private Voters voters = Voters.NONE;
   private long newestCut;
   private long clusterId;
   private long confirmableCut;
@@ -48,7 +49,7 @@ public final class FreshnessAudit implements Member.Watcher {
               "a reply had cut "
                   + history.highestCut()
                   + " while a majority of "
-                  + seats
+                  + voters
                   + " knew only "
                   + confirmableCut));
     }
@@ -56,24 +57,24 @@ public final class FreshnessAudit implements Member.Watcher {
         nodesByBoot.computeIfAbsent(view.bootNonce(), _ -> register(view)), view.cut(), Math::max);
     if (view.cut() > newestCut) {
       newestCut = view.cut();
-      seats = view.map().header().seats();
+      voters = view.map().header().voters();
     }
     long floorCut = Long.MAX_VALUE;
-    for (List<NodeId> group : seats.groups()) {
+    for (List<NodeId> group : voters.groups()) {
       confirmableCut = Math.max(confirmableCut, ofMost(group, this::known));
-      floorCut = Math.min(floorCut, ofMost(group, seat -> confirmable(seat, group)));
+      floorCut = Math.min(floorCut, ofMost(group, voter -> confirmable(voter, group)));
     }
-    history.seeCut("the seats", 0, floorCut);
+    history.seeCut("the voters", 0, floorCut);
   }
 
   private NodeId register(LedgerView view) {
     NodeId node = owner(view);
-    if (view.map().header().seats().contains(node)) {
+    if (view.map().header().voters().contains(node)) {
       restarts.merge(
           node,
           new Restart(view.incarnation(), known(node)),
           (last, next) ->
-              isKnownToOthers(node, last, seats.current())
+              isKnownToOthers(node, last, voters.current())
                   ? next
                   : new Restart(next.incarnation, last.knewBefore));
     }
@@ -84,15 +85,15 @@ public final class FreshnessAudit implements Member.Watcher {
     return knownCuts.getOrDefault(node, 0L);
   }
 
-  private long confirmable(NodeId seat, List<NodeId> group) {
-    return restarts.get(seat) instanceof Restart restart && !isKnownToOthers(seat, restart, group)
+  private long confirmable(NodeId voter, List<NodeId> group) {
+    return restarts.get(voter) instanceof Restart restart && !isKnownToOthers(voter, restart, group)
         ? restart.knewBefore
-        : known(seat);
+        : known(voter);
   }
 
-  private boolean isKnownToOthers(NodeId seat, Restart restart, List<NodeId> group) {
+  private boolean isKnownToOthers(NodeId voter, Restart restart, List<NodeId> group) {
     return group.stream()
-        .allMatch(other -> other.equals(seat) || known(other) >= restart.incarnation);
+        .allMatch(other -> other.equals(voter) || known(other) >= restart.incarnation);
   }
 
   private static NodeId owner(LedgerView view) {

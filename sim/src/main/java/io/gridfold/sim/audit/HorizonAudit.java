@@ -5,7 +5,7 @@ import static io.gridfold.env.Tuning.MILLIS;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.Seats;
+import io.gridfold.ledger.Voters;
 import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Horizons;
 import io.gridfold.sim.check.Invariant;
@@ -90,7 +90,7 @@ public final class HorizonAudit implements Member.Watcher {
     if (risenMillis < 0
         && !isLonger(now, before.dataset)
         && !before.mayBeAhead
-        && world.skewedClocks() < Seats.majority(view.map().header().seats().current().size())) {
+        && world.skewedClocks() < Voters.majority(view.map().header().voters().current().size())) {
       return "fell for no reason from " + before.dataset;
     }
     boolean commanded = view.map().header().commandCut() == view.map().header().catalogCut();

@@ -48,7 +48,7 @@ public enum Invariant {
   KEEPS_UP,
   /** While one machine is at fault, the others answer every query and go on acknowledging. */
   ONE_FAULT_STOPS_NOTHING,
-  /** No change leaves the voters, the seats or a tile's replicas on fewer machines or zones. */
+  /** No change leaves the voters or a tile's replicas on fewer machines or zones. */
   COPIES_NEVER_THIN,
   /**
    * Once the ledger has dropped an absent voter, the other two serve within 30 s of a restart.

@@ -114,9 +114,9 @@ public final class Health {
         return Optional.of("too few healthy replicas: " + tile);
       }
     }
-    List<Member> seated = inLedger("leader", "member");
-    if (seated.stream().map(Member::machine).distinct().count() < cluster.replicas()) {
-      return Optional.of("the ledger is only on " + seated);
+    List<Member> voters = inLedger("leader", "member");
+    if (voters.stream().map(Member::machine).distinct().count() < cluster.replicas()) {
+      return Optional.of("the ledger is only on " + voters);
     }
     return Optional.empty();
   }

@@ -151,7 +151,7 @@ final class PairTrial {
   private void strike(Fault due) {
     victims = cluster.on(due.victim());
     struckAPair = isAway && isPair();
-    struckThree = isAway && steps.voters().size() == MACHINES;
+    struckThree = isAway && steps.raftVoters().size() == MACHINES;
     if (isSecondFault()) {
       probes.excuse();
     }
@@ -209,7 +209,7 @@ final class PairTrial {
     world.runFor(Blow.AWAY_NANOS);
     long successes = probes.successes();
     world.runFor(MUST_WAIT_NANOS);
-    if (probes.successes() > successes || steps.voters().size() < MACHINES) {
+    if (probes.successes() > successes || steps.raftVoters().size() < MACHINES) {
       throw Invariant.A_PAIR_BEARS_A_RESTART.broken("a restart did not wait for the third voter");
     }
   }

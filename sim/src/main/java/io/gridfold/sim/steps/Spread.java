@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Checks that no change to the voters, the seats or a tile's replicas leaves them on fewer machines
- * or zones. A node at fault may be dropped, and a zone that has one may be left. The world owns it.
+ * Checks that no change to the voters or a tile's replicas leaves them on fewer machines or zones.
+ * A node at fault may be dropped, and a zone that has one may be left. The world owns it.
  */
 record Spread(World world, Predicate<NodeId> isAtFault) implements Steps.Sets {
   @Override

@@ -2,15 +2,15 @@ package io.gridfold.sim.steps;
 
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.consensus.ConsensusMessage.RaftHandOver;
-import io.gridfold.consensus.Entry;
 import io.gridfold.consensus.Group;
+import io.gridfold.consensus.RaftEntry;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.ledger.Seats;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.Voters;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells of each step that a cluster takes, the moment that it first shows: a change of Raft's
- * members as it is sent, a passing of the lead, and each cut that changes a node, the seats, or
+ * members as it is sent, a passing of the lead, and each cut that changes a node, the voters, or
  * where a tile is. The world owns it.
  */
 final class Steps implements Member.Watcher {
@@ -32,7 +32,7 @@ final class Steps implements Member.Watcher {
     void onChange(String what, List<NodeId> before, List<NodeId> after, ClusterMap map);
   }
 
-  private static final String VOTERS = "the voters";
+  private static final String VOTERS = "Raft's voters";
 
   private final Consumer<String> onStep;
   private final Sets sets;
@@ -63,10 +63,10 @@ final class Steps implements Member.Watcher {
 
   /** Whether Raft and the rounds both have so many voters, and neither is changing them. */
   boolean areSettledAt(int count) {
-    Seats seats = map().header().seats();
-    return seats.next().isEmpty()
-        && seats.current().size() == count
-        && seats.raft() instanceof Group raft
+    Voters voters = map().header().voters();
+    return voters.next().isEmpty()
+        && voters.current().size() == count
+        && voters.raft() instanceof Group raft
         && raft.index() == groupIndex
         && raft.voters().size() == count
         && raft.learners().isEmpty();
@@ -78,7 +78,7 @@ final class Steps implements Member.Watcher {
   }
 
   /** The voters that a leader last sent. */
-  List<NodeId> voters() {
+  List<NodeId> raftVoters() {
     return Objects.requireNonNull(lastSets.get(VOTERS));
   }
 
@@ -86,7 +86,7 @@ final class Steps implements Member.Watcher {
     if (message instanceof RaftHandOver handOver && isNew("lead", handOver.term())) {
       onStep.accept("the lead is passed on");
     } else if (message instanceof RaftAppend append) {
-      for (Entry entry : append.entries()) {
+      for (RaftEntry entry : append.entries()) {
         if (entry.group() instanceof Group group && group.index() > groupIndex) {
           groupIndex = group.index();
           seeSet(VOTERS, group.voters());
@@ -115,10 +115,10 @@ final class Steps implements Member.Watcher {
     for (NodeInfo node : map.nodes()) {
       now.add(Map.entry(node.id().name(), node.health() + (node.draining() ? " draining" : "")));
     }
-    Seats seats = map.header().seats();
-    now.add(Map.entry("seats", seats.groups().toString()));
-    seeSet("the seats", seats.current());
-    lastSets.putIfAbsent(VOTERS, seats.current());
+    Voters voters = map.header().voters();
+    now.add(Map.entry("voters", voters.groups().toString()));
+    seeSet("the voters", voters.current());
+    lastSets.putIfAbsent(VOTERS, voters.current());
     for (Tile tile : map.tiles()) {
       String name = "tile " + tile.id();
       String where = tile.replicas() + " + " + tile.incoming();

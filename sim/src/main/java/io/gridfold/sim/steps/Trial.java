@@ -113,18 +113,18 @@ final class Trial {
     subject = chosen;
     if (task.isRepair()) {
       chosen.host().pause();
-      removeOnceUnseated(chosen);
+      removeOnceItHasNoVote(chosen);
     } else if (task != Task.JOIN) {
       drain(chosen);
     }
   }
 
-  /** Until then it is only paused, so that it can return if a second seat is struck. */
-  private void removeOnceUnseated(Member lost) {
-    if (!isSeated(lost)) {
+  /** Until then it is only paused, so that it can return if a second voter is struck. */
+  private void removeOnceItHasNoVote(Member lost) {
+    if (!isVoter(lost)) {
       cluster.remove(lost);
     } else if (lost.host().isPaused()) {
-      world.after(10 * MILLIS, () -> removeOnceUnseated(lost));
+      world.after(10 * MILLIS, () -> removeOnceItHasNoVote(lost));
     }
   }
 
@@ -175,10 +175,10 @@ final class Trial {
     // The leaver may be needed again until the lost machine has a successor.
     mayStopDrained = due.blow() != Blow.LOST_FOR_GOOD;
     Member lost = Objects.requireNonNull(subject);
-    if (task.isRepair() && isSeated(lost) && victims.stream().anyMatch(this::isSeated)) {
-      // Two of three seats are away. Nothing may be lost, and all must heal once one is back.
+    if (task.isRepair() && isVoter(lost) && victims.stream().anyMatch(this::isVoter)) {
+      // Two of three voters are away. Nothing may be lost, and all must heal once one is back.
       probes.excuse();
-      isPastSaving = due.blow() == Blow.LOST_FOR_GOOD && steps.voters().size() < 3;
+      isPastSaving = due.blow() == Blow.LOST_FOR_GOOD && steps.raftVoters().size() < 3;
       world.after(2 * Blow.AWAY_NANOS, lost.host()::resume);
     } else if (task.isRepair()) {
       cluster.remove(lost);
@@ -186,8 +186,8 @@ final class Trial {
     new Striker(cluster).strike(due.blow(), victims);
   }
 
-  private boolean isSeated(Member member) {
-    return steps.map().header().seats().current().contains(member.host().id());
+  private boolean isVoter(Member member) {
+    return steps.map().header().voters().current().contains(member.host().id());
   }
 
   /** With no operator, the ledger and every tile must get back onto all the machines they can. */
@@ -197,7 +197,7 @@ final class Trial {
             () -> {
               ClusterMap map = steps.map();
               return Stream.concat(
-                      Stream.of(map.header().seats().current()),
+                      Stream.of(map.header().voters().current()),
                       map.tiles().stream().map(Tile::replicas))
                   .allMatch(set -> runningMachines(set) >= Math.min(3, cluster.machines().size()));
             },

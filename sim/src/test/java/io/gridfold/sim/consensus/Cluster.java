@@ -125,16 +125,16 @@ final class Cluster {
   }
 
   /** Asks for these voters until every one of them shows them. */
-  void seat(List<Host> voters) {
+  void changeVoters(List<Host> voters) {
     List<NodeId> wanted = ids(voters);
-    BooleanSupplier seated = () -> voters.stream().allMatch(v -> tape(v).voters.equals(wanted));
+    BooleanSupplier shown = () -> voters.stream().allMatch(v -> tape(v).voters.equals(wanted));
     for (int tries = 0; tries < 150; tries++) {
-      leaders().forEach(leader -> tape(leader).consensus.seat(wanted, true));
-      if (world.runUntil(seated, 200 * MILLIS)) {
+      leaders().forEach(leader -> tape(leader).consensus.changeVoters(wanted, true));
+      if (world.runUntil(shown, 200 * MILLIS)) {
         return;
       }
     }
-    throw new AssertionError("no progress: never seated " + wanted);
+    throw new AssertionError("no progress: never made voters of " + wanted);
   }
 
   void awaitCaughtUp(List<Host> members) {

@@ -10,8 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.consensus.ConsensusMessage.RaftSnapshot;
 import io.gridfold.consensus.ConsensusMessage.Ticket;
-import io.gridfold.consensus.Entry;
 import io.gridfold.consensus.Position;
+import io.gridfold.consensus.RaftEntry;
 import io.gridfold.sim.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -127,7 +127,7 @@ final class ReplicationTest {
     Host follower = cluster.others(leader).getFirst();
     cluster.awaitCaughtUp(cluster.hosts);
     // The log ends at entry 2, and MicroRaft throws at an entry that would leave a gap.
-    List<Entry> gap = List.of(new Entry(1, 9, new byte[8], null));
+    List<RaftEntry> gap = List.of(new RaftEntry(1, 9, new byte[8], null));
     var impossible = new RaftAppend(1, new Position(1, 2), gap, 2, new Ticket(0, 0));
     cluster.tape(follower).consensus.receive(leader.id(), impossible);
     var stop = assertThrows(AssertionError.class, () -> cluster.world.runFor(SECONDS));

@@ -5,8 +5,8 @@ import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.consensus.Consensus;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
-import io.gridfold.consensus.Entry;
 import io.gridfold.consensus.Group;
+import io.gridfold.consensus.RaftEntry;
 import io.gridfold.env.NodeId;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * One seeded run: random faults and seat changes under load, then healing, after which the group
- * must commit, take its last seats, and hold the whole history on each of them.
+ * One seeded run: random faults and changes of voters under load, then healing, after which the
+ * group must commit, take its last voters, and hold the whole history on each of them.
  */
 final class Storm {
   private static final long STORM_NANOS = 15 * SECONDS;
@@ -57,7 +57,7 @@ final class Storm {
   /** Also keeps the voters changing, and strikes within milliseconds of the steps of a swap. */
   Storm aimedAtSwaps() {
     strikeAt(group -> group.swap() != null);
-    repeat(500, this::reseat);
+    repeat(500, this::wantOtherVoters);
     return this;
   }
 
@@ -87,7 +87,7 @@ final class Storm {
     cluster.filter =
         (_, _, message) -> {
           if (message instanceof RaftAppend append) {
-            for (Entry entry : append.entries()) {
+            for (RaftEntry entry : append.entries()) {
               if (entry.group() != null && chosen.test(entry.group()) && seen.add(entry.group())) {
                 strikeSoon();
               }
@@ -123,7 +123,7 @@ final class Storm {
     world.runFor(STORM_NANOS);
     heal();
     cluster.commit(3);
-    cluster.seat(wanted);
+    cluster.changeVoters(wanted);
     cluster.commit(3);
     cluster.awaitCaughtUp(wanted);
   }
@@ -131,11 +131,13 @@ final class Storm {
   private void chores() {
     Host host = world.pick(cluster.hosts);
     images.get(host).add(host.disk().snapshot());
-    cluster.leaders().forEach(l -> cluster.tape(l).consensus.seat(Cluster.ids(wanted), true));
+    cluster
+        .leaders()
+        .forEach(l -> cluster.tape(l).consensus.changeVoters(Cluster.ids(wanted), true));
     checkVictim();
   }
 
-  /** It has recovered once it has caught up, or has no seat and is in no doubt about that. */
+  /** It has recovered once it has caught up, or is no voter and is in no doubt about that. */
   private void checkVictim() {
     if (victim == null || !victim.isUp()) {
       return;
@@ -190,12 +192,12 @@ final class Storm {
           undoLater(() -> host.disk().fill(world.random().nextInt(600)), host.disk()::makeRoom);
       case 10 -> host.disk().setFailNextSync(true);
       case 11 -> cluster.hosts.stream().filter(_ -> world.chance(0.8)).forEach(Host::losePower);
-      case 12, 13 -> reseat();
+      case 12, 13 -> wantOtherVoters();
       default -> damage(host);
     }
   }
 
-  private void reseat() {
+  private void wantOtherVoters() {
     var shuffled = new ArrayList<>(cluster.hosts);
     Collections.shuffle(shuffled, world.random());
     int size = world.chance(0.7) ? 3 : world.random().nextInt(fewestVoters, 4);

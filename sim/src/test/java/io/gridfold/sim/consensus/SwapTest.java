@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.consensus.ConsensusMessage.BootAnswer;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
-import io.gridfold.consensus.Entry;
 import io.gridfold.consensus.Group;
+import io.gridfold.consensus.RaftEntry;
 import io.gridfold.env.Message;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
@@ -66,7 +66,7 @@ final class SwapTest {
     }
 
     void begin(boolean maySwap) {
-      cluster.tape(leader).consensus.seat(Cluster.ids(after()), maySwap);
+      cluster.tape(leader).consensus.changeVoters(Cluster.ids(after()), maySwap);
     }
 
     /** Stops once all four know the joint group, by losing what the newcomer says of it. */
@@ -120,7 +120,7 @@ final class SwapTest {
 
   private static Stream<Group> groups(Message message) {
     return message instanceof RaftAppend append
-        ? append.entries().stream().map(Entry::group).filter(Objects::nonNull)
+        ? append.entries().stream().map(RaftEntry::group).filter(Objects::nonNull)
         : Stream.empty();
   }
 
@@ -133,7 +133,7 @@ final class SwapTest {
           groups(message).filter(group -> !groups.contains(group)).forEach(groups::add);
           return true;
         };
-    stage.cluster.seat(stage.after());
+    stage.cluster.changeVoters(stage.after());
     assertEquals(List.of(3, 3, 4, 3), groups.stream().map(g -> g.voters().size()).toList());
   }
 
@@ -154,7 +154,7 @@ final class SwapTest {
         victim.disk().wipe();
         stage.cluster.start(victim);
       }
-      stage.cluster.seat(stage.after());
+      stage.cluster.changeVoters(stage.after());
       stage.cluster.commit(1);
       stage.cluster.awaitCaughtUp(stage.after());
     }

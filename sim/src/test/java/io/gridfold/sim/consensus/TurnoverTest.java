@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Seeded runs aimed at groups that are over. Seats change, and disks are emptied or rolled back,
+ * Seeded runs aimed at groups that are over. Voters change, and disks are emptied or rolled back,
  * one at a time. After each, the members of the disk's time are cut off for longer than any wait.
  * For more runs, give {@code -Dconsensus.turnovers=10000}.
  */
@@ -66,7 +66,7 @@ final class TurnoverTest {
 
     void run() {
       for (int turn = 0; turn < 4; turn++) {
-        reseat();
+        wantOtherVoters();
         Era era = world.pick(eras);
         var victims = new ArrayList<>(era.voters());
         Collections.shuffle(victims, world.random());
@@ -74,11 +74,11 @@ final class TurnoverTest {
       }
     }
 
-    private void reseat() {
+    private void wantOtherVoters() {
       var hosts = new ArrayList<>(cluster.hosts);
       Collections.shuffle(hosts, world.random());
       List<Host> voters = hosts.subList(0, world.random().nextInt(2, 4));
-      cluster.seat(voters);
+      cluster.changeVoters(voters);
       cluster.commit(2);
       eras.add(
           new Era(
@@ -111,7 +111,7 @@ final class TurnoverTest {
       return eras.getLast().voters().contains(host);
     }
 
-    /** What a node does before it is ready. One with no seat hears only through the ledger. */
+    /** What a node does before it is ready. One that is no voter hears only through the ledger. */
     private void recover(Host victim) {
       cluster.commit(1);
       Group present = cluster.tape(cluster.leader()).consensus.known();

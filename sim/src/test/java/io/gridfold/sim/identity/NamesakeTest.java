@@ -90,7 +90,7 @@ class NamesakeTest {
   }
 
   /**
-   * One seat stores the leader's entries but hears of no commit, so it still makes a majority with
+   * One voter stores the leader's entries but hears of no commit, so it still makes a majority with
    * the original. The leader must not make another with the replacement.
    */
   @ParameterizedTest

@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SeatChangeTest {
+class VoterPolicyTest {
   private static final List<NodeId> OLD = Stream.of("a", "b", "c").map(NodeId::new).toList();
   private static final List<NodeId> NEW = Stream.of("a", "b", "d").map(NodeId::new).toList();
 
-  /** A node that asks only the old seats would otherwise never learn of the new. */
+  /** A node that asks only the old voters would otherwise never learn of the new. */
   @Test
-  void theOldSeatsStayUntilARoundHasConfirmedTheChange() {
+  void theOldVotersStayUntilARoundHasConfirmedTheChange() {
     var leader = new FakeLeader();
     Context base = leader.context;
     var noRoundYet =
@@ -35,13 +35,13 @@ class SeatChangeTest {
       Stream.concat(OLD.stream(), NEW.stream())
           .distinct()
           .forEach(id -> draft.nodes.add(FakeLeader.node(id, id.name(), "")));
-      draft.seats = draft.seats.moved(OLD, List.of(), draft.cut);
+      draft.voters = draft.voters.moved(OLD, List.of(), draft.cut);
     });
-    var seating = new Seating(context, leader.heartbeats, swapped);
+    var policy = new VoterPolicy(context, leader.heartbeats, swapped);
 
-    leader.commit(seating::plan);
-    leader.commit(seating::plan);
+    leader.commit(policy::plan);
+    leader.commit(policy::plan);
 
-    assertEquals(List.of(OLD, NEW), context.map().header().seats().groups());
+    assertEquals(List.of(OLD, NEW), context.map().header().voters().groups());
   }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of members. Hosts 0 to 2 are the founders, and the others start dormant. */
-final class SeatingTest {
+final class VoterChangesTest {
   private final Cluster cluster = new Cluster(2, 3, 6).startAll();
   private final World world = cluster.world;
   private final List<Host> founders = cluster.hosts.subList(0, 3);
@@ -39,7 +39,7 @@ final class SeatingTest {
     cluster.commit(30);
     founders.getFirst().crash();
     List<Host> voters = List.of(founders.get(1), founders.get(2), spares.getFirst());
-    cluster.seat(voters);
+    cluster.changeVoters(voters);
     voters.forEach(Host::losePower);
     voters.forEach(cluster::start);
     cluster.commit(1);
@@ -53,20 +53,20 @@ final class SeatingTest {
     Host kept = cluster.others(leader).getFirst();
     for (Host dead : spares.subList(0, 2)) {
       dead.crash();
-      cluster.tape(leader).consensus.seat(Cluster.ids(List.of(leader, kept, dead)), true);
+      cluster.tape(leader).consensus.changeVoters(Cluster.ids(List.of(leader, kept, dead)), true);
       world.runFor(2 * SECONDS);
       assertEquals(cluster.founders, cluster.tape(leader).voters);
     }
-    cluster.seat(List.of(leader, kept, spares.getLast()));
+    cluster.changeVoters(List.of(leader, kept, spares.getLast()));
   }
 
   @Test
   void replacedFoundersGoDormantAndCanBeInvitedAgain() {
     cluster.commit(30);
-    cluster.seat(spares);
+    cluster.changeVoters(spares);
     assertQuiet(founders);
     cluster.commit(30);
-    cluster.seat(founders);
+    cluster.changeVoters(founders);
     cluster.commit(1);
     cluster.awaitCaughtUp(founders);
     assertQuiet(spares);
@@ -77,7 +77,7 @@ final class SeatingTest {
   void replacedFoundersThatReturnOldOrEmptyDisturbNothing(boolean empty) {
     cluster.commit(5);
     List<SimDisk.Image> old = founders.stream().map(host -> host.disk().snapshot()).toList();
-    cluster.seat(spares);
+    cluster.changeVoters(spares);
     cluster.commit(5);
     world.runFor(3 * SECONDS);
     int terms = cluster.history.terms();
@@ -104,7 +104,7 @@ final class SeatingTest {
     Host leader = cluster.leader();
     Host laggard = cluster.others(leader).getFirst();
     Host newcomer = spares.getFirst();
-    cluster.seat(List.of(leader, laggard));
+    cluster.changeVoters(List.of(leader, laggard));
     world.runFor(10 * MILLIS);
     SimDisk.Image old = leader.disk().snapshot();
     cluster.filter =
@@ -113,7 +113,10 @@ final class SeatingTest {
                 && message instanceof RaftAppend append
                 && append.entries().stream()
                     .anyMatch(e -> e.group() != null && e.group().voters().size() == 3));
-    cluster.tape(leader).consensus.seat(Cluster.ids(List.of(leader, laggard, newcomer)), true);
+    cluster
+        .tape(leader)
+        .consensus
+        .changeVoters(Cluster.ids(List.of(leader, laggard, newcomer)), true);
     cluster.await("the promotion", () -> cluster.tape(leader).voters.size() == 3);
     cluster.commit(3);
     newcomer.pause();
@@ -132,11 +135,11 @@ final class SeatingTest {
     Host kept = founders.getFirst();
     Host former = spares.getFirst();
     cluster.commit(1);
-    cluster.seat(List.of(kept, former));
+    cluster.changeVoters(List.of(kept, former));
     SimDisk.Image old = kept.disk().snapshot();
     founders.subList(1, 3).forEach(Host::crash);
     List<Host> voters = List.of(kept, spares.getLast());
-    cluster.seat(voters);
+    cluster.changeVoters(voters);
     cluster.commit(5);
     world.runFor(5 * SECONDS);
     former.crash();
@@ -158,9 +161,9 @@ final class SeatingTest {
   void twoFormerMembersWithAnOldAndAnEmptyDiskLearnOfTheirSuccessorsFromAFounder() {
     List<Host> pair = spares.subList(0, 2);
     cluster.commit(1);
-    cluster.seat(pair);
+    cluster.changeVoters(pair);
     SimDisk.Image old = pair.getFirst().disk().snapshot();
-    cluster.seat(founders);
+    cluster.changeVoters(founders);
     world.runFor(5 * SECONDS);
     pair.forEach(Host::crash);
     pair.getFirst().disk().rollBack(old);

@@ -8,7 +8,7 @@ import io.gridfold.reading.Box;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SheetTest {
+class OldLayerTest {
   @Test
   void aTileThatWasClosedWhileItsNeighbourWentOnIsRedrawnAlone() {
     Box all = Box.ALL;
@@ -22,9 +22,9 @@ class SheetTest {
                 new Shape(2, 1, 1, east),
                 new Shape(3, 1, 3, west.during(100, Box.FOREVER))));
 
-    Sheet sheet = Sheet.busiest(tiling, List.of(new Traffic.Point(-5, 0, 50, 1)));
+    OldLayer old = OldLayer.busiest(tiling, List.of(new Traffic.Point(-5, 0, 50, 1)));
 
-    assertEquals(closed.box(), sheet.span());
-    assertEquals(List.of(closed), sheet.shapes());
+    assertEquals(closed.box(), old.span());
+    assertEquals(List.of(closed), old.shapes());
   }
 }

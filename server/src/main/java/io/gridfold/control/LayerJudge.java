@@ -13,10 +13,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says whether a dataset's busiest {@link Sheet} is uneven, too fine or too large, and has been for
- * long enough to be believed. Owned by the main loop.
+ * Says whether a dataset's busiest {@link OldLayer} is uneven, too fine or too large, and has been
+ * for long enough to be believed. Owned by the main loop.
  */
-final class SheetJudge {
+final class LayerJudge {
   /** A tile with this many times its share is too heavy. */
   static final double UNEVEN = 1.9;
 
@@ -25,7 +25,7 @@ final class SheetJudge {
   private static final int PATIENT_LOOKS = 60;
 
   /**
-   * What is wrong with a sheet.
+   * What is wrong with an old layer.
    *
    * @param count the tiles that it should have
    * @param points its sample, weighed by queries too
@@ -44,21 +44,21 @@ final class SheetJudge {
   private final TileCounts counts;
   private final Map<Integer, Integer> looksAmiss = new HashMap<>();
 
-  SheetJudge(Context context, LastHeartbeats heartbeats, TileCounts counts) {
+  LayerJudge(Context context, LastHeartbeats heartbeats, TileCounts counts) {
     this.context = context;
     this.heartbeats = heartbeats;
     this.counts = counts;
   }
 
-  /** Null if the sheet should stay as it is. */
-  @Nullable Verdict judge(int dataset, Sheet sheet) {
-    List<Shape> layer = sheet.shapes();
+  /** Null if the old layer should stay as it is. */
+  @Nullable Verdict judge(int dataset, OldLayer old) {
+    List<Shape> layer = old.shapes();
     int count =
         Math.min(
-            Math.min(counts.most(), counts.wanted(sheet.weight())),
+            Math.min(counts.most(), counts.wanted(old.weight())),
             counts.earned(layer.stream().map(this::tile).toList()));
     var weighed =
-        sheet.points().entrySet().stream()
+        old.points().entrySet().stream()
             .map(entry -> weighQueries(entry.getKey(), entry.getValue()))
             .toList();
     var points = weighed.stream().flatMap(List::stream).toList();
@@ -86,7 +86,7 @@ final class SheetJudge {
         heaviest > 2 * tooHeavy * (wary ? Math.max(1, (double) count / layer.size()) : 1)
             || layer.size() == 1;
     uneven &=
-        (gross && sheet.span().untilMillis() == Box.FOREVER)
+        (gross && old.span().untilMillis() == Box.FOREVER)
             || looks > (wary ? 2 * PATIENT_LOOKS : PATIENT_LOOKS / 8);
     boolean large = layer.stream().anyMatch(shape -> rows(shape) > context.tuning().tileMaxRows());
     return uneven || fine || large

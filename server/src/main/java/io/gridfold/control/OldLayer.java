@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  *     the rest of it from some time on leaves no hole
  * @param points the sampled points in those of them that have any
  */
-record Sheet(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
-  /** The sheet that takes the most of these points, or null if no tile takes any. */
-  static @Nullable Sheet busiest(Tiling tiling, List<Point> points) {
+record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
+  /** The old layer that takes the most of these points, or null if no tile takes any. */
+  static @Nullable OldLayer busiest(Tiling tiling, List<Point> points) {
     Map<Shape, List<Point>> byTile = byTile(tiling, points);
     if (byTile.isEmpty()) {
       return null;
@@ -37,13 +37,13 @@ record Sheet(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
     var shapes =
         tiling.shapes().stream().filter(shape -> shape.box().untilMillis() == until).toList();
     long from = shapes.stream().mapToLong(shape -> shape.box().fromMillis()).min().orElseThrow();
-    var sheet = new Sheet(Box.ALL.during(from, until), shapes, byTile);
-    if (tiling.overlapping(sheet.span).stream()
+    var old = new OldLayer(Box.ALL.during(from, until), shapes, byTile);
+    if (tiling.overlapping(old.span).stream()
         .allMatch(shape -> shape.box().untilMillis() <= until)) {
-      return sheet;
+      return old;
     }
-    Shape one = sheet.heaviestShape();
-    return new Sheet(one.box(), List.of(one), Map.of(one, sheet.pointsIn(one)));
+    Shape one = old.heaviestShape();
+    return new OldLayer(one.box(), List.of(one), Map.of(one, old.pointsIn(one)));
   }
 
   static Map<Shape, List<Point>> byTile(Tiling tiling, List<Point> points) {

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * learner and catches up. It is then promoted, or if the group is full, swapped for a voter through
  * a joint {@link Group}. Owned by the consensus loop.
  */
-final class Seating {
-  private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
+final class VoterChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
 
   /** A learner that is no more entries behind than this has caught up. */
   private static final int NEAR_ENTRIES = 64;
@@ -29,7 +29,7 @@ final class Seating {
   private int wantedInTerm;
   private boolean maySwap;
 
-  Seating(NodeId self, RaftNodeImpl raft, Followers followers) {
+  VoterChanges(NodeId self, RaftNodeImpl raft, Followers followers) {
     this.self = self;
     this.raft = raft;
     this.followers = followers;

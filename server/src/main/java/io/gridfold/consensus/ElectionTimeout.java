@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How many election time-outs of silence a member bears. On starved machines a leader is often late
  * but alive, and each election makes the load worse. So leaders that are lost in quick succession
- * double the patience, and every quiet spell halves it again. Those that fail now and then, as in a
- * rolling restart, leave it alone. Owned by the consensus loop.
+ * double it, and every quiet spell halves it again. Those that fail now and then, as in a rolling
+ * restart, leave it alone. Owned by the consensus loop.
  */
-final class Patience {
+final class ElectionTimeout {
   /** A deaf leader can cost two such waits, and writes must go on within five seconds. */
   private static final long MOST_NANOS = 2_400 * Tuning.MILLIS;
 
@@ -27,9 +27,9 @@ final class Patience {
   private long quietHeartbeats;
 
   /** The heartbeats until the recent losses are all forgiven. */
-  private long grudge;
+  private long recentLossHeartbeats;
 
-  Patience(long heartbeatNanos) {
+  ElectionTimeout(long heartbeatNanos) {
     mostTimeouts =
         Math.max(1, (double) MOST_NANOS / (heartbeatNanos * RaftLoop.HEARTBEATS_PER_TIMEOUT));
     quietSpell = Math.ceilDiv(QUIET_NANOS, heartbeatNanos);
@@ -43,17 +43,17 @@ final class Patience {
   /** Takes the leader that the member now follows, which may be itself. */
   void onLeader(@Nullable NodeId present) {
     if (leader != null && !leader.equals(present)) {
-      if (grudge > forgivingSpell) {
+      if (recentLossHeartbeats > forgivingSpell) {
         timeouts = Math.min(2 * timeouts, mostTimeouts);
       }
-      grudge = Math.min(grudge + forgivingSpell, quietSpell);
+      recentLossHeartbeats = Math.min(recentLossHeartbeats + forgivingSpell, quietSpell);
       quietHeartbeats = 0;
     }
     leader = present;
   }
 
   void onHeartbeat() {
-    grudge = Math.max(0, grudge - 1);
+    recentLossHeartbeats = Math.max(0, recentLossHeartbeats - 1);
     if (++quietHeartbeats == quietSpell) {
       timeouts = Math.max(1, timeouts / 2);
       quietHeartbeats = 0;

@@ -7,19 +7,19 @@ import io.gridfold.env.NodeId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PatienceTest {
+class ElectionTimeoutTest {
   @ParameterizedTest
   @CsvSource({"300, 2400, 1200", "900, 2400, 1200", "6000, 6000, 6000"})
   void lostLeadersRaiseItToOneLimitAndHalfAMinuteHalvesIt(long millis, long most, long later) {
     long heartbeatMillis = millis / RaftLoop.HEARTBEATS_PER_TIMEOUT;
-    var patience = new Patience(heartbeatMillis * MILLIS);
+    var electionTimeout = new ElectionTimeout(heartbeatMillis * MILLIS);
     for (int lost = 0; lost < 20; lost++) {
-      patience.onLeader(new NodeId("n" + lost % 3));
+      electionTimeout.onLeader(new NodeId("n" + lost % 3));
     }
-    assertEquals(most, Math.round(patience.timeouts() * (double) millis));
+    assertEquals(most, Math.round(electionTimeout.timeouts() * (double) millis));
     for (long passed = 0; passed < 30_000; passed += heartbeatMillis) {
-      patience.onHeartbeat();
+      electionTimeout.onHeartbeat();
     }
-    assertEquals(later, Math.round(patience.timeouts() * (double) millis));
+    assertEquals(later, Math.round(electionTimeout.timeouts() * (double) millis));
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * torn one. So after each sync of the log it adds the last index to {@code reach}, and syncs that
  * before anything is acknowledged. Owned by the consensus loop.
  */
-final class LogFile {
+final class RaftLogFile {
   private static final String FOLDER = "ledger";
 
   /**
@@ -39,7 +39,7 @@ final class LogFile {
       @JsonProperty("standing") @Nullable Standing standing,
       @JsonProperty("snapshot") @Nullable Snapshot snapshot,
       @JsonProperty("fromIndex") long fromIndex,
-      @JsonProperty("entries") List<Entry> entries) {}
+      @JsonProperty("entries") List<RaftEntry> entries) {}
 
   private final FrameFile log;
   private final FrameFile reach;
@@ -50,7 +50,7 @@ final class LogFile {
 
   private @Nullable DamagedFileException damage;
 
-  LogFile(Disk disk) {
+  RaftLogFile(Disk disk) {
     log = new FrameFile(disk, FOLDER, "log");
     reach = new FrameFile(disk, FOLDER, "reach");
   }

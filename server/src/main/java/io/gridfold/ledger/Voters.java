@@ -7,26 +7,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes whose majority proves a cut fresh. While they change, a majority of each list is
- * needed.
+ * The voters as rounds count them, which follow Raft's. A majority proves a cut fresh. While they
+ * change, a majority of each list is needed.
  *
  * @param next empty unless they are changing
  * @param raft Raft's committed members, as the leader knew them at the last registration or later;
  *     null until a leader has recorded them
  */
-public record Seats(
+public record Voters(
     @JsonProperty("current") List<NodeId> current,
     @JsonProperty("next") List<NodeId> next,
     @JsonProperty("changedAt") long changedAt,
     @JsonProperty("raft") @Nullable Group raft) {
-  public static final Seats NONE = new Seats(List.of(), List.of(), 0, null);
+  public static final Voters NONE = new Voters(List.of(), List.of(), 0, null);
 
-  public Seats moved(List<NodeId> nowCurrent, List<NodeId> nowNext, long cut) {
-    return new Seats(nowCurrent, nowNext, cut, raft);
+  public Voters moved(List<NodeId> nowCurrent, List<NodeId> nowNext, long cut) {
+    return new Voters(nowCurrent, nowNext, cut, raft);
   }
 
-  public Seats withRaft(Group committed) {
-    return new Seats(current, next, changedAt, committed);
+  public Voters withRaft(Group committed) {
+    return new Voters(current, next, changedAt, committed);
   }
 
   public static int majority(int members) {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;
 
 /** A log entry: a command, a change of members, or neither, which opens a term. */
-public record Entry(
+public record RaftEntry(
     @JsonProperty("term") int term,
     @JsonProperty("index") long index,
     @JsonProperty("command") byte @Nullable [] command,
