@@ -59,11 +59,8 @@ public interface Service extends Changes {
   /** Takes a digest of the tokens that this node accepts, to compare with the other nodes'. */
   void onTokens(long digest);
 
-  /** Whether a write would now be refused as overload, so that its body is not worth keeping. */
-  boolean isFullOfWrites();
-
-  /** Says that a client left before its write was answered. The write goes on. */
-  void onWriteAbandoned();
+  /** Whether any write to the dataset would now be refused as overload, so is not worth reading. */
+  boolean isFullOfWrites(String dataset);
 
   /** Answers at a fresh cut. A box across the antimeridian is two parts. */
   CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts);

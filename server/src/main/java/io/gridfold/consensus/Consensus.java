@@ -104,6 +104,9 @@ public interface Consensus {
    */
   CompletableFuture<Boolean> propose(byte[] command);
 
+  /** Gives the lead to another voter that has caught up, if this node leads and there is one. */
+  void handOver();
+
   /**
    * On the leader, moves the group toward these 1 to 3 voters, one safe step at a time, each
    * newcomer as a learner first. Repeat it until {@link Machine#onGroup} shows them. A leader that

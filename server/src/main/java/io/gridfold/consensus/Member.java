@@ -162,6 +162,14 @@ final class Member implements RaftLoop.Listener, Transport {
     loop.execute(() -> voterChanges.want(voters, maySwap));
   }
 
+  void handOver() {
+    loop.execute(() -> {
+      if (self.equals(leader())) {
+        voterChanges.handOver(guard.known());
+      }
+    });
+  }
+
   void rewriteLog() {
     loop.execute(log::rewrite);
   }

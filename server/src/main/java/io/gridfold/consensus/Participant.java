@@ -231,6 +231,16 @@ final class Participant implements Consensus {
         });
   }
 
+  @Override
+  public void handOver() {
+    env.consensusLoop()
+        .execute(() -> {
+          if (member != null) {
+            member.handOver();
+          }
+        });
+  }
+
   private void wake(Log log) {
     member = new Member(env, options, log, applier, random, this);
     if (founding) {

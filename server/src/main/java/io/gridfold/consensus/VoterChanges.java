@@ -58,6 +58,17 @@ final class VoterChanges {
     }
   }
 
+  /** Gives the lead to a voter that has caught up, unless the group is changing. */
+  void handOver(Group group) {
+    List<NodeId> heirs = only(group.voters(), v -> !v.equals(self) && ready(v, group));
+    if (raft.getStatus() == RaftNodeStatus.ACTIVE
+        && raft.state().leadershipTransferState() == null
+        && group.swap() == null
+        && !heirs.isEmpty()) {
+      var _ = raft.transferLeadership(RaftModels.endpoint(heirs.getFirst()));
+    }
+  }
+
   /** Any leader finishes a swap or undoes it, whoever began it. No leader removes itself. */
   private Group carryOn(Group group, Swap swap) {
     NodeId newcomer = swap.newcomer();

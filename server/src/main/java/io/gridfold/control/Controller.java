@@ -23,7 +23,6 @@ final class Controller {
   private static final int TILES_PER_TICK = 2_000;
 
   final LastHeartbeats heartbeats;
-  final Backpressure backpressure;
 
   private final Context context;
   private final Traffic traffic;
@@ -41,7 +40,6 @@ final class Controller {
       Context context, Consensus consensus, Supplier<List<NodeId>> voters, Absences absences) {
     this.context = context;
     heartbeats = new LastHeartbeats(context);
-    backpressure = new Backpressure(context, heartbeats);
     traffic = new Traffic(context);
     membership = new Membership(context, heartbeats, consensus, voters);
     commands = new CommandRunner(context, heartbeats);

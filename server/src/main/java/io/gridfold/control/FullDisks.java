@@ -7,6 +7,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.Voters;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 
 /**
  * Moves the tiles that are being written off disks that are nearly full. Where one has nowhere to
- * go, writes are refused: the full node would otherwise use up the reserve that the ledger needs.
+ * go, it goes on with the replicas that have room. Writes are refused once those are no majority.
  * It lives for one plan.
  */
 final class FullDisks {
@@ -52,10 +53,11 @@ final class FullDisks {
     var needed = new TreeSet<>(neededForStreams(placement));
     for (Tile tile : written) {
       List<NodeId> stuck = tile.replicas().stream().filter(full::contains).toList();
-      // A plan needs only a majority of its replicas, and its tiles move once they serve.
-      boolean moving =
-          !stuck.isEmpty() && (tile.isPlanned() || move(tile, stuck.getFirst(), placement));
-      if (!moving || stuck.size() > 1) {
+      // A plan's tiles move once they serve.
+      if (!stuck.isEmpty() && !tile.isPlanned()) {
+        move(tile, stuck.getFirst(), placement);
+      }
+      if (!stuck.isEmpty() && !canDoWithoutFull(tile.replicas())) {
         needed.addAll(stuck);
       }
     }
@@ -67,10 +69,15 @@ final class FullDisks {
             + " is nearly full; make room, set a retention, or drain that node";
   }
 
-  /** None if three machines have room, since {@link Prefixes} then opens the streams on those. */
+  private boolean canDoWithoutFull(List<NodeId> replicas) {
+    var roomy = replicas.stream().filter(node -> !full.contains(node)).toList();
+    return roomy.size() >= Voters.majority(replicas.size()) && draft.map.isSpread(roomy);
+  }
+
+  /** None if enough nodes have room, since {@link Prefixes} then opens the streams on those. */
   private List<NodeId> neededForStreams(Placement placement) {
     var fit = draft.map.nodes().stream().filter(placement::isFit).map(NodeInfo::id).toList();
-    if (placement.machines(fit) >= Placement.COPIES) {
+    if (fit.size() >= Voters.majority(Placement.copies(draft.map)) && draft.map.isSpread(fit)) {
       return List.of();
     }
     var replicas = draft.map.openStreams().flatMap(stream -> stream.replicas().stream()).toList();
@@ -78,10 +85,10 @@ final class FullDisks {
     return replicas.isEmpty() ? draft.map.header().voters().current() : replicas;
   }
 
-  /** Takes the next step of a move, and says whether one is under way. */
-  private boolean move(Tile tile, NodeId from, Placement placement) {
+  /** Takes the next step of a move, if there is one to take. */
+  private void move(Tile tile, NodeId from, Placement placement) {
     if (!tile.incoming().isEmpty()) {
-      return true;
+      return;
     }
     List<NodeId> rest = without(tile.replicas(), from);
     int spread = placement.spread(tile.replicas());
@@ -90,7 +97,7 @@ final class FullDisks {
           && heartbeats.verify(rest, tile)) {
         draft.place(tile, rest, List.of());
       }
-      return true;
+      return;
     }
     long bytes = bytes(tile, placement);
     NodeId to =
@@ -101,12 +108,11 @@ final class FullDisks {
                     > 2 * context.tuning().reserveBytes(),
             Placement.Measure.HEAT);
     if (to == null || placement.spread(with(rest, to)) < spread) {
-      return false;
+      return;
     }
     draft.place(tile, tile.replicas(), List.of(to));
     placement.addTile(to, placement.heat(tile), placement.rows(tile));
     comingBytes.merge(to, bytes, Long::sum);
-    return true;
   }
 
   private static long bytes(Tile tile, Placement placement) {

@@ -4,6 +4,7 @@ import io.gridfold.control.ControlMessage.Heartbeats;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
+import io.gridfold.intake.DiskReserve;
 import io.gridfold.intake.TrafficSampler;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
@@ -16,12 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's heartbeats, and as a relay, those of its leaves. Owned by the main loop. */
 public final class Heart {
-  private static final long QUICK_NANOS = 40 * Tuning.MILLIS;
+  private static final long PASS_ON_NANOS = 80 * Tuning.MILLIS;
 
   private final Context context;
   private final Relays relays;
@@ -31,7 +31,7 @@ public final class Heart {
   private final Map<NodeId, Heartbeat> toPassOn = new LinkedHashMap<>();
   private final Pacer beater;
   private final Pacer passer;
-  private final LongConsumer freeGauge;
+  private final DiskReserve reserve;
   private List<String> warnings = List.of();
 
   /** The leader that has been sent all the loads, and so needs only the changes. */
@@ -40,8 +40,6 @@ public final class Heart {
   private long tokensDigest;
   private long sequence;
   private long loadsSentAtNanos;
-  private long freeBytes = Long.MAX_VALUE;
-  private boolean behind;
   private boolean caughtUp;
 
   /**
@@ -52,16 +50,16 @@ public final class Heart {
       Relays relays,
       Tiles tiles,
       TrafficSampler sampler,
+      DiskReserve reserve,
       BooleanSupplier othersCaughtUp) {
     this.context = context;
     this.relays = relays;
     this.tiles = tiles;
     this.sampler = sampler;
     this.othersCaughtUp = othersCaughtUp;
-    beater =
-        new Pacer(context.loop(), () -> behind ? QUICK_NANOS : periodNanos(context), this::beat);
-    passer = new Pacer(context.loop(), () -> 2 * QUICK_NANOS, this::passOn);
-    freeGauge = context.gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
+    beater = new Pacer(context.loop(), () -> periodNanos(context), this::beat);
+    passer = new Pacer(context.loop(), () -> PASS_ON_NANOS, this::passOn);
+    this.reserve = reserve;
   }
 
   static long periodNanos(Context context) {
@@ -108,7 +106,6 @@ public final class Heart {
 
   private void beat() {
     Holdings holdings = Holdings.of(context, tiles);
-    behind = !holdings.behind().isEmpty() || holdings.strained();
     boolean whole = othersCaughtUp.getAsBoolean();
     caughtUp = caughtUp || (holdings.caughtUp() && whole);
     Loads loads = null;
@@ -119,15 +116,6 @@ public final class Heart {
       loadsSentAtNanos = context.nowNanos();
       loads = tiles.reportLoads(allLoads);
       toldLeader = context.view().leader();
-      context
-          .loop()
-          .offload(
-              context.env().io(),
-              context.env().disk()::freeBytes,
-              free -> {
-                freeBytes = free;
-                freeGauge.accept(free);
-              });
     }
     var beat =
         new Heartbeat(
@@ -138,7 +126,7 @@ public final class Heart {
             caughtUp,
             whole,
             holdings,
-            freeBytes,
+            reserve.freeBytes(),
             context.env().wallClock().millis(),
             loads,
             sampler.take(),

@@ -32,10 +32,9 @@ final class LastHeartbeats {
     final Activities activities = new Activities();
   }
 
-  final Handicaps handicaps = new Handicaps();
+  final SlowNodes slowNodes = new SlowNodes();
   private final Context context;
   private final Map<NodeId, Known> nodes = new HashMap<>();
-  private final Map<NodeId, Heartbeat> inTrouble = new LinkedHashMap<>();
 
   /** What the nodes are to be asked at the next tick. */
   private final Map<NodeId, Set<Integer>> toVerify = new LinkedHashMap<>();
@@ -52,12 +51,11 @@ final class LastHeartbeats {
   void advance(long nanos) {
     watchedNanos += nanos;
     nodes.keySet().removeIf(node -> context.map().node(node) == null);
-    inTrouble.keySet().retainAll(nodes.keySet());
-    handicaps.advance(
+    slowNodes.advance(
         nanos,
-        inTrouble.values().stream()
-            .filter(beat -> beat.ready() && beat.holdings().strained())
-            .map(Heartbeat::node)
+        nodes.keySet().stream()
+            .filter(node ->
+                last(node) instanceof Heartbeat beat && beat.ready() && beat.holdings().slow())
             .toList(),
         nodes.keySet().stream().filter(node -> !activity(node).isEmpty()).toList());
   }
@@ -79,8 +77,6 @@ final class LastHeartbeats {
     known.lacking = new HashSet<>(beat.holdings().lacking());
     known.behind = new HashSet<>(beat.holdings().behind());
     known.verified = new HashSet<>(beat.holdings().verified());
-    inTrouble.compute(
-        beat.node(), (_, _) -> known.behind.isEmpty() && !beat.holdings().strained() ? null : beat);
     if (beat.loads() instanceof Loads loads) {
       known.activities.take(
           loads,
@@ -181,11 +177,6 @@ final class LastHeartbeats {
   /** Whether the sizes of all its replicas are known. */
   boolean hasAllLoads(NodeId node) {
     return known(node).activities.isComplete();
-  }
-
-  /** The last heartbeats of the nodes that were then strained, or behind with some tile. */
-  Collection<Heartbeat> inTrouble() {
-    return inTrouble.values();
   }
 
   Collection<Activity> activity(NodeId node) {

@@ -27,10 +27,6 @@ final class PendingReports {
         .put(chunk.key().index(), chunk);
   }
 
-  boolean isEmpty() {
-    return reported.isEmpty();
-  }
-
   void clear() {
     reported.clear();
   }

@@ -57,8 +57,8 @@ final class Placement {
     if (hasSpareNodes(map)) {
       // Machines differ, so one that cannot keep up counts as more loaded than its tiles explain.
       for (NodeInfo node : map.nodes()) {
-        loadOf(node.id()).heat += heartbeats.handicaps.of(node.id()) / 2;
-        loadOf(node.id()).streams += 10 * heartbeats.handicaps.of(node.id());
+        loadOf(node.id()).heat += heartbeats.slowNodes.slowness(node.id()) / 2;
+        loadOf(node.id()).streams += 10 * heartbeats.slowNodes.slowness(node.id());
       }
       for (NodeId voter : map.header().voters().current()) {
         loadOf(voter).streams += 4;

@@ -15,8 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * While this node leads, folds the waiting reports and the controller's next change into one entry
- * at a time. It holds chunks back while tiles cannot keep up, which is what slows writers down.
- * Owned by the main loop.
+ * at a time. Owned by the main loop.
  */
 public final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
@@ -24,8 +23,9 @@ public final class Sequencer {
   private final Context context;
   private final Consensus consensus;
   private final PendingReports reports;
-  private final CutPace pace;
+
   private final Absences absences;
+  private final SlowLeader slowLeader;
   private final Pacer cutter;
   private final Pacer ticker;
   private List<NodeId> voters = List.of();
@@ -36,8 +36,9 @@ public final class Sequencer {
     this.context = context;
     this.consensus = consensus;
     reports = new PendingReports(context);
-    pace = new CutPace(context.tuning().pageBytes(), context.nowNanos());
+
     absences = new Absences(context);
+    slowLeader = new SlowLeader(context.tuning());
     cutter = new Pacer(context.loop(), context.view()::cutGapNanos, this::cut);
     ticker = new Pacer(context.loop(), () -> Controller.TICK_NANOS, this::tick);
   }
@@ -70,9 +71,6 @@ public final class Sequencer {
   public void onHeartbeats(List<Heartbeat> beats) {
     if (controller != null) {
       beats.forEach(controller::onHeartbeat);
-      if (!reports.isEmpty()) {
-        wake();
-      }
     }
   }
 
@@ -94,7 +92,6 @@ public final class Sequencer {
   private void tick() {
     if (controller != null) {
       controller.tick();
-      pace.tick(controller.backpressure.isPressed(), controller.backpressure.isOverrun());
       wake();
       ticker.later();
     }
@@ -104,24 +101,26 @@ public final class Sequencer {
     if (controller == null || proposing || voters.isEmpty()) {
       return;
     }
-    List<ChunkRef> waiting = controller.backpressure.isOverrun() ? List.of() : reports.nextChunks();
     Change change = controller.plan();
     // Chunks apply before the change, so these would miss the times that their cut makes writable.
     boolean alone = change != null && HorizonMoves.lowers(change, context.map());
-    List<ChunkRef> chunks = alone ? List.of() : pace.take(waiting, context.nowNanos());
+    List<ChunkRef> chunks = alone ? List.of() : reports.nextChunks();
     if (chunks.isEmpty() && change == null && context.self().equals(context.view().leader())) {
-      if (!waiting.isEmpty()) {
-        wake();
-      }
       return;
     }
     proposing = true;
+    long proposedAtNanos = context.nowNanos();
     context
         .loop()
         .after(
             consensus.propose(new Entry(context.self(), chunks, change).encode()),
-            _ -> {
+            committed -> {
               proposing = false;
+              if (committed && slowLeader.shouldHandOver(context.nowNanos() - proposedAtNanos)) {
+                LOG.info(
+                    "{} commits slowly, and offers the ledger's lead to another", context.self());
+                consensus.handOver();
+              }
               if (controller != null && (controller.isDue() || !reports.nextChunks().isEmpty())) {
                 wake();
               }

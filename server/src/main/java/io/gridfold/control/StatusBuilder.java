@@ -168,6 +168,14 @@ final class StatusBuilder {
     if (!map.header().pressure().isEmpty()) {
       warnings.add("Writes are refused: " + map.header().pressure() + ".");
     }
+    map.nodes().stream()
+        .filter(node -> node.isUp() && heartbeats.isFull(node.id()))
+        .limit(10)
+        .forEach(node ->
+            warnings.add(
+                "The disk of "
+                    + node.id()
+                    + " is nearly full, so it takes no new readings. Make room, set a retention, or drain it."));
     List<NodeId> older = Upgrade.below(Feature.LEVEL, map, heartbeats);
     if (!older.isEmpty()) {
       warnings.add(

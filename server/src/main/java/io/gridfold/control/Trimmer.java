@@ -64,7 +64,8 @@ final class Trimmer implements Policy {
     long through = Long.MAX_VALUE;
     for (NodeId node : patient ? tile.holders() : List.<NodeId>of()) {
       if (context.map().node(node) instanceof NodeInfo info
-          && info.health() != NodeInfo.Health.GIVEN_UP) {
+          && info.health() != NodeInfo.Health.GIVEN_UP
+          && !isFullAndLacking(node)) {
         through = Math.min(through, durableThrough(node, tile));
       }
     }
@@ -83,6 +84,13 @@ final class Trimmer implements Policy {
       }
     }
     return 0;
+  }
+
+  /** Such a node needs a copy, which it cannot take until room is made. */
+  private boolean isFullAndLacking(NodeId node) {
+    return heartbeats.isFull(node)
+        && heartbeats.last(node) instanceof Heartbeat beat
+        && !beat.holdings().lacking().isEmpty();
   }
 
   private long durableThrough(NodeId node, Tile tile) {

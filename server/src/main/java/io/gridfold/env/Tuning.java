@@ -5,7 +5,7 @@ package io.gridfold.env;
  *
  * @param memoryBytes the heap, from which queues and unsealed rows take their shares
  * @param electionNanos silence after which the ledger elects another leader
- * @param behindNanos how late a replica may apply a cut before writes wait for it
+ * @param behindNanos how late a replica may apply a cut; credits keep most replicas within it
  * @param downNanos silence after which a node gets no new work
  * @param giveUpNanos silence after which a node's data is copied elsewhere
  * @param dropVoterNanos silence after which the ledger goes on without a voter that no node can

@@ -131,7 +131,7 @@ final class Exchange {
     }
   }
 
-  /** Runs an action when the exchange ends, however it does, or its client hangs up. */
+  /** Runs an action when the exchange ends, however it does. */
   void onEnd(Runnable action) {
     cleanUp = action;
   }
@@ -275,8 +275,6 @@ final class Exchange {
   void hangUp() {
     if (changesNothing()) {
       channel.close();
-    } else {
-      runCleanUp();
     }
   }
 

@@ -10,27 +10,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
-record WriteEndpoint(
-    Service service, HttpMeters meters, InstantSource clock, RefusalPace refusals) {
+record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
   /** Rows that do not compress grow a little. */
   private static final int GZIP_OVERHEAD_BYTES = 64 << 10;
 
-  WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
-    this(service, meters, clock, new RefusalPace(System.nanoTime()));
-  }
+  /**
+   * A write that is refused unread waits this long for its 429. Clients that retry at once would
+   * otherwise come ever more often, until refusing them took all the CPU.
+   */
+  private static final long REFUSAL_MILLIS = 500;
 
   void serve(Exchange exchange, WriteRequest write) {
     HttpHeaders headers = exchange.request.headers();
     boolean gzip = GzipBody.isAnnounced(headers);
     var parser =
         new BodyParser(write.format(), write.options(), gzip, exchange.lease, clock.millis());
-    if (service.isFullOfWrites()) {
+    if (service.isFullOfWrites(write.dataset())) {
       exchange.await(
           new CompletableFuture<HttpError>()
               .completeOnTimeout(
                   HttpError.overloaded(Service.TOO_MANY_WRITES),
-                  refusals.delayNanos(System.nanoTime()),
-                  TimeUnit.NANOSECONDS),
+                  REFUSAL_MILLIS,
+                  TimeUnit.MILLISECONDS),
           refusal -> {
             throw refusal;
           });
@@ -45,15 +46,15 @@ record WriteEndpoint(
                 exchange.compute(
                     parser.expectedTextBytes(bytes, length),
                     () -> {
-                      requireRoom();
+                      requireRoom(write.dataset());
                       return parser.parse(bytes, length);
                     },
                     batches -> join(exchange, write, parser, batches))));
   }
 
   /** Asked again before parsing, so that refusing a flood costs little. */
-  private void requireRoom() {
-    if (service.isFullOfWrites()) {
+  private void requireRoom(String dataset) {
+    if (service.isFullOfWrites(dataset)) {
       throw HttpError.overloaded(Service.TOO_MANY_WRITES);
     }
   }
@@ -72,11 +73,6 @@ record WriteEndpoint(
         rows.size() == 0
             ? service.datasets().thenApply(all -> new Service.Written(all.cut(), all.cut(), 0))
             : AdminCutHeader.changesFor(exchange, service).write(write.dataset(), rows);
-    exchange.onEnd(() -> {
-      if (!stored.isDone()) {
-        service.onWriteAbandoned();
-      }
-    });
     exchange.await(
         stored,
         written -> {

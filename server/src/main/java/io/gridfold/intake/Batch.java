@@ -9,35 +9,28 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Requests that travel together, their rows joined and then grouped by tile, so that tiny requests
- * cost little from here on.
+ * Requests of one flow that travel together, their rows joined and then grouped by tile, so that
+ * tiny requests cost little from here on.
  */
-record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, int unknownFromTile) {
+record Batch(int dataset, List<Write> writes, Chunk requests, TileSet tiles, int unknownFromTile) {
   private static final int MIN_PART_ROWS = 16;
 
   /** Encodes and routes the requests. It takes time, so it runs off the main loop. */
-  static Batch of(
-      Map<Integer, List<Write>> writes, Map<Integer, Tiling> tilings, int unknownFromTile) {
+  static Batch of(int dataset, List<Write> writes, Tiling tiling, int unknownFromTile) {
     var parts = new ArrayList<Chunk.Part>();
     var tiles = new BitSet();
-    writes.forEach((dataset, requests) -> {
-      Rows rows = Rows.join(requests.stream().map(Write::rows).toList());
-      Tiling tiling = Objects.requireNonNull(tilings.get(dataset));
-      for (int[] group : group(rows, tiling, tiles)) {
-        for (int from = 0; from < group.length; from += Chunk.PART_ROWS) {
-          int[] some =
-              Arrays.copyOfRange(group, from, Math.min(group.length, from + Chunk.PART_ROWS));
-          parts.add(new Chunk.Part(dataset, RowsCodec.encode(rows, some)));
-        }
+    Rows rows = Rows.join(writes.stream().map(Write::rows).toList());
+    for (int[] group : group(rows, tiling, tiles)) {
+      for (int from = 0; from < group.length; from += Chunk.PART_ROWS) {
+        int[] some =
+            Arrays.copyOfRange(group, from, Math.min(group.length, from + Chunk.PART_ROWS));
+        parts.add(new Chunk.Part(dataset, RowsCodec.encode(rows, some)));
       }
-    });
-    return new Batch(writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile);
+    }
+    return new Batch(dataset, writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile);
   }
 
   /**
@@ -83,10 +76,10 @@ record Batch(Map<Integer, List<Write>> writes, Chunk requests, TileSet tiles, in
   }
 
   Append append(long id, int stream) {
-    return new Append(id, stream, requests, tiles, unknownFromTile);
+    return new Append(id, stream, flow(), requests, tiles, unknownFromTile);
   }
 
-  Stream<Write> all() {
-    return writes.values().stream().flatMap(List::stream);
+  Flow flow() {
+    return writes.getFirst().flow();
   }
 }

@@ -19,12 +19,18 @@ final class Deliveries {
   private record Copy(long afterCut, long catalogCut, long sentAtNanos, boolean repeated) {}
 
   private final Map<Long, Copy> copies = new HashMap<>();
+  private boolean sent;
 
   void onSent(long id, long cut, long catalogCut, long nowNanos) {
+    sent = true;
     copies.merge(
         id,
         new Copy(cut, catalogCut, nowNanos, false),
         (first, _) -> new Copy(first.afterCut, first.catalogCut, first.sentAtNanos, true));
+  }
+
+  boolean hasSent() {
+    return sent;
   }
 
   /** Forgets a copy if the writer that refused it would remember any cut that had added it. */

@@ -5,8 +5,8 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Appended;
-import io.gridfold.intake.IntakeMessage.AskRoom;
-import io.gridfold.intake.IntakeMessage.Room;
+import io.gridfold.intake.IntakeMessage.AskCredit;
+import io.gridfold.intake.IntakeMessage.CreditReply;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
@@ -16,12 +16,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands batches to random prefixes until one commits them. A batch that a slow prefix commits after
- * all does no harm, because a dataset is a set. In trouble it asks for room before it sends any
+ * all does no harm, because a dataset is a set. In trouble it asks for credit before it sends any
  * rows, so that a thousand gateways cannot fill a writer's network with batches that it turns away.
  * Owned by the main loop.
  */
@@ -38,11 +37,26 @@ final class Dispatcher {
   private static final long NO_ID = -1;
   private static final long WARY_NANOS = 5 * Tuning.SECONDS;
 
-  /** Hears of each batch that is stored, once the view has its cut. */
+  /** Hears what becomes of the batches. */
   interface Listener {
-    /** Another copy of the batch may count from {@code earliestCut}, if that is below the cut. */
+    /**
+     * The view has the cut that added the batch. Another copy may count from {@code earliestCut},
+     * if that is lower.
+     */
     void onCommitted(Batch batch, long cut, long earliestCut);
+
+    /** It has an outdated write. No cut below {@code earliestCut} has it. */
+    void onOutdated(Batch batch, long earliestCut);
+
+    /** Its flow is overloaded, and its rows have gone to no writer. */
+    void onDenied(Batch batch);
+
+    /** A writer has said whether the flow is overloaded. */
+    void onLoad(Flow flow, boolean overloaded);
   }
+
+  /** A flow's last batch that was committed. */
+  private record Commit(int stream, long sentAtNanos, long tookNanos) {}
 
   private static final class Flight {
     final Batch batch;
@@ -59,7 +73,10 @@ final class Dispatcher {
     long lengthAtSend;
     long patienceNanos = PATIENCE_NANOS;
     long restNanos;
-    boolean awaitsRoom;
+    boolean awaitsCredit;
+
+    /** Whether its writer has said, when last asked, that it waits for the tiles. */
+    boolean held;
 
     Flight(Batch batch) {
       this.batch = batch;
@@ -68,29 +85,22 @@ final class Dispatcher {
 
   private final Context context;
   private final AdminCommands commands;
-  private final ObjLongConsumer<Batch> takeBack;
   private final Listener listener;
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final Map<Long, Flight> byId = new HashMap<>();
+  private final Map<Flow, Commit> lastCommits = new HashMap<>();
   private final PrefixChooser prefixes;
   private final Pacer sweeper;
   private long dispatchedAtNanos;
 
-  /** When a batch was last committed promptly. */
-  private long committedAtNanos;
-
-  /** Until then even new batches ask for room, because one was late or turned away. */
+  /** Until then even new batches ask for credit, because one was late or turned away. */
   private long waryUntilNanos;
 
-  /** {@code takeBack} gets a batch with an outdated write, and the lowest cut that may have it. */
-  Dispatcher(
-      Context context, AdminCommands commands, ObjLongConsumer<Batch> takeBack, Listener listener) {
+  Dispatcher(Context context, AdminCommands commands, Listener listener) {
     this.context = context;
     this.commands = commands;
-    this.takeBack = takeBack;
     this.listener = listener;
     prefixes = new PrefixChooser(context);
-    committedAtNanos = context.nowNanos();
     waryUntilNanos = context.nowNanos();
     sweeper =
         new Pacer(
@@ -105,19 +115,34 @@ final class Dispatcher {
     dispatchedAtNanos = context.nowNanos();
     StreamInfo stream = assign(flight);
     if (stream != null && context.nowNanos() - waryUntilNanos < 0) {
-      askRoom(flight, stream);
+      askCredit(flight, stream);
     } else if (stream != null) {
       sendRows(flight, stream);
     }
     sweeper.later();
   }
 
-  void onRoom(Room room) {
-    if (byId.get(room.batch()) instanceof Flight flight
-        && flight.awaitsRoom
-        && flight.ids.getLast() == room.batch()
-        && flight.stream instanceof StreamInfo stream) {
-      sendRows(flight, stream);
+  void onCreditReply(CreditReply reply) {
+    Flight flight = byId.get(reply.batch());
+    if (flight == null) {
+      return;
+    }
+    listener.onLoad(flight.batch.flow(), reply.overloaded());
+    if (!flight.awaitsCredit
+        || flight.ids.getLast() != reply.batch()
+        || !(flight.stream instanceof StreamInfo stream)) {
+      return;
+    }
+    switch (reply.kind()) {
+      case GRANTED -> sendRows(flight, stream);
+      case HELD -> flight.held = true;
+      case DENIED -> {
+        rest(flight, reply.stream());
+        if (reply.overloaded() && !flight.deliveries.hasSent()) {
+          forget(flight);
+          listener.onDenied(flight.batch);
+        }
+      }
     }
   }
 
@@ -127,21 +152,30 @@ final class Dispatcher {
       return;
     }
     long cut = appended.cut();
+    boolean present = flight.stream != null && flight.ids.getLast() == appended.batch();
+    listener.onLoad(flight.batch.flow(), appended.overloaded());
     flight.deliveries.onRefused(appended, context.nowNanos());
     if (cut > 0 && flight.deliveries.isFinal(cut)) {
       forget(flight);
-      if (context.nowNanos() - flight.sentAtNanos < PATIENCE_NANOS / 2) {
-        committedAtNanos = context.nowNanos();
+      if (present) {
+        long tookNanos = context.nowNanos() - flight.sentAtNanos;
+        lastCommits.put(
+            flight.batch.flow(), new Commit(appended.stream(), flight.sentAtNanos, tookNanos));
+        prefixes.onPrompt(appended.stream(), flight.sentAtNanos);
       }
       long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
       context.feed().await(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
-    } else if (flight.stream != null && flight.ids.getLast() == appended.batch()) {
-      flight.stream = null;
-      if (context.map().isOpen(appended.stream())) {
-        // Its writer is full, and the others may be too.
-        flight.restNanos = Math.max(LULL_NANOS, 2 * flight.restNanos);
-        waryUntilNanos = context.nowNanos() + WARY_NANOS;
-      }
+    } else if (present) {
+      rest(flight, appended.stream());
+    }
+  }
+
+  private void rest(Flight flight, int stream) {
+    flight.stream = null;
+    if (context.map().isOpen(stream)) {
+      // Its writer is full, and the others may be too.
+      flight.restNanos = Math.max(LULL_NANOS, 2 * flight.restNanos);
+      waryUntilNanos = context.nowNanos() + WARY_NANOS;
     }
   }
 
@@ -150,9 +184,10 @@ final class Dispatcher {
    * outdated write gets no further than this.
    */
   private @Nullable StreamInfo assign(Flight flight) {
-    if (flight.batch.all().anyMatch(write -> commands.isOutdatedWrite(write.seenAdminCut()))) {
+    if (flight.batch.writes().stream()
+        .anyMatch(write -> commands.isOutdatedWrite(write.seenAdminCut()))) {
       forget(flight);
-      takeBack.accept(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
+      listener.onOutdated(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
       return null;
     }
     StreamInfo stream = prefixes.choose();
@@ -169,20 +204,19 @@ final class Dispatcher {
 
   private void reassign(Flight flight) {
     if (assign(flight) instanceof StreamInfo stream) {
-      askRoom(flight, stream);
+      askCredit(flight, stream);
     }
   }
 
-  private void askRoom(Flight flight, StreamInfo stream) {
-    flight.awaitsRoom = true;
-    boolean late = flight.restNanos > 2 * LULL_NANOS;
+  private void askCredit(Flight flight, StreamInfo stream) {
+    flight.awaitsCredit = true;
+    flight.held = false;
     context.send(
-        stream.writer(),
-        new AskRoom(flight.ids.getLast(), stream.id(), flight.batch.requests().bytes(), late));
+        stream.writer(), new AskCredit(flight.ids.getLast(), stream.id(), flight.batch.flow()));
   }
 
   private void sendRows(Flight flight, StreamInfo stream) {
-    flight.awaitsRoom = false;
+    flight.awaitsCredit = false;
     long id = flight.ids.getLast();
     flight.deliveries.onSent(
         id, context.view().cut(), context.map().header().catalogCut(), context.nowNanos());
@@ -195,8 +229,9 @@ final class Dispatcher {
   }
 
   private void sweep() {
+    lastCommits.values().removeIf(last -> context.nowNanos() - last.sentAtNanos > WARY_NANOS);
     flights.stream()
-        .filter(flight -> flight.batch.all().allMatch(one -> one.done().isDone()))
+        .filter(flight -> flight.batch.writes().stream().allMatch(one -> one.done().isDone()))
         .toList()
         .forEach(this::forget);
     for (Flight flight : List.copyOf(flights)) {
@@ -225,23 +260,33 @@ final class Dispatcher {
                 > Math.max(LULL_NANOS + slownessNanos, waitedNanos / 2);
     if (gone || !context.map().isOpen(stream.id())) {
       reassign(flight);
+    } else if (isOvertaken(flight, stream, slownessNanos)) {
+      prefixes.onSlow(stream);
+      reassign(flight);
     } else if (waitedNanos > flight.patienceNanos + 2 * slownessNanos) {
-      if (isSlowerThanOthers(flight, stream)) {
-        prefixes.passOver(stream, PATIENCE_NANOS);
+      if (isStuck(flight, stream)) {
+        prefixes.onSlow(stream);
         reassign(flight);
       } else {
         // Another prefix would only add to the load, but the batch may have been lost on its way.
-        askRoom(flight, stream);
+        askCredit(flight, stream);
       }
       waryUntilNanos = context.nowNanos() + WARY_NANOS;
       flight.patienceNanos *= 2;
     }
   }
 
-  /** Whether the stream stands still while another is getting through, or has stood for long. */
-  private boolean isSlowerThanOthers(Flight flight, StreamInfo stream) {
+  /** Whether another stream has taken a far shorter time over a later batch of the same flow. */
+  private boolean isOvertaken(Flight flight, StreamInfo stream, long slownessNanos) {
+    return lastCommits.get(flight.batch.flow()) instanceof Commit last
+        && last.stream != stream.id()
+        && last.sentAtNanos - flight.sentAtNanos > LULL_NANOS + slownessNanos + 2 * last.tookNanos;
+  }
+
+  /** Whether the stream has stood still for long, and not because of the tiles. */
+  private boolean isStuck(Flight flight, StreamInfo stream) {
     return context.cuts().progress(stream.id()).length() == flight.lengthAtSend
-        && (flight.patienceNanos > PATIENCE_NANOS
-            || context.nowNanos() - committedAtNanos <= LULL_NANOS);
+        && flight.patienceNanos > PATIENCE_NANOS
+        && !flight.held;
   }
 }

@@ -34,7 +34,7 @@ public final class IntakeLog {
 
   private final Context context;
   private final Disk disk;
-  private final long memoryLimit;
+  private final WriteMemory.Share memory;
   private final Map<ChunkKey, Place> places = new HashMap<>();
   private final Map<String, List<Place>> files = new TreeMap<>();
   private final LinkedHashMap<ChunkKey, Chunk> recent = new LinkedHashMap<>();
@@ -47,7 +47,6 @@ public final class IntakeLog {
   private final DamageReports damage;
   private final LogScrubber scrubber;
   private Map<ChunkKey, Chunk> queued = new LinkedHashMap<>();
-  private long queuedBytes;
   private long recentBytes;
   private long nextFile;
   private @Nullable LogFile file;
@@ -58,10 +57,10 @@ public final class IntakeLog {
   /** The newest file that has lost a chunk. It may have been deleted, so it gets no more. */
   private long damagedFile = -1;
 
-  public IntakeLog(Context context) {
+  public IntakeLog(Context context, WriteMemory memory) {
     this.context = context;
     this.disk = context.env().disk();
-    this.memoryLimit = context.tuning().memoryBytes() / 64;
+    this.memory = memory.newShare();
     damage = new DamageReports(context.env().meters());
     scrubber = new LogScrubber(this::isHeld, 4L * context.tuning().pageBytes());
     syncTimer = context.timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
@@ -134,10 +133,10 @@ public final class IntakeLog {
       synced.run();
     } else if (syncing.containsKey(key)) {
       syncing.get(key).add(synced);
-    } else if (queuedBytes < 4 * memoryLimit) {
+    } else if (memory.hasRoom()) {
       syncing.put(key, new ArrayList<>(List.of(synced)));
       queued.put(key, chunk);
-      queuedBytes += chunk.bytes();
+      memory.add(chunk.bytes());
       if (recent.put(key, chunk) == null) {
         recentBytes += chunk.bytes();
       }
@@ -269,7 +268,7 @@ public final class IntakeLog {
     writing = true;
     Map<ChunkKey, Chunk> batch = queued;
     queued = new LinkedHashMap<>();
-    queuedBytes = 0;
+    memory.set(0);
     LogFile current = file;
     boolean spent =
         current != null

@@ -11,7 +11,8 @@ public sealed interface IntakeMessage extends Message {
   /**
    * Whole requests for a stream's writer, with the tiles that they touch as in a {@link ChunkRef}.
    */
-  record Append(long batch, int stream, Chunk requests, TileSet tiles, int unknownFromTile)
+  record Append(
+      long batch, int stream, Flow flow, Chunk requests, TileSet tiles, int unknownFromTile)
       implements IntakeMessage {
     @Override
     public int bulkBytes() {
@@ -21,27 +22,57 @@ public sealed interface IntakeMessage extends Message {
 
   /**
    * Asks whether a batch may come. It follows any {@link Append} on the same connection. The answer
-   * is {@link Room}, or {@link Appended}: at once to turn it away, or later if the writer has it.
-   *
-   * @param late whether its clients have waited so long that they may give up before it is stored
+   * is a {@link CreditReply}, or an {@link Appended} in due course if the writer has the batch.
    */
-  record AskRoom(long batch, int stream, int bytes, boolean late) implements IntakeMessage {
+  record AskCredit(long batch, int stream, Flow flow) implements IntakeMessage {
     @Override
     public int bulkBytes() {
       return 1;
     }
   }
 
-  /** The writer keeps room for the batch, for a short while. */
-  record Room(long batch, int stream) implements IntakeMessage {}
+  /**
+   * Answers {@link AskCredit}, and promises nothing.
+   *
+   * @param overloaded as in {@link Appended}
+   */
+  record CreditReply(long batch, int stream, Kind kind, boolean overloaded)
+      implements IntakeMessage {
+    /** What the gateway should do with the batch. */
+    public enum Kind {
+      GRANTED,
+      DENIED,
+      /** The writer has it, and it waits for the tiles. */
+      HELD
+    }
+  }
 
   /**
    * The cut that added a batch, or 0 if the writer has given it up.
    *
    * @param refusedBy the writer's incarnation, if it has not stored the batch and never will; else
    *     0
+   * @param overloaded whether its flow has long been coming faster than it is stored
    */
-  record Appended(long batch, int stream, long cut, long refusedBy) implements IntakeMessage {}
+  record Appended(long batch, int stream, long cut, long refusedBy, boolean overloaded)
+      implements IntakeMessage {}
+
+  /**
+   * A stream's writer asks a node how far its replicas of some tiles have come.
+   *
+   * @param atNanos on the writer's clock
+   */
+  record AskProgress(int stream, long atNanos, List<Integer> tiles) implements IntakeMessage {}
+
+  /**
+   * Answers {@link AskProgress}.
+   *
+   * @param cuts for each tile, the cut through which it is applied, or -1 if it is not here yet
+   * @param roomFor the writes whose credit it gives back
+   * @param level whether it keeps up, with room to spare
+   */
+  record Progress(AskProgress ask, long[] cuts, List<Flow.Urgency> roomFor, boolean level)
+      implements IntakeMessage {}
 
   /** A chunk for a replica to keep. */
   record StoreChunk(ChunkKey key, Chunk chunk) implements IntakeMessage {

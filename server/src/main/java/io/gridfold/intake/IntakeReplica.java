@@ -36,14 +36,17 @@ public final class IntakeReplica {
 
   private final Context context;
   private final IntakeLog log;
+  private final DiskReserve reserve;
   private final BiConsumer<ChunkKey, Chunk> onArrival;
   private final Map<Integer, Check> checks = new HashMap<>();
   private long seenDamage;
   private boolean whole;
 
-  public IntakeReplica(Context context, IntakeLog log, BiConsumer<ChunkKey, Chunk> onArrival) {
+  public IntakeReplica(
+      Context context, IntakeLog log, DiskReserve reserve, BiConsumer<ChunkKey, Chunk> onArrival) {
     this.context = context;
     this.log = log;
+    this.reserve = reserve;
     this.onArrival = onArrival;
   }
 
@@ -66,7 +69,7 @@ public final class IntakeReplica {
   }
 
   public void onStore(NodeId writer, StoreChunk store) {
-    if (isNeeded(store.key())) {
+    if (isNeeded(store.key()) && reserve.allows(0)) {
       if (!log.has(store.key())) {
         onArrival.accept(store.key(), store.chunk());
       }
@@ -138,7 +141,7 @@ public final class IntakeReplica {
             .limit(FETCH_CHUNKS)
             .toList();
     var others = stream.replicas().stream().filter(node -> !node.equals(context.self())).toList();
-    if (!lacking.isEmpty() && !check.fetching && !others.isEmpty()) {
+    if (!lacking.isEmpty() && !check.fetching && !others.isEmpty() && reserve.allows(0)) {
       check.fetching = true;
       NodeId source = context.bestFirst(others, check.attempts).getFirst();
       context

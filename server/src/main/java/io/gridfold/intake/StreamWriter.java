@@ -4,8 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Append;
-import io.gridfold.intake.IntakeMessage.AskRoom;
-import io.gridfold.intake.IntakeMessage.Room;
+import io.gridfold.intake.IntakeMessage.AskCredit;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.intake.WriterReplies.Sender;
 import io.gridfold.ledger.ChunkKey;
@@ -20,7 +19,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,71 +37,54 @@ final class StreamWriter {
   private static final class Unconfirmed {
     final ChunkRef ref;
     final Chunk chunk;
-    final List<Sender> senders;
+    final Map<Sender, FlowQueue.Debt> senders;
     final Set<NodeId> synced = new HashSet<>();
     long sentAtNanos;
 
     boolean reported;
 
-    Unconfirmed(ChunkRef ref, Chunk chunk, List<Sender> senders) {
+    Unconfirmed(ChunkRef ref, Chunk chunk, Map<Sender, FlowQueue.Debt> senders) {
       this.ref = ref;
       this.chunk = chunk;
       this.senders = senders;
     }
   }
 
+  final WriterCredits credits;
+
   private final Context context;
   private final StreamInfo stream;
   private final WriterReplies replies;
-  private final Map<Sender, Append> queued = new LinkedHashMap<>();
   private final TreeMap<Long, Unconfirmed> uncommitted = new TreeMap<>();
-  private final WriterRoom<Sender> room;
   private final Pacer chunker;
   private final Pacer repeater;
   private final Map<NodeId, Progress> progress = new HashMap<>();
   private long patienceNanos = REPEAT_NANOS;
   private long nextIndex;
-  private long heldBytes;
 
-  StreamWriter(Context context, StreamInfo stream, WriterReplies replies) {
+  StreamWriter(Context context, StreamInfo stream, WriteMemory memory, WriterReplies replies) {
     this.replies = replies;
     this.context = context;
     this.stream = stream;
-    Tuning tuning = context.tuning();
-    room = new WriterRoom<>(tuning.pageBytes(), tuning.memoryBytes() / 64, context.nowNanos());
     chunker = new Pacer(context.loop(), context.view()::cutGapNanos, this::makeChunk);
+    credits = new WriterCredits(context, stream.id(), memory, replies, chunker::soon);
     repeater = new Pacer(context.loop(), () -> REPEAT_NANOS / 2, this::repeat);
   }
 
   void append(Sender sender, Append append) {
-    room.release(sender);
-    if (holds(sender)) {
-      return;
-    }
-    // The gateways' windows and the promises keep this queue short. The bound is for the heap.
-    if (heldBytes > context.tuning().memoryBytes() / 32) {
-      replies.refuse(sender);
-    } else {
-      queued.put(sender, append);
-      heldBytes += append.bulkBytes();
-      chunker.soon();
+    if (!isInAChunk(sender)) {
+      credits.offer(sender, append);
     }
   }
 
-  void onAskRoom(Sender sender, AskRoom ask) {
-    if (holds(sender)) {
-      return;
-    }
-    if (room.promise(sender, ask.bytes(), ask.late(), heldBytes, context.nowNanos())) {
-      context.send(sender.gateway(), new Room(ask.batch(), stream.id()));
-    } else {
-      replies.noRoom(sender);
+  void onAskCredit(Sender sender, AskCredit ask) {
+    if (!isInAChunk(sender)) {
+      credits.onAsk(sender, ask);
     }
   }
 
-  private boolean holds(Sender sender) {
-    return queued.containsKey(sender)
-        || uncommitted.values().stream().anyMatch(chunk -> chunk.senders.contains(sender));
+  private boolean isInAChunk(Sender sender) {
+    return uncommitted.values().stream().anyMatch(chunk -> chunk.senders.containsKey(sender));
   }
 
   void onStored(NodeId replica, long index) {
@@ -121,36 +102,31 @@ final class StreamWriter {
   void settleBelow(long index, long cut) {
     while (!uncommitted.isEmpty() && uncommitted.firstKey() < index) {
       Unconfirmed chunk = uncommitted.pollFirstEntry().getValue();
-      heldBytes -= chunk.ref.bytes();
-      room.onCommitted(chunk.ref.bytes(), context.nowNanos());
-      chunk.senders.forEach(sender -> replies.added(sender, cut));
+      long byCut = cut > 0 ? cut : context.view().cut();
+      chunk.senders.forEach((sender, debt) -> replies.added(sender, cut, debt.onCommitted(byCut)));
     }
   }
 
   /** Gives up everything that the stream did not commit. */
   void close() {
-    uncommitted.values().forEach(chunk -> chunk.senders.forEach(replies::refuse));
+    for (Unconfirmed chunk : uncommitted.values()) {
+      chunk.senders.keySet().forEach(sender -> replies.refuse(sender, false));
+    }
     uncommitted.clear();
-    queued.keySet().forEach(replies::refuse);
-    queued.clear();
+    credits.close();
   }
 
   private void makeChunk() {
     var parts = new ArrayList<Chunk.Part>();
-    var senders = new ArrayList<Sender>();
+    var senders = new LinkedHashMap<Sender, FlowQueue.Debt>();
     var tiles = new BitSet();
     int unknownFromTile = Integer.MAX_VALUE;
-    long leftBytes = 4L * context.tuning().pageBytes();
-    for (var waiting = queued.entrySet().iterator();
-        waiting.hasNext() && leftBytes > 0;
-        waiting.remove()) {
-      var next = waiting.next();
-      Append append = next.getValue();
-      senders.add(next.getKey());
+    for (WriterCredits.Taken next : credits.take(4L * context.tuning().pageBytes())) {
+      Append append = next.append();
+      senders.put(next.sender(), next.debt());
       parts.addAll(append.requests().parts());
       append.tiles().addTo(tiles);
       unknownFromTile = Math.min(unknownFromTile, append.unknownFromTile());
-      leftBytes -= append.bulkBytes();
     }
     if (parts.isEmpty()) {
       return;
@@ -169,9 +145,6 @@ final class StreamWriter {
     uncommitted.put(nextIndex++, made);
     send(made, context.map()::isUp);
     repeater.later();
-    if (!queued.isEmpty()) {
-      chunker.soon();
-    }
   }
 
   private void send(Unconfirmed chunk, Predicate<NodeId> wanted) {

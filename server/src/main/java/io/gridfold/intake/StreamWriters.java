@@ -2,8 +2,10 @@ package io.gridfold.intake;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.IntakeMessage.Append;
-import io.gridfold.intake.IntakeMessage.AskRoom;
+import io.gridfold.intake.IntakeMessage.AskCredit;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
+import io.gridfold.intake.IntakeMessage.CreditReply;
+import io.gridfold.intake.IntakeMessage.Progress;
 import io.gridfold.intake.WriterReplies.Sender;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -21,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWriters {
   private final Context context;
+  private final WriteMemory memory;
   private final Map<Integer, StreamWriter> writers = new TreeMap<>();
   private final WriterReplies replies;
   private long seenCut;
   private @Nullable NodeId seenLeader;
 
-  public StreamWriters(Context context) {
+  public StreamWriters(Context context, WriteMemory memory) {
+    this.memory = memory;
     this.context = context;
     replies = new WriterReplies(context);
     context.view().onAdvance(this::advance);
@@ -34,16 +38,26 @@ public final class StreamWriters {
 
   public void onAppend(NodeId gateway, Append append) {
     var sender = new Sender(gateway, append.batch(), append.stream());
-    withWriter(sender, writer -> writer.append(sender, append), replies::refuse);
+    withWriter(
+        sender, writer -> writer.append(sender, append), () -> replies.refuse(sender, false));
   }
 
-  public void onAskRoom(NodeId gateway, AskRoom ask) {
+  public void onAskCredit(NodeId gateway, AskCredit ask) {
     var sender = new Sender(gateway, ask.batch(), ask.stream());
-    withWriter(sender, writer -> writer.onAskRoom(sender, ask), replies::noRoom);
+    withWriter(
+        sender,
+        writer -> writer.onAskCredit(sender, ask),
+        () -> replies.tell(sender, CreditReply.Kind.DENIED, false));
+  }
+
+  public void onProgress(NodeId from, Progress progress) {
+    if (writers.get(progress.ask().stream()) instanceof StreamWriter writer) {
+      writer.credits.onProgress(from, progress);
+    }
   }
 
   /** Turns the batch away unless this node writes that stream. */
-  private void withWriter(Sender sender, Consumer<StreamWriter> then, Consumer<Sender> turnAway) {
+  private void withWriter(Sender sender, Consumer<StreamWriter> then, Runnable turnAway) {
     if (replies.repeat(sender)) {
       return;
     }
@@ -53,9 +67,10 @@ public final class StreamWriters {
         && stream.writer().equals(context.self())
         && context.view().isRegistered()) {
       then.accept(
-          writers.computeIfAbsent(stream.id(), _ -> new StreamWriter(context, stream, replies)));
+          writers.computeIfAbsent(
+              stream.id(), _ -> new StreamWriter(context, stream, memory, replies)));
     } else {
-      turnAway.accept(sender);
+      turnAway.run();
     }
   }
 

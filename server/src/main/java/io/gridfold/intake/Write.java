@@ -11,23 +11,27 @@ import java.util.concurrent.CompletableFuture;
  * @param earliestCut the lowest cut at which an earlier batch may have added it
  */
 record Write(
-    String dataset,
+    Flow flow,
     Rows rows,
     long seenAdminCut,
     long deadlineNanos,
     CompletableFuture<Written> done,
     long earliestCut) {
   Write(
-      String dataset,
+      Flow flow,
       Rows rows,
       long seenAdminCut,
       long deadlineNanos,
       CompletableFuture<Written> done) {
-    this(dataset, rows, seenAdminCut, deadlineNanos, done, Long.MAX_VALUE);
+    this(flow, rows, seenAdminCut, deadlineNanos, done, Long.MAX_VALUE);
+  }
+
+  String dataset() {
+    return flow.dataset();
   }
 
   Write maybeAddedAt(long cut) {
-    return new Write(dataset, rows, seenAdminCut, deadlineNanos, done, Math.min(earliestCut, cut));
+    return new Write(flow, rows, seenAdminCut, deadlineNanos, done, Math.min(earliestCut, cut));
   }
 
   boolean mayBeAdded() {

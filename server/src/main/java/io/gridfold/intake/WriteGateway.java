@@ -13,12 +13,11 @@ import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Rows;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -32,11 +31,8 @@ public final class WriteGateway {
   private final DatasetCreator creator;
   private final Dispatcher dispatcher;
   private final TrafficSampler sampler;
-  private final BackfillPace pace;
-
-  private final WriteWindow window;
-
-  private final ArrayDeque<Write> queued = new ArrayDeque<>();
+  private final AdmittedWrites admitted;
+  private final Map<Flow, List<Write>> queued = new LinkedHashMap<>();
 
   private final Pacer batcher;
   private final Pacer sweeper;
@@ -44,29 +40,16 @@ public final class WriteGateway {
   private final LongConsumer rowsCounter;
   private final LongConsumer expiredCounter;
   private final LongConsumer resentCounter;
-  private volatile boolean full;
+  private volatile boolean canCommit;
 
   public WriteGateway(
-      Context context, AdminCommands commands, TrafficSampler sampler, BackfillPace pace) {
+      Context context, AdminCommands commands, TrafficSampler sampler, WriteMemory memory) {
     this.context = context;
     this.commands = commands;
     this.sampler = sampler;
-    this.pace = pace;
-    window =
-        new WriteWindow(
-            this::leastWindowBytes, context.tuning().memoryBytes() / 32, context.nowNanos());
+    admitted = new AdmittedWrites(memory);
     creator = new DatasetCreator(context.loop(), commands, this::enqueue);
-    dispatcher =
-        new Dispatcher(
-            context,
-            commands,
-            (batch, earliestCut) ->
-                batch
-                    .all()
-                    .filter(write -> !write.done().isDone())
-                    .forEach(write -> enqueue(write.maybeAddedAt(earliestCut))),
-            (batch, cut, earliestCut) ->
-                context.freshness().confirm(cut, () -> acknowledge(batch, cut, earliestCut)));
+    dispatcher = new Dispatcher(context, commands, new Outcomes());
     batcher = new Pacer(context.loop(), () -> context.view().cutGapNanos() / 3, this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
     rowsCounter =
@@ -85,91 +68,98 @@ public final class WriteGateway {
   public void write(
       String dataset, Rows rows, long seenAdminCut, CompletableFuture<Service.Written> done) {
     var write =
-        new Write(dataset, rows, seenAdminCut, context.nowNanos() + Tuning.REQUEST_NANOS, done);
-    OptionalLong turnNanos = pace.turnNanos(rows);
-    if (turnNanos.isEmpty()) {
-      refuse(write, "old readings are arriving faster than the queries leave time for");
-    } else if (turnNanos.getAsLong() > 0) {
-      context.loop().schedule(turnNanos.getAsLong(), () -> admit(write));
-    } else {
-      admit(write);
-    }
-  }
-
-  /** All gateways' windows together can shrink to a few dozen pages, however many they are. */
-  private long leastWindowBytes() {
-    return Math.min(
-        2 << 20, 64L * context.tuning().pageBytes() / Math.max(1, context.map().nodes().size()));
-  }
-
-  private void refuse(Write write, String why) {
-    write.done().completeExceptionally(Refusals.unlessStalled(context, Reason.OVERLOADED, why));
-  }
-
-  /** Whether a write would be refused as overload. Any thread may ask. */
-  public boolean isFull() {
-    return full;
-  }
-
-  public void onAbandoned() {
-    window.onAbandoned(context.nowNanos());
-  }
-
-  private void admit(Write write) {
+        new Write(
+            Flow.of(dataset, rows, context.env().wallClock().millis()),
+            rows,
+            seenAdminCut,
+            context.nowNanos() + Tuning.REQUEST_NANOS,
+            done);
     String pressure = context.map().header().pressure();
     if (!pressure.isEmpty() && context.freshness().isInTouch()) {
-      refuse(write, pressure);
-    } else if (window.admit(write, context.nowNanos())) {
-      sweeper.later();
-      enqueue(write);
-    } else {
-      refuse(write, Service.TOO_MANY_WRITES);
+      refuse(write, Reason.OVERLOADED, pressure);
+      return;
     }
-    noteRoom();
+    sweeper.later();
+    switch (admitted.admit(write, context.nowNanos())) {
+      case ENOUGH -> enqueue(write);
+      case OVERLOADED -> refuseOverload(write);
+      case STALLED ->
+          refuse(write, Reason.UNAVAILABLE, "no write is being confirmed just now; send it again");
+    }
+  }
+
+  private void refuseOverload(Write write) {
+    refuse(
+        write,
+        Reason.OVERLOADED,
+        write.flow().isLive()
+            ? Service.TOO_MANY_WRITES
+            : "old readings are arriving faster than the live feed and the queries leave time for");
+  }
+
+  private void refuse(Write write, Reason reason, String why) {
+    write.done().completeExceptionally(Refusals.unlessStalled(context, reason, why));
+  }
+
+  /** Whether any write to the dataset would be refused as overload. Any thread may ask. */
+  public boolean isFull(String dataset) {
+    return canCommit && admitted.isOverloaded(dataset);
   }
 
   public void onAppended(NodeId writer, Appended appended) {
     dispatcher.onAppended(writer, appended);
   }
 
-  public void onRoom(IntakeMessage.Room room) {
-    dispatcher.onRoom(room);
+  public void onCreditReply(IntakeMessage.CreditReply reply) {
+    dispatcher.onCreditReply(reply);
   }
 
   private void enqueue(Write write) {
-    queued.add(write);
+    queued.computeIfAbsent(write.flow(), _ -> new ArrayList<>()).add(write);
     batcher.soon();
   }
 
   private void makeBatches() {
-    while (!queued.isEmpty()) {
-      var writes = new TreeMap<Integer, List<Write>>();
-      var tilings = new HashMap<Integer, Tiling>();
-      for (long room = context.tuning().pageBytes(); room > 0 && !queued.isEmpty(); ) {
-        Write write = queued.remove();
-        Dataset dataset =
-            context.view().isRegistered() ? context.map().dataset(write.dataset()) : null;
-        if (commands.isOutdatedWrite(write.seenAdminCut())) {
-          refuseOutdated(write);
-        } else if (dataset == null) {
-          creator.createFor(write);
-        } else {
-          writes.computeIfAbsent(dataset.id(), _ -> new ArrayList<>()).add(write);
-          tilings.put(dataset.id(), context.map().tiling(dataset.id()));
-          sampler.see(dataset.id(), write.rows());
-          room -= write.rows().heapBytes();
+    var flows = List.copyOf(queued.values());
+    queued.clear();
+    flows.forEach(this::makeBatches);
+  }
+
+  private void makeBatches(List<Write> ofOneFlow) {
+    String name = ofOneFlow.getFirst().dataset();
+    Dataset dataset = context.view().isRegistered() ? context.map().dataset(name) : null;
+    var writes = new ArrayList<Write>();
+    long bytes = 0;
+    for (Write write : ofOneFlow) {
+      if (commands.isOutdatedWrite(write.seenAdminCut())) {
+        refuseOutdated(write);
+      } else if (dataset == null) {
+        creator.createFor(write);
+      } else {
+        if (bytes >= context.tuning().pageBytes()) {
+          makeBatch(dataset.id(), writes);
+          writes = new ArrayList<>();
+          bytes = 0;
         }
-      }
-      if (!writes.isEmpty()) {
-        int nextTile = context.map().header().nextIds().tile();
-        context
-            .loop()
-            .offload(
-                context.env().foreground(),
-                () -> Batch.of(writes, tilings, nextTile),
-                dispatcher::dispatch);
+        writes.add(write);
+        bytes += write.rows().heapBytes();
       }
     }
+    if (dataset != null && !writes.isEmpty()) {
+      makeBatch(dataset.id(), writes);
+    }
+  }
+
+  private void makeBatch(int dataset, List<Write> writes) {
+    writes.forEach(write -> sampler.see(dataset, write.rows()));
+    Tiling tiling = context.map().tiling(dataset);
+    int nextTile = context.map().header().nextIds().tile();
+    context
+        .loop()
+        .offload(
+            context.env().foreground(),
+            () -> Batch.of(dataset, writes, tiling, nextTile),
+            dispatcher::dispatch);
   }
 
   /** Only a write that no batch may have added can be said to have stored nothing. */
@@ -184,11 +174,8 @@ public final class WriteGateway {
   }
 
   private void acknowledge(Batch batch, long cut, long earliestCut) {
-    batch
-        .writes()
-        .forEach((dataset, writes) ->
-            writes.forEach(write -> acknowledge(write, dataset, cut, earliestCut)));
-    updateWindow();
+    batch.writes().forEach(write -> acknowledge(write, batch.dataset(), cut, earliestCut));
+    admitted.settle(context.nowNanos());
   }
 
   private void acknowledge(Write write, int dataset, long cut, long earliestCut) {
@@ -214,28 +201,44 @@ public final class WriteGateway {
     write.done().complete(new Service.Written(cut, earliest, expired));
   }
 
-  private void updateWindow() {
-    window.update(context.nowNanos());
-    noteRoom();
-  }
-
-  private void noteRoom() {
-    full = window.isFull() && context.freshness().canCommit();
-  }
-
   private void sweep() {
-    for (Write write : window.pastDeadline(context.nowNanos())) {
-      write
-          .done()
-          .completeExceptionally(
-              Refusals.unlessStalled(
-                  context,
-                  Reason.UNAVAILABLE,
-                  "the write was not confirmed in time; send it again"));
+    canCommit = context.freshness().canCommit();
+    for (Write write : admitted.sweep(context.nowNanos())) {
+      refuse(write, Reason.UNAVAILABLE, "the write was not confirmed in time; send it again");
     }
-    updateWindow();
-    if (!window.isEmpty()) {
+    admitted.settle(context.nowNanos());
+    if (!admitted.isEmpty()) {
       sweeper.later();
+    }
+  }
+
+  private final class Outcomes implements Dispatcher.Listener {
+    @Override
+    public void onCommitted(Batch batch, long cut, long earliestCut) {
+      context.freshness().confirm(cut, () -> acknowledge(batch, cut, earliestCut));
+    }
+
+    @Override
+    public void onOutdated(Batch batch, long earliestCut) {
+      batch.writes().stream()
+          .filter(write -> !write.done().isDone())
+          .forEach(write -> enqueue(write.maybeAddedAt(earliestCut)));
+    }
+
+    @Override
+    public void onDenied(Batch batch) {
+      for (Write write : batch.writes()) {
+        if (write.mayBeAdded()) {
+          refuse(write, Reason.UNAVAILABLE, "the write could not be confirmed; send it again");
+        } else {
+          refuseOverload(write);
+        }
+      }
+    }
+
+    @Override
+    public void onLoad(Flow flow, boolean overloaded) {
+      admitted.onLoad(flow, overloaded, context.nowNanos());
     }
   }
 }

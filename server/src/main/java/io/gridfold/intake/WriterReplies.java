@@ -3,6 +3,7 @@ package io.gridfold.intake;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Appended;
+import io.gridfold.intake.IntakeMessage.CreditReply;
 import io.gridfold.ledger.Context;
 import java.util.LinkedHashMap;
 
@@ -26,18 +27,19 @@ final class WriterReplies {
   }
 
   /** Gives the cut that added the batch, or 0 if one did but is no longer known. */
-  void added(Sender sender, long cut) {
-    send(sender, new Appended(sender.batch, sender.stream, cut, 0));
+  void added(Sender sender, long cut, boolean overloaded) {
+    send(sender, new Appended(sender.batch, sender.stream, cut, 0, overloaded));
   }
 
   /** Promises that no cut has added this copy, or ever will. */
-  void refuse(Sender sender) {
-    send(sender, new Appended(sender.batch, sender.stream, 0, context.view().incarnation()));
+  void refuse(Sender sender, boolean overloaded) {
+    send(
+        sender,
+        new Appended(sender.batch, sender.stream, 0, context.view().incarnation(), overloaded));
   }
 
-  /** Turns down a question for room, which promises nothing. */
-  void noRoom(Sender sender) {
-    context.send(sender.gateway, new Appended(sender.batch, sender.stream, 0, 0));
+  void tell(Sender sender, CreditReply.Kind kind, boolean overloaded) {
+    context.send(sender.gateway, new CreditReply(sender.batch, sender.stream, kind, overloaded));
   }
 
   /** Sends the batch's reply again, and says whether it had one. */

@@ -3,6 +3,7 @@ package io.gridfold.merge;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.IntakeLog;
+import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
@@ -31,12 +32,13 @@ public final class MergeWorker {
   private final IntakeLog log;
   private final Set<ChunkKey> slicing = new HashSet<>();
   private final LongConsumer chunksCounter;
-  private long slicingBytes;
+  private final WriteMemory.Share memory;
   private long pausedUntilNanos;
   private Set<Integer> ownTiles = Set.of();
   private long ownTilesAt;
 
-  public MergeWorker(Context context, IntakeLog log) {
+  public MergeWorker(Context context, IntakeLog log, WriteMemory memory) {
+    this.memory = memory.newShare();
     this.context = context;
     this.log = log;
     pausedUntilNanos = context.nowNanos();
@@ -61,9 +63,7 @@ public final class MergeWorker {
 
   public void onChunk(ChunkKey key, Chunk chunk) {
     StreamInfo stream = context.map().stream(key.stream());
-    if (stream == null
-        || context.nowNanos() - pausedUntilNanos < 0
-        || slicingBytes > context.tuning().memoryBytes() / 32) {
+    if (stream == null || context.nowNanos() - pausedUntilNanos < 0 || !memory.hasRoom()) {
       return;
     }
     boolean owner = stream.writer().equals(context.self());
@@ -71,7 +71,7 @@ public final class MergeWorker {
     if ((!owner && own.isEmpty()) || !slicing.add(key)) {
       return;
     }
-    slicingBytes += chunk.bytes();
+    memory.add(chunk.bytes());
     var tilings = new TreeMap<Integer, Tiling>();
     chunk
         .parts()
@@ -84,7 +84,7 @@ public final class MergeWorker {
             () -> Slicer.slice(chunk, tilings, tile -> owner || own.contains(tile)),
             slices -> {
               slicing.remove(key);
-              slicingBytes -= chunk.bytes();
+              memory.add(-chunk.bytes());
               chunksCounter.accept(1);
               push(
                   key,

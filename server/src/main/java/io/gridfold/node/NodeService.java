@@ -83,13 +83,8 @@ final class NodeService implements Service {
   }
 
   @Override
-  public boolean isFullOfWrites() {
-    return running instanceof RunningNode node && node.roles.writes.isFull();
-  }
-
-  @Override
-  public void onWriteAbandoned() {
-    var _ = onLoop((node, _) -> node.roles.writes.onAbandoned());
+  public boolean isFullOfWrites(String dataset) {
+    return running instanceof RunningNode node && node.roles.writes.isFull(dataset);
   }
 
   @Override
@@ -170,7 +165,7 @@ final class NodeService implements Service {
         onLoop((node, _) -> {
           switch (stage) {
             case SLICE -> node.roles.worker.pause(duration.toNanos());
-            case FOLD -> node.roles.tiles.strain().pauseFolding(duration.toNanos());
+            case FOLD -> node.roles.tiles.pauseFolding(duration.toNanos());
           }
         });
   }

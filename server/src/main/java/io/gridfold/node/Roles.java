@@ -2,12 +2,13 @@ package io.gridfold.node;
 
 import io.gridfold.api.Export;
 import io.gridfold.control.Heart;
-import io.gridfold.intake.BackfillPace;
+import io.gridfold.intake.DiskReserve;
 import io.gridfold.intake.IntakeLog;
 import io.gridfold.intake.IntakeReplica;
 import io.gridfold.intake.StreamWriters;
 import io.gridfold.intake.TrafficSampler;
 import io.gridfold.intake.WriteGateway;
+import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Relays;
@@ -19,6 +20,7 @@ import io.gridfold.reading.Selection;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.store.Stores;
 import io.gridfold.tile.CopyServer;
+import io.gridfold.tile.ProgressReports;
 import io.gridfold.tile.ReadServer;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.Tiles;
@@ -42,7 +44,10 @@ final class Roles {
   final SliceServer slices;
 
   final ReadServer reads;
+  final ProgressReports progress;
   final CopyServer copies;
+
+  private final DiskReserve reserve;
 
   /** {@code ledgerCaughtUp} says whether this node's disk holds what it should of the ledger. */
   Roles(
@@ -52,22 +57,27 @@ final class Roles {
       Relays relays,
       BooleanSupplier ledgerCaughtUp) {
     var sampler = new TrafficSampler(context);
-    log = new IntakeLog(context);
-
-    worker = new MergeWorker(context, log);
-    intake = new IntakeReplica(context, log, worker::onChunk);
-    writers = new StreamWriters(context);
+    var memory = new WriteMemory(context.tuning());
+    reserve = new DiskReserve(context);
+    log = new IntakeLog(context, memory);
+    worker = new MergeWorker(context, log, memory);
+    intake = new IntakeReplica(context, log, reserve, worker::onChunk);
+    writers = new StreamWriters(context, memory);
     slices = new SliceServer(context, log);
     commands = new AdminCommands(context);
 
-    tiles = new Tiles(context, Stores.of(context.env(), settings), worker, this::export, warmth);
-    reads = new ReadServer(context, tiles);
-    writes =
-        new WriteGateway(
+    tiles =
+        new Tiles(
             context,
-            commands,
-            sampler,
-            new BackfillPace(context::nowNanos, context.env().wallClock(), reads::queries));
+            Stores.of(context.env(), settings),
+            worker,
+            memory,
+            reserve,
+            this::export,
+            warmth);
+    reads = new ReadServer(context, tiles);
+    progress = new ProgressReports(context, tiles, reads::isCrowded);
+    writes = new WriteGateway(context, commands, sampler, memory);
     copies = new CopyServer(context, tiles);
     queries = new QueryGateway(context, tiles);
     heart =
@@ -76,10 +86,12 @@ final class Roles {
             relays,
             tiles,
             sampler,
+            reserve,
             () -> intake.isWhole() && ledgerCaughtUp.getAsBoolean());
   }
 
   void start(List<TileFolders.Found> folders) {
+    reserve.start();
     tiles.start(folders);
     intake.start();
     heart.start();

@@ -70,8 +70,10 @@ record Router(Context context, Sequencer sequencer, StatusDesk statusDesk, Roles
       case MergeMessage.Slices pushed -> roles.tiles.inbox().onSlices(from, pushed);
       case IntakeMessage.Append append -> roles.writers.onAppend(from, append);
       case IntakeMessage.Appended appended -> roles.writes.onAppended(from, appended);
-      case IntakeMessage.AskRoom ask -> roles.writers.onAskRoom(from, ask);
-      case IntakeMessage.Room room -> roles.writes.onRoom(room);
+      case IntakeMessage.AskCredit ask -> roles.writers.onAskCredit(from, ask);
+      case IntakeMessage.CreditReply reply -> roles.writes.onCreditReply(reply);
+      case IntakeMessage.AskProgress ask -> roles.progress.onAsk(from, ask);
+      case IntakeMessage.Progress progress -> roles.writers.onProgress(from, progress);
       case IntakeMessage.StoreChunk store -> roles.intake.onStore(from, store);
       case IntakeMessage.ChunkStored stored -> roles.writers.onStored(from, stored);
       case IntakeMessage.FetchChunks fetch -> roles.intake.onFetch(from, fetch);

@@ -149,6 +149,8 @@ final class Acquirer {
             });
       } else if (tile.stage() == Tile.Stage.FIRST && context.cuts().trimmedTouch(tile.id()) == 0) {
         create(empty -> succeed(empty, tile.bornAt()));
+      } else if (!tiles.reserve.allows(replica.copyBytes)) {
+        fail("the disk is nearly full");
       } else if (tile.isPlanned()) {
         new HandOver(context, this).start(rowSource);
       } else if (replica.hasNoPeer()) {

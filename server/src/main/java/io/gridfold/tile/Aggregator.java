@@ -64,7 +64,7 @@ final class Aggregator {
     } else {
       // Queries get slower the longer merging is starved, so a strained node leaves it the cores.
       int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
-      queue.setWidth(tiles.strain().wantsRelief() ? Math.ceilDiv(cores, 2) : cores);
+      queue.setWidth(tiles.checkpointer().fill() >= 1 ? Math.ceilDiv(cores, 2) : cores);
       queue.add(job);
     }
   }

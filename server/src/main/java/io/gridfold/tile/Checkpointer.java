@@ -31,6 +31,7 @@ final class Checkpointer {
   private long memoryBytes;
   private long unfoldedRows;
   private long retryAtNanos;
+  private boolean foldingPaused;
 
   Checkpointer(Context context, Tiles tiles, Stores stores) {
     this.stores = stores;
@@ -51,8 +52,7 @@ final class Checkpointer {
   }
 
   private boolean hasTooManyTails() {
-    return unfoldedRows >= context.tuning().memoryBytes() / 1_024
-        && !tiles.strain().isFoldingPaused();
+    return unfoldedRows >= context.tuning().memoryBytes() / 1_024 && !foldingPaused;
   }
 
   /** Counts slices that are about to be added, until the next tick measures them. */
@@ -61,10 +61,18 @@ final class Checkpointer {
     unfoldedRows += sliceBytes / SLICE_BYTES_A_ROW;
   }
 
-  /** Whether folding or sealing has fallen well behind the rows that arrive. */
-  boolean isBehind() {
-    return memoryBytes > context.tuning().memoryBytes() / 4
-        || unfoldedRows > context.tuning().memoryBytes() / 2_048;
+  /**
+   * How far folding or sealing has fallen behind. At 1 the node gives writers no more credit, well
+   * before it has to stop applying. A drill's backlog does not count.
+   */
+  double fill() {
+    double heapBytes = (double) context.tuning().memoryBytes();
+    return foldingPaused ? 0 : Math.max(4.0 * memoryBytes, 2_048.0 * unfoldedRows) / heapBytes;
+  }
+
+  void pauseFolding(boolean paused) {
+    foldingPaused = paused;
+    stores.pauseFolding(paused);
   }
 
   void tick() {
@@ -81,7 +89,7 @@ final class Checkpointer {
     boolean old =
         replica.follower instanceof Follower follower
             && follower.dirtyNanos() > context.tuning().checkpointNanos() / 10
-            && context.nowNanos() - retryAtNanos >= 0;
+            && mayWrite();
     if (old && !running.contains(replica.id())) {
       start(replica);
     }
@@ -109,12 +117,12 @@ final class Checkpointer {
       }
     }
     memoryGauge.accept(memoryBytes);
-    if (dirty.isEmpty() || running.size() >= AT_ONCE || context.nowNanos() - retryAtNanos < 0) {
+    if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
-    if (tiles.strain().isFoldingPaused() && !urgent && memoryBytes < tuning.memoryBytes() / 4) {
+    if (foldingPaused && !urgent && memoryBytes < tuning.memoryBytes() / 4) {
       // Sealing would fold the drill's backlog.
       return;
     }
@@ -127,6 +135,10 @@ final class Checkpointer {
     } else if (oldest.nanos > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
       start(oldest.replica);
     }
+  }
+
+  private boolean mayWrite() {
+    return context.nowNanos() - retryAtNanos >= 0 && tiles.reserve.allows(0);
   }
 
   private void start(Replica replica) {

@@ -104,8 +104,16 @@ final class Follower {
 
   /** Whether every cut up to one that the view has is applied. */
   boolean hasReached(long cut) {
+    return cut < firstUnappliedCut();
+  }
+
+  long appliedThrough() {
+    return Math.min(context.view().cut(), firstUnappliedCut() - 1);
+  }
+
+  private long firstUnappliedCut() {
     Backlog.Need first = backlog.first();
-    return applying != null ? cut < applying.cut() : first == null || cut < first.cut;
+    return applying != null ? applying.cut() : first == null ? Long.MAX_VALUE : first.cut;
   }
 
   /** The version at a cut that it has reached, or null if that is no longer kept. */

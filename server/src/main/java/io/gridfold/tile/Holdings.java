@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param verified the tiles whose files it has read through since their move began
  * @param unchecked how many tiles it has not read through since it started
  * @param caughtUp whether every tile that queries may ask it for has drawn level with the cuts
- * @param strained whether merging cannot keep up with the writers
+ * @param slow whether merging cannot keep up with the writers
  */
 public record Holdings(
     long durableThrough,
@@ -29,8 +30,10 @@ public record Holdings(
     List<Integer> verified,
     int unchecked,
     boolean caughtUp,
-    boolean strained,
+    boolean slow,
     long mergeLagNanos) {
+
+  private static final long SLOW_NANOS = 500 * Tuning.MILLIS;
 
   /** One replica's size, and the time spent on its queries since the node took it. */
   public record Load(int tile, long rows, long sealedRows, long sealedBytes, long queryNanos) {}
@@ -52,6 +55,7 @@ public record Holdings(
     var behind = new ArrayList<Integer>();
     var verified = new ArrayList<Integer>();
     boolean caughtUp = true;
+    boolean slow = tiles.checkpointer().fill() >= 1;
     long lagNanos = 0;
     for (Tile tile : tiles.awakeTiles()) {
       boolean serves = tile.replicas().contains(context.self());
@@ -69,6 +73,7 @@ public record Holdings(
       }
       durableThrough = Math.min(durableThrough, through);
       boolean level = follower != null && follower.hasCaughtUp();
+      slow |= follower != null && level && follower.behindNanos() > SLOW_NANOS;
       boolean newcomer = !serves || tile.isPlanned();
       // A dataset's first layer is needed at once, and its own work warms it no slower.
       boolean urgent = tile.isPlanned() && tile.box().fromMillis() == 0;
@@ -94,7 +99,7 @@ public record Holdings(
         verified,
         tiles.uncheckedCount(),
         caughtUp,
-        tiles.strain().wantsRelief(),
+        slow,
         lagNanos);
   }
 }

@@ -3,7 +3,6 @@ package io.gridfold.tile;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
-import io.gridfold.intake.BackfillPace;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.TileVersion;
@@ -70,14 +69,9 @@ public final class ReadServer {
     }
   }
 
-  public BackfillPace.Queries queries() {
-    QueryQueue queue = aggregator.queue;
-    if (!queue.isInUse()) {
-      return BackfillPace.Queries.NONE;
-    }
-    return queue.isCrowded() || tiles.strain().isLagging()
-        ? BackfillPace.Queries.CROWDED
-        : BackfillPace.Queries.EASY;
+  /** Whether small queries have lately waited for a core. */
+  public boolean isCrowded() {
+    return aggregator.queue.isInUse() && aggregator.queue.isCrowded();
   }
 
   public void onEnd(NodeId from, long read) {

@@ -44,6 +44,10 @@ final class Replica {
   boolean verified;
 
   long verifiedAtNanos;
+
+  /** The size of the last copy that a peer offered. */
+  long copyBytes;
+
   int attempts;
   long retryAtNanos;
 

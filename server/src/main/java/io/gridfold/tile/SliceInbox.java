@@ -1,6 +1,7 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.Context;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.merge.Slice;
@@ -16,9 +17,10 @@ public final class SliceInbox {
   private final Puller puller;
 
   /** An upper bound, made exact at each {@link #recount}. */
-  private long heldBytes;
+  private final WriteMemory.Share memory;
 
-  SliceInbox(Context context, Tiles tiles, Puller puller) {
+  SliceInbox(Context context, Tiles tiles, Puller puller, WriteMemory memory) {
+    this.memory = memory.newShare();
     this.context = context;
     this.tiles = tiles;
     this.puller = puller;
@@ -26,13 +28,13 @@ public final class SliceInbox {
 
   public void onSlices(NodeId from, Slices message) {
     boolean pushed = message.mapCut() > 0;
-    if (!pushed || heldBytes <= context.tuning().memoryBytes() / 16) {
+    if (!pushed || memory.hasRoom()) {
       context.feed().await(message.mapCut(), from, () -> deliver(message.slices(), pushed));
     }
   }
 
   void recount(List<Follower> followers) {
-    heldBytes = followers.stream().mapToLong(follower -> follower.backlog.heldBytes()).sum();
+    memory.set(followers.stream().mapToLong(follower -> follower.backlog.heldBytes()).sum());
   }
 
   private void deliver(List<Slice> slices, boolean pushed) {
@@ -45,7 +47,7 @@ public final class SliceInbox {
         if (pushed) {
           puller.onPushed(slice.chunk());
         }
-        heldBytes += slice.bytes();
+        memory.add(slice.bytes());
       }
     }
     for (Slice slice : slices) {

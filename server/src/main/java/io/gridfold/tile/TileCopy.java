@@ -68,6 +68,8 @@ final class TileCopy {
                 attempt.fail(node + " has offered no copy");
                 return;
               }
+              attempt.replica.copyBytes =
+                  offer.files().stream().mapToLong(file -> file.bytes()).sum();
               attempt.onDisk(
                   () -> {
                     disk.delete(folder);

@@ -2,6 +2,8 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Tuning;
+import io.gridfold.intake.DiskReserve;
+import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -39,6 +41,8 @@ public final class Tiles {
 
   private static final int COPIES = 3;
 
+  final DiskReserve reserve;
+
   private final Context context;
   private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
   private final BitSet ids = new BitSet();
@@ -56,14 +60,20 @@ public final class Tiles {
   private final LongConsumer damageCounter;
   private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
-  private final Strain strain;
   private final Warmth warmth;
   private long seenCut;
   private long seenMapCut;
 
   public Tiles(
-      Context context, Stores stores, MergeWorker worker, RowSource rowSource, Warmth warmth) {
+      Context context,
+      Stores stores,
+      MergeWorker worker,
+      WriteMemory memory,
+      DiskReserve reserve,
+      RowSource rowSource,
+      Warmth warmth) {
     this.context = context;
+    this.reserve = reserve;
     this.warmth = warmth;
 
     puller = new Puller(context, this, worker);
@@ -74,8 +84,7 @@ public final class Tiles {
         context.gauge(
             "gridfold_awake_tiles",
             "Tile replicas that are written, read, moved or looked at just now.");
-    inbox = new SliceInbox(context, this, puller);
-    strain = new Strain(context, stores);
+    inbox = new SliceInbox(context, this, puller, memory);
     damageCounter =
         context.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
     LongConsumer lagTimer =
@@ -93,8 +102,14 @@ public final class Tiles {
     return inbox;
   }
 
-  public Strain strain() {
-    return strain;
+  Checkpointer checkpointer() {
+    return checkpointer;
+  }
+
+  /** For drills: new rows stay in the tails for a while. */
+  public void pauseFolding(long nanos) {
+    checkpointer.pauseFolding(true);
+    context.loop().schedule(nanos, () -> checkpointer.pauseFolding(false));
   }
 
   /** Takes the folders that were on the disk at the start. */
@@ -426,7 +441,6 @@ public final class Tiles {
     List<Follower> followers =
         awake.stream().map(replica -> replica.follower).filter(Objects::nonNull).toList();
     followers.forEach(Follower::tick);
-    strain.review(checkpointer.isBehind(), followers);
     inbox.recount(followers);
   }
 }

@@ -264,13 +264,8 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public void onWriteAbandoned() {
-    calls.add("abandoned");
-  }
-
-  @Override
-  public boolean isFullOfWrites() {
-    return false;
+  public boolean isFullOfWrites(String dataset) {
+    return dataset.equals("overloaded");
   }
 
   @Override

@@ -11,13 +11,13 @@ import io.gridfold.reading.RowsCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BatchTest {
   private static final int PART = Chunk.PART_ROWS;
+  private static final Flow FLOW = new Flow("speed", Flow.Urgency.LIVE);
 
   @Test
   void aLargeRequestTravelsInSmallPartsThatJoinAgainUpToASize() {
@@ -26,15 +26,38 @@ class BatchTest {
     for (int row = 0; row < size; row++) {
       rows.add("car-" + row, row, 0, 0, row);
     }
-    var write = new Write("speed", rows.build(), 0, 0, new CompletableFuture<>());
+    var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
     var tiling = new Tiling(List.of(new Shape(1, 7, 1, Box.ALL)));
-    Chunk chunk = Batch.of(Map.of(7, List.of(write)), Map.of(7, tiling), 2).requests();
+    Chunk chunk = Batch.of(7, List.of(write), tiling, 2).requests();
 
     assertEquals(List.of(PART, PART, PART, PART, 1), sizes(decode(chunk, 1)));
     assertEquals(List.of(2 * PART, 2 * PART, 1), sizes(decode(chunk, 2 * PART)));
     assertEquals(
         LongStream.range(0, size).boxed().toList(),
         decode(chunk, 3 * PART).stream()
+            .flatMap(some -> Arrays.stream(some.valueE6(), 0, some.size()).boxed())
+            .toList());
+  }
+
+  /** A tile of a few rows gets no part of its own, so many such tiles must be split as well. */
+  @Test
+  void noPartHasOver4096RowsHoweverTheTilesDivideThem() {
+    int small = 600;
+    var shapes = new ArrayList<Shape>();
+    var rows = new RowsBuilder(4_097);
+    for (int tile = 0; tile <= small; tile++) {
+      shapes.add(new Shape(tile, 7, 0, new Box(tile, tile + 1, 0, 1, 0, Box.FOREVER)));
+      for (int row = 0; row < (tile == 0 ? 4_097 : 7); row++) {
+        rows.add("car", row, 0, tile, rows.size());
+      }
+    }
+    var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
+    List<Rows> parts = decode(Batch.of(7, List.of(write), new Tiling(shapes), 0).requests(), 1);
+
+    assertEquals(List.of(4_096, 1, 4_096, 7 * small - 4_096), sizes(parts));
+    assertEquals(
+        LongStream.range(0, write.rows().size()).boxed().toList(),
+        parts.stream()
             .flatMap(some -> Arrays.stream(some.valueE6(), 0, some.size()).boxed())
             .toList());
   }

@@ -21,7 +21,8 @@ class DeliveriesTest {
     deliveries.onSent(1, 10, 0, 0);
     deliveries.onSent(2, 20, 0, 0);
 
-    deliveries.onRefused(new IntakeMessage.Appended(1, 1, 0, refusedBy), afterSeconds * SECONDS);
+    deliveries.onRefused(
+        new IntakeMessage.Appended(1, 1, 0, refusedBy, false), afterSeconds * SECONDS);
 
     assertEquals(earliestCut, deliveries.earliestCut(2, 25));
   }

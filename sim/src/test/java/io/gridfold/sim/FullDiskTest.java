@@ -44,10 +44,32 @@ class FullDiskTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 3", "6, 3"})
-  void onThreeMachinesWritesAreRefusedUntilRoomIsMade(int nodes, int machines) {
+  @CsvSource({"3, 3, 32768", "3, 3, 0", "6, 3, 32768"})
+  void onThreeMachinesTheOtherTwoGoOnAndItCatchesUpLater(int nodes, int machines, long freeBytes) {
     start(nodes, machines);
     List<Member> full = rig.cluster().on(holder.machine());
+    full.forEach(node -> node.host().disk().fill(freeBytes));
+    // Tiny writes fill half of the buffer in 26 s, and it is then trimmed past the full node.
+    assertEquals(60 * WRITES_PER_SECOND, write(60));
+    assertTrue(status().warnings().stream().anyMatch(line -> line.contains("nearly full")));
+    assertEquals(2, status().tiles().getLast().healthy().size());
+    assertTrue(holder.host().disk().freeBytes() >= freeBytes / 2);
+    checkAnswers();
+
+    full.forEach(node -> node.host().disk().makeRoom());
+    assertEquals(5 * WRITES_PER_SECOND, write(5));
+    assertEquals(3, status().tiles().getLast().healthy().size());
+    checkAnswers();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "6, 3", "1, 1"})
+  void withOneMachineLeftWritesAreRefusedUntilRoomIsMade(int nodes, int machines) {
+    start(nodes, machines);
+    List<Member> full =
+        rig.cluster().members().stream()
+            .filter(node -> nodes == 1 || !node.machine().equals(holder.machine()))
+            .toList();
     full.forEach(node -> node.host().disk().fill(RESERVE_BYTES / 2));
     assertRefusedWithoutACopy();
     full.forEach(node -> node.host().disk().makeRoom());
@@ -65,7 +87,7 @@ class FullDiskTest {
         .filter(node -> !replicas.contains(node.name()))
         .forEach(spare -> spare.host().disk().fill(3 * RESERVE_BYTES / 2));
     long copies = world.meters().count("gridfold_tile_copies_total");
-    assertTrue(write(5) < 5 * WRITES_PER_SECOND);
+    assertEquals(5 * WRITES_PER_SECOND, write(5));
     assertEquals(copies, world.meters().count("gridfold_tile_copies_total"));
     assertEquals(replicas, status().tiles().getLast().replicas());
   }

@@ -54,7 +54,7 @@ final class NoLeaderTest {
       call(node, service -> service.create("another"));
     }
     world.runFor(SECONDS);
-    nodes.forEach(node -> assertFalse(node.service().orElseThrow().isFullOfWrites()));
+    nodes.forEach(node -> assertFalse(node.service().orElseThrow().isFullOfWrites("d")));
     world.runFor(4 * SECONDS);
     assertEquals(
         Set.of(

@@ -23,7 +23,12 @@ class OldRoutingTest {
         .setWrapper((_, message) ->
             message instanceof IntakeMessage.Append append && append.tiles().contains(1)
                 ? new IntakeMessage.Append(
-                    append.batch(), append.stream(), append.requests(), TileSet.of(new BitSet()), 1)
+                    append.batch(),
+                    append.stream(),
+                    append.flow(),
+                    append.requests(),
+                    TileSet.of(new BitSet()),
+                    1)
                 : message);
 
     for (int i = 0; i < 200; i++) {

@@ -29,11 +29,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ThinCopiesTest {
   private static final long NEVER = 3_600 * SECONDS;
 
-  /** Nothing holds writes back for late replicas, so the buffer fills. */
+  /** The least credit is more than the buffer, so late replicas cannot keep that from filling. */
   private static final Settings SMALL_BUFFER =
       Scene.oneTile()
           .with("bufferBytes", 1L << 13)
           .with("behindNanos", NEVER)
+          .with("pageBytes", 1 << 14)
           .with("giveUpNanos", NEVER);
 
   @Test

@@ -127,13 +127,13 @@ final class DiskFaults {
   }
 
   /**
-   * Something else takes the last byte of one disk, the reserve included. If three other machines
-   * have room, every node owes writes throughout, and may not blame the disk.
+   * Something else takes the last byte of one disk, the reserve included. Every node owes writes
+   * throughout, and may not blame the disk.
    */
   static void fillOneToTheBrim(Stage stage) throws IOException {
     NodeProcess victim = stage.victim();
     stage.oweService(stage.allBut());
-    if (stage.allBut(victim).size() >= 3) {
+    if (stage.allBut(victim).size() >= 2) {
       stage.owe(Owed.FIND_ROOM, stage.allBut());
     } else {
       stage.owe(Owed.TAKE_WRITES, List.of());

@@ -108,7 +108,7 @@ public final class CrowdDrills {
         .network()
         .setFilter((_, _, message) -> {
           batches.addAndGet(message instanceof IntakeMessage.Append ? 1 : 0);
-          asks.addAndGet(message instanceof IntakeMessage.AskRoom ? 1 : 0);
+          asks.addAndGet(message instanceof IntakeMessage.AskCredit ? 1 : 0);
           return true;
         });
     // A filter would let through what a writer that also leads reports to itself.

@@ -25,6 +25,7 @@ public final class Host {
   double clockRate = 1;
   double stallChance;
   long stallNanos = 1;
+  long syncNanos;
 
   Host(World world, int index, String label, NodeId id) {
     this.world = world;
@@ -188,6 +189,11 @@ public final class Host {
   public void setStalls(double chance, long maxNanos) {
     stallChance = chance;
     stallNanos = Math.max(1, maxNanos);
+  }
+
+  /** Makes each sync take this long, one after another. The thread that asks for it waits. */
+  public void setSyncNanos(long nanos) {
+    syncNanos = nanos;
   }
 
   /**

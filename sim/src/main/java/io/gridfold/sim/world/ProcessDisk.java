@@ -30,6 +30,9 @@ final class ProcessDisk implements Disk {
       process.world.fail(new AssertionError("the main loop of " + process.host + " used the disk"));
     }
     process.step(kind);
+    if (kind == Step.SYNC) {
+      process.awaitSync();
+    }
     return disk.names;
   }
 

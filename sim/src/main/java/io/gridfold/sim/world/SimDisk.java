@@ -160,7 +160,7 @@ public final class SimDisk {
     return names.visible.values().stream().mapToLong(SimFile::length).sum();
   }
 
-  long freeBytes() {
+  public long freeBytes() {
     return capacityBytes == ROOMY_BYTES ? ROOMY_BYTES : Math.max(0, capacityBytes - usedBytes());
   }
 

@@ -65,6 +65,16 @@ final class SimLoop implements Loop {
     inTask = true;
     process.run(tasks.remove());
     inTask = false;
+    long blockedNanos = process.taskNanos;
+    process.taskNanos = 0;
+    if (blockedNanos > 0) {
+      process.submit(blockedNanos, this::goOn);
+    } else {
+      goOn();
+    }
+  }
+
+  private void goOn() {
     awake = !tasks.isEmpty();
     if (awake) {
       runNextLater();

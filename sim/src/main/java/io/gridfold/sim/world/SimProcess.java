@@ -37,6 +37,7 @@ final class SimProcess {
   private boolean paused;
   private boolean inPoolTask;
   private long coreFreeAtNanos;
+  private long diskFreeAtNanos;
 
   /** How long it is until the running pool task has done the work that it was charged. */
   long taskNanos;
@@ -90,6 +91,13 @@ final class SimProcess {
   void charge(long nanos) {
     if (inPoolTask) {
       taskNanos = queueWork(nanos);
+    }
+  }
+
+  void awaitSync() {
+    if (host.syncNanos > 0) {
+      diskFreeAtNanos = Math.max(diskFreeAtNanos, world.nowNanos() + taskNanos) + host.syncNanos;
+      taskNanos = diskFreeAtNanos - world.nowNanos();
     }
   }
 

@@ -1,0 +1,58 @@
+package io.gridfold.intake;
+
+/**
+ * The bytes that one stage of the write path may have outstanding with the next: as many as came
+ * back lately. So the queue between them takes about that long to pass, whatever their speed, and
+ * the credit grows for as long as bytes come back sooner. Owned by the main loop.
+ */
+final class Credit {
+  private final long leastBytes;
+  private long queueNanos;
+  private long spentBytes;
+
+  /** All that has come back, each byte fading with the time constant {@link #queueNanos}. */
+  private double returnedBytes;
+
+  private long fadedAtNanos;
+
+  Credit(long leastBytes, long queueNanos, long nowNanos) {
+    this.leastBytes = leastBytes;
+    this.queueNanos = queueNanos;
+    fadedAtNanos = nowNanos;
+  }
+
+  void setQueueNanos(long nanos) {
+    queueNanos = nanos;
+  }
+
+  void spend(long bytes) {
+    spentBytes += bytes;
+  }
+
+  /**
+   * Takes back bytes that the next stage has dealt with. Late ones earn less, or a lump that came
+   * back in one piece would go round for ever, however long it took.
+   */
+  void earn(long bytes, long tookNanos, long nowNanos) {
+    fade(nowNanos);
+    returnedBytes +=
+        (double) bytes * (double) queueNanos / (double) Math.max(queueNanos, tookNanos);
+    spentBytes -= bytes;
+  }
+
+  /** Takes back bytes that were given up, and so say nothing of the next stage's speed. */
+  void writeOff(long bytes) {
+    spentBytes -= bytes;
+  }
+
+  /** The share of the credit that is spent. Anything may go while it is under 1. */
+  double spentShare(long nowNanos) {
+    fade(nowNanos);
+    return (double) spentBytes / Math.max((double) leastBytes, returnedBytes);
+  }
+
+  private void fade(long nowNanos) {
+    returnedBytes *= StrictMath.exp((double) (fadedAtNanos - nowNanos) / (double) queueNanos);
+    fadedAtNanos = nowNanos;
+  }
+}

@@ -1,0 +1,45 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import java.util.function.LongConsumer;
+
+/**
+ * The last of this node's disk, which is kept for the ledger. A node that is down to it stores no
+ * more readings, and is left behind like a dead one. But once too few others have room, and writes
+ * are refused, it uses the reserve to save what it has. Owned by the main loop.
+ */
+public final class DiskReserve {
+  private final Context context;
+  private final LongConsumer freeGauge;
+  private long freeBytes = Long.MAX_VALUE;
+
+  public DiskReserve(Context context) {
+    this.context = context;
+    freeGauge = context.gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
+  }
+
+  public void start() {
+    long periodNanos = Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS / 2);
+    context
+        .loop()
+        .offload(
+            context.env().io(),
+            context.env().disk()::freeBytes,
+            free -> {
+              freeBytes = free;
+              freeGauge.accept(free);
+              context.loop().schedule(periodNanos, this::start);
+            });
+  }
+
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  /** Whether so many more bytes of readings may be stored. */
+  public boolean allows(long bytes) {
+    return freeBytes - bytes >= context.tuning().reserveBytes()
+        || !context.map().header().pressure().isEmpty();
+  }
+}

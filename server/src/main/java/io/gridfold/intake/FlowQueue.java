@@ -1,0 +1,188 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.intake.WriterReplies.Sender;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.TileSet;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One flow's batches at a stream's writer. A batch waits here for credit, spends it on entering a
+ * chunk, and earns it back once the tiles that it touches have applied it. So under overload rows
+ * wait before their cut, where no query and no other flow waits for them. Owned by the main loop.
+ */
+final class FlowQueue {
+  /** A queue that has stood for this long is more than a burst, or a backlog after an election. */
+  private static final long OVERLOAD_NANOS = Tuning.SECONDS;
+
+  private static final long MOST_WAIT_NANOS = 2 * Tuning.SECONDS;
+  private static final long MOST_COMMIT_NANOS = 500 * Tuning.MILLIS;
+
+  /** A batch that has come. */
+  record Waiting(Sender sender, Append append, long sinceNanos) {}
+
+  /** The credit that one batch has spent. */
+  final class Debt {
+    private final int bytes;
+    private final TileSet tiles;
+    private final long sinceNanos = context.nowNanos();
+    private long cut;
+
+    private Debt(Append append) {
+      bytes = append.bulkBytes();
+      tiles = append.tiles();
+    }
+
+    /** Says whether the flow is overloaded. */
+    boolean onCommitted(long byCut) {
+      cut = byCut;
+      memory.add(-bytes);
+      uncommitted--;
+      committedAtNanos = context.nowNanos();
+      commitNanos += (Math.min(committedAtNanos - sinceNanos, MOST_COMMIT_NANOS) - commitNanos) / 8;
+      credit.setQueueNanos(lagNanos + commitNanos);
+      return isOverloaded();
+    }
+  }
+
+  private final Context context;
+  private final Flow flow;
+  private final WriteMemory.Share memory;
+  private final Credit credit;
+
+  /** How far behind its cuts the flow may put a tile. Less urgent flows back off first. */
+  private final long lagNanos;
+
+  private final LinkedHashMap<Sender, Waiting> waiting = new LinkedHashMap<>();
+  private final ArrayDeque<Debt> debts = new ArrayDeque<>();
+  private int uncommitted;
+  private long commitNanos;
+
+  /** When a batch was last committed, or the first of those that are not was taken. */
+  private long committedAtNanos;
+
+  private long reviewedAtNanos;
+  private long standingNanos;
+
+  FlowQueue(Context context, Flow flow, WriteMemory.Share memory) {
+    this.context = context;
+    this.flow = flow;
+    this.memory = memory;
+    Tuning tuning = context.tuning();
+    lagNanos = tuning.behindNanos() / 4 * (flow.isLive() ? 3 : 2);
+    long leastBytes = flow.isLive() ? 2L * tuning.pageBytes() : tuning.pageBytes() / 2;
+    credit = new Credit(leastBytes, lagNanos, context.nowNanos());
+    committedAtNanos = context.nowNanos();
+  }
+
+  /** Takes a batch, unless there is no memory for it. */
+  boolean offer(Sender sender, Append append) {
+    boolean room = memory.hasRoom();
+    if (room) {
+      reviewedAtNanos = waiting.isEmpty() ? context.nowNanos() : reviewedAtNanos;
+      waiting.put(sender, new Waiting(sender, append, context.nowNanos()));
+      memory.add(append.bulkBytes());
+    }
+    return room;
+  }
+
+  boolean holds(Sender sender) {
+    return waiting.containsKey(sender);
+  }
+
+  /** Whether a batch that came now would probably be stored before its client gave up. */
+  boolean hasRoom() {
+    long now = context.nowNanos();
+    return memory.hasRoom()
+        && (uncommitted == 0 || now - committedAtNanos < OVERLOAD_NANOS)
+        && (waiting.isEmpty() || now - first().sinceNanos < MOST_WAIT_NANOS * 3 / 4);
+  }
+
+  boolean isOverloaded() {
+    return standingNanos > OVERLOAD_NANOS;
+  }
+
+  /** Whether it is the tiles that keep batches waiting, as they would at any other writer. */
+  boolean awaitsTiles() {
+    return !waiting.isEmpty() && !debts.isEmpty() && debts.element().cut > 0;
+  }
+
+  /** The next batch, if there is credit for it. */
+  @Nullable Waiting next() {
+    return waiting.isEmpty() || credit.spentShare(context.nowNanos()) >= 1 ? null : first();
+  }
+
+  /** Lets the next batch into a chunk. */
+  Debt take() {
+    var debt = new Debt(removeFirst().append);
+    debts.add(debt);
+    committedAtNanos = uncommitted++ == 0 ? debt.sinceNanos : committedAtNanos;
+    credit.spend(debt.bytes);
+    return debt;
+  }
+
+  /** Whether the tiles should be asked how far they have come, before the credit runs out. */
+  boolean needsCredit() {
+    return credit.spentShare(context.nowNanos()) > 0.5;
+  }
+
+  boolean isWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  boolean isIdle() {
+    return memory.isEmpty() && context.nowNanos() - committedAtNanos > 2 * Tuning.REQUEST_NANOS;
+  }
+
+  void addOwedTiles(BitSet tiles) {
+    debts.forEach(debt -> debt.tiles.addTo(tiles));
+  }
+
+  /** Earns back what the tiles have applied. */
+  void settle(TileProgress progress) {
+    while (debts.peek() instanceof Debt debt
+        && debt.cut > 0
+        && progress.hasApplied(debt.tiles, debt.cut, flow.urgency())) {
+      debts.remove();
+      credit.earn(debt.bytes, context.nowNanos() - debt.sinceNanos, context.nowNanos());
+    }
+  }
+
+  /** Times the queue, and gives up the batches that have waited too long. */
+  void review(WriterReplies replies) {
+    long now = context.nowNanos();
+    // While the ledger stands still, a queue says nothing of the load.
+    if (isWaiting() && (uncommitted == 0 || now - committedAtNanos < MOST_COMMIT_NANOS / 2)) {
+      standingNanos += now - reviewedAtNanos;
+    }
+    reviewedAtNanos = now;
+    long mostNanos = isOverloaded() ? MOST_WAIT_NANOS : Tuning.REQUEST_NANOS;
+    while (isWaiting() && now - first().sinceNanos > mostNanos) {
+      boolean overloaded = isOverloaded();
+      Waiting late = waiting.pollFirstEntry().getValue();
+      memory.add(-late.append.bulkBytes());
+      replies.refuse(late.sender, overloaded);
+    }
+  }
+
+  /** Gives up everything. */
+  void close(WriterReplies replies) {
+    waiting.keySet().forEach(sender -> replies.refuse(sender, false));
+    waiting.clear();
+    memory.set(0);
+  }
+
+  private Waiting first() {
+    return waiting.firstEntry().getValue();
+  }
+
+  private Waiting removeFirst() {
+    Waiting first = waiting.pollFirstEntry().getValue();
+    standingNanos = waiting.isEmpty() ? 0 : standingNanos;
+    return first;
+  }
+}

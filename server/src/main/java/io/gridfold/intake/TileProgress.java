@@ -1,0 +1,144 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.Flow.Urgency;
+import io.gridfold.intake.IntakeMessage.AskProgress;
+import io.gridfold.intake.IntakeMessage.Progress;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Tile;
+import io.gridfold.ledger.TileSet;
+import io.gridfold.ledger.Voters;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far tiles' replicas have applied the cuts, as they tell a stream's writer when it asks. A
+ * majority speaks for a tile, so a slow replica is left behind like a dead one. Writes that are not
+ * live also wait for the others while those are nearly as quick, or a long backfill would leave one
+ * so far behind that it had to be copied afresh. Owned by the main loop.
+ */
+final class TileProgress {
+  private static final long LEAVE_BEHIND_NANOS = Tuning.SECONDS;
+
+  /** History earns its credit this often, however many queries there are. */
+  private static final long TRICKLE_NANOS = 500 * Tuning.MILLIS;
+
+  private static final class Holder {
+    /** For each tile and urgency, the cut through which credit is earned. */
+    final Map<Integer, Map<Urgency, Long>> cuts = new HashMap<>();
+
+    final Set<Integer> absent = new HashSet<>();
+    long historyAtNanos;
+    boolean leftBehind;
+
+    /** The newest cut whose credit it has kept back after a majority had applied it. */
+    long awaitedCut;
+
+    long awaitedSinceNanos;
+  }
+
+  private final Context context;
+  private final Map<NodeId, Holder> holders = new HashMap<>();
+
+  TileProgress(Context context) {
+    this.context = context;
+  }
+
+  void ask(int stream, BitSet tiles) {
+    var byNode = new LinkedHashMap<NodeId, List<Integer>>();
+    tiles.stream()
+        .forEach(id -> {
+          if (serving(id) instanceof Tile tile) {
+            tile.replicas()
+                .forEach(node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(id));
+          }
+        });
+    byNode.forEach((node, ids) -> {
+      if (context.map().isUp(node)) {
+        context.send(node, new AskProgress(stream, context.nowNanos(), ids));
+      }
+    });
+  }
+
+  void onProgress(NodeId from, Progress progress) {
+    long now = context.nowNanos();
+    Holder holder = holders.computeIfAbsent(from, _ -> new Holder());
+    Set<Urgency> served = EnumSet.noneOf(Urgency.class);
+    served.addAll(progress.roomFor());
+    if (served.contains(Urgency.LATE) && Math.abs(now - holder.historyAtNanos) > TRICKLE_NANOS) {
+      served.add(Urgency.HISTORY);
+    }
+    holder.historyAtNanos = served.contains(Urgency.HISTORY) ? now : holder.historyAtNanos;
+    List<Integer> tiles = progress.ask().tiles();
+    for (int i = 0; i < tiles.size(); i++) {
+      long cut = progress.cuts()[i];
+      if (cut < 0) {
+        holder.cuts.remove(tiles.get(i));
+        holder.absent.add(tiles.get(i));
+      } else {
+        holder.absent.remove(tiles.get(i));
+        var known = holder.cuts.computeIfAbsent(tiles.get(i), _ -> new EnumMap<>(Urgency.class));
+        served.forEach(urgency -> known.merge(urgency, cut, Math::max));
+      }
+    }
+    boolean prompt = now - progress.ask().atNanos() < context.tuning().behindNanos() * 2 / 3;
+    holder.leftBehind = !prompt || (holder.leftBehind && !progress.level());
+  }
+
+  /** Whether all these tiles have applied the cut, and have room for more of this urgency. */
+  boolean hasApplied(TileSet tiles, long cut, Urgency urgency) {
+    var ids = new BitSet();
+    tiles.addTo(ids);
+    var lacking = new ArrayList<Holder>();
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      if (serving(id) instanceof Tile tile && !hasMajority(tile, cut, urgency, lacking)) {
+        return false;
+      }
+    }
+    return urgency == Urgency.LIVE || lacking.stream().noneMatch(one -> isAwaited(one, cut));
+  }
+
+  /** Replicas that are down, or have yet to get the tile, have no say. */
+  private boolean hasMajority(Tile tile, long cut, Urgency urgency, List<Holder> lacking) {
+    int applied = 0;
+    int behind = 0;
+    for (NodeId node : tile.replicas()) {
+      Holder holder = holders.computeIfAbsent(node, _ -> new Holder());
+      if (!context.map().isUp(node) || holder.absent.contains(tile.id())) {
+        continue;
+      }
+      if (holder.cuts.getOrDefault(tile.id(), Map.of()).getOrDefault(urgency, 0L) >= cut) {
+        applied++;
+      } else {
+        behind++;
+        lacking.add(holder);
+      }
+    }
+    return behind == 0 || applied >= Voters.majority(tile.replicas().size());
+  }
+
+  private boolean isAwaited(Holder holder, long cut) {
+    long now = context.nowNanos();
+    if (cut > holder.awaitedCut) {
+      holder.awaitedSinceNanos = now;
+      holder.awaitedCut = cut;
+    }
+    holder.leftBehind |= now - holder.awaitedSinceNanos > LEAVE_BEHIND_NANOS;
+    return !holder.leftBehind;
+  }
+
+  /** No query waits for a tile that is only planned. */
+  private @Nullable Tile serving(int id) {
+    return context.map().tile(id) instanceof Tile tile && !tile.isPlanned() ? tile : null;
+  }
+}

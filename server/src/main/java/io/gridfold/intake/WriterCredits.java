@@ -1,0 +1,136 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.intake.IntakeMessage.AskCredit;
+import io.gridfold.intake.IntakeMessage.CreditReply;
+import io.gridfold.intake.IntakeMessage.Progress;
+import io.gridfold.intake.WriterReplies.Sender;
+import io.gridfold.ledger.Context;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The batches that wait at one stream's writer, in a queue for each flow. It asks the tiles for
+ * credit only once half of a flow's is spent, so a light load costs few messages. Owned by the main
+ * loop.
+ */
+final class WriterCredits {
+  /** A batch that may go into a chunk. */
+  record Taken(Sender sender, Append append, FlowQueue.Debt debt) {}
+
+  private final Context context;
+  private final int stream;
+  private final WriteMemory memory;
+  private final WriterReplies replies;
+  private final Runnable onReady;
+  private final TileProgress progress;
+  private final Map<Flow, FlowQueue> queues = new LinkedHashMap<>();
+  private final Pacer asker;
+
+  /** {@code onReady} runs whenever there is a batch to {@link #take}. */
+  WriterCredits(
+      Context context, int stream, WriteMemory memory, WriterReplies replies, Runnable onReady) {
+    this.context = context;
+    this.stream = stream;
+    this.memory = memory;
+    this.replies = replies;
+    this.onReady = onReady;
+    progress = new TileProgress(context);
+    long gapNanos = Math.min(context.tuning().behindNanos(), Tuning.SECONDS) / 8;
+    asker = new Pacer(context.loop(), () -> gapNanos, this::ask);
+  }
+
+  void offer(Sender sender, Append append) {
+    if (!queues.containsKey(append.flow())) {
+      queues.values().removeIf(FlowQueue::isIdle);
+    }
+    FlowQueue queue =
+        queues.computeIfAbsent(
+            append.flow(), flow -> new FlowQueue(context, flow, memory.newShare()));
+    if (!queue.holds(sender) && !queue.offer(sender, append)) {
+      replies.refuse(sender, queue.isOverloaded());
+    }
+    if (queue.needsCredit()) {
+      asker.soon();
+    }
+    if (queue.next() != null) {
+      onReady.run();
+    }
+  }
+
+  void onAsk(Sender sender, AskCredit ask) {
+    FlowQueue queue = queues.get(ask.flow());
+    CreditReply.Kind kind;
+    if (queue == null || !queue.holds(sender)) {
+      kind = queue == null || queue.hasRoom() ? CreditReply.Kind.GRANTED : CreditReply.Kind.DENIED;
+    } else if (queue.awaitsTiles()) {
+      kind = CreditReply.Kind.HELD;
+    } else {
+      return;
+    }
+    replies.tell(sender, kind, queue != null && queue.isOverloaded());
+  }
+
+  void onProgress(NodeId from, Progress reply) {
+    progress.onProgress(from, reply);
+    settle();
+  }
+
+  /** Takes the batches that have credit, the most urgent first, up to about a size. */
+  List<Taken> take(long mostBytes) {
+    var taken = new ArrayList<Taken>();
+    var inTurn = new ArrayList<>(queues.entrySet());
+    inTurn.sort(Comparator.comparing(entry -> entry.getKey().urgency()));
+    long leftBytes = mostBytes;
+    for (var entry : inTurn) {
+      FlowQueue queue = entry.getValue();
+      while (leftBytes > 0 && queue.next() instanceof FlowQueue.Waiting next) {
+        taken.add(new Taken(next.sender(), next.append(), queue.take()));
+        leftBytes -= next.append().bulkBytes();
+      }
+      if (queue.next() != null) {
+        onReady.run();
+      } else if (queue.isWaiting()) {
+        asker.soon();
+      }
+    }
+    return taken;
+  }
+
+  /** Gives up the batches that wait. */
+  void close() {
+    queues.values().forEach(queue -> queue.close(replies));
+    queues.clear();
+  }
+
+  private void settle() {
+    for (FlowQueue queue : queues.values()) {
+      queue.settle(progress);
+      if (queue.next() != null) {
+        onReady.run();
+      }
+    }
+  }
+
+  private void ask() {
+    settle();
+    var tiles = new BitSet();
+    for (FlowQueue queue : queues.values()) {
+      queue.review(replies);
+      if (queue.needsCredit()) {
+        queue.addOwedTiles(tiles);
+      }
+      if (queue.isWaiting()) {
+        asker.later();
+      }
+    }
+    progress.ask(stream, tiles);
+  }
+}

@@ -1,0 +1,148 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.ClusterStatus.TileStatus;
+import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.merge.MergeMessage;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.sim.client.Client.Scrutiny;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.fault.Swamp;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** More is written than the tiles can take, or the ledger stands still for a while. */
+class WriteCreditTest {
+  private static final int LIMIT_ROWS_PER_SECOND = 10_000;
+  private static final long MINUTE_MILLIS = 60_000;
+
+  private Scene scene;
+
+  /** Clients that hang up after 2 s must still see their writes through, or all is sent twice. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 13})
+  void twiceTheLimitStoresNearlyAllOfItWhileQueriesStayQuick(int nodes) {
+    startWithLimit(nodes);
+    Feed feed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, 0);
+    scene.world.runFor(4 * SECONDS);
+    feed.startCounting();
+    long queryMillis = slowestQueryMillis(4);
+    assertTrue(feed.acknowledgedRows() >= 0.9 * 4 * LIMIT_ROWS_PER_SECOND, feed::toString);
+    assertTrue(feed.millis(1) < 2_000, feed::toString);
+    assertTrue(queryMillis <= (nodes == 3 ? 200 : 300), () -> "a query took " + queryMillis);
+    finish(feed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 2 * 24 * 60})
+  void aBackfillGetsWhatTheLiveFeedLeaves(long minutesOld) {
+    startWithLimit(3);
+    Feed live = feed("d", Feed.USUAL_ROWS_PER_SECOND, 0);
+    scene.world.runFor(SECONDS);
+    Feed backfill = feed("d", 2 * LIMIT_ROWS_PER_SECOND, minutesOld * MINUTE_MILLIS);
+    scene.world.runFor(3 * SECONDS);
+    backfill.startCounting();
+    long queryMillis = slowestQueryMillis(3);
+    assertEquals(0, live.refused(), live::toString);
+    assertTrue(live.millis(0.99) <= 50, live::toString);
+    int left = LIMIT_ROWS_PER_SECOND - Feed.USUAL_ROWS_PER_SECOND;
+    assertTrue(backfill.acknowledgedRows() >= 0.8 * 3 * left, backfill::toString);
+    assertTrue(queryMillis <= 200, () -> "a query took " + queryMillis);
+    backfill.stop();
+    finish(live);
+  }
+
+  @Test
+  void oneLateTileHoldsOnlyItsOwnDataset() {
+    scene = new Scene(1, Feed.settings(), 3);
+    Feed other = feed("other", Feed.USUAL_ROWS_PER_SECOND / 4, 0);
+    Feed held = feed("d", Feed.USUAL_ROWS_PER_SECOND, 0);
+    scene.world.runFor(2 * SECONDS);
+    List<Integer> late =
+        scene.status().tiles().stream()
+            .filter(tile -> tile.dataset().equals("d"))
+            .map(TileStatus::id)
+            .toList();
+    scene
+        .world
+        .network()
+        .setWrapper((_, message) ->
+            message instanceof MergeMessage.Slices(var cut, var slices)
+                ? new MergeMessage.Slices(
+                    cut, slices.stream().filter(slice -> !late.contains(slice.tile())).toList())
+                : message);
+    held.startCounting();
+    scene.world.runFor(6 * SECONDS);
+    assertEquals(0, other.refused(), other::toString);
+    assertTrue(other.millis(0.99) <= 50, other::toString);
+    assertTrue(held.acknowledgedRows() < Feed.USUAL_ROWS_PER_SECOND, held::toString);
+    other.stop();
+    finish(held);
+  }
+
+  @Test
+  void aLedgerThatStandsStillForTwoSecondsCostsNoWrite() {
+    startWithLimit(3);
+    Feed feed = feed("d", Feed.USUAL_ROWS_PER_SECOND, 0);
+    scene.world.runFor(2 * SECONDS);
+    scene.swallow((_, message) -> message instanceof LeaderMessage.Report);
+    scene.world.runFor(2 * SECONDS);
+    new Swamp(scene.world, scene.world.hosts(), LIMIT_ROWS_PER_SECOND);
+    scene.world.runFor(4 * SECONDS);
+    assertEquals(0, feed.refused(), feed::toString);
+    finish(feed);
+  }
+
+  private void startWithLimit(int nodes) {
+    scene = new Scene(1, Feed.settings(), nodes);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    new Swamp(scene.world, scene.world.hosts(), LIMIT_ROWS_PER_SECOND);
+  }
+
+  private Feed feed(String dataset, int rowsPerSecond, long ageMillis) {
+    return new Feed(scene.rig, dataset, scene.nodes(), rowsPerSecond, ageMillis);
+  }
+
+  /** Asks 20 queries a second, all of which must be answered. */
+  private long slowestQueryMillis(int seconds) {
+    var tookMillis = new ArrayList<Long>();
+    List<Buckets> corner = List.of(Buckets.of(new Box(0, 1, 0, 1, 0, Box.FOREVER)));
+    for (int i = 0; i < 20 * seconds; i++) {
+      long askedAtNanos = scene.world.nowNanos();
+      scene
+          .rig
+          .client()
+          .aggregate(
+              scene.rig.anyNode(),
+              scene.dataset,
+              corner,
+              Scrutiny.CUT_ONLY,
+              _ -> {},
+              answered ->
+                  tookMillis.add(
+                      answered
+                          ? (scene.world.nowNanos() - askedAtNanos) / MILLIS
+                          : Long.MAX_VALUE));
+      scene.world.runFor(50 * MILLIS);
+    }
+    return tookMillis.size() < 20 * seconds - 10 ? Long.MAX_VALUE : Collections.max(tookMillis);
+  }
+
+  private void finish(Feed feed) {
+    scene.swallow((_, _) -> false);
+    feed.stop();
+    Member node = scene.rig.anyNode();
+    scene.write(node, scene.newReadings(1));
+    scene.ask(node);
+    assertTrue(scene.rig.history().check().exact() > 0);
+  }
+}
