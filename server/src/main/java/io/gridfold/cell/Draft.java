@@ -1,7 +1,9 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,12 +45,18 @@ final class Draft {
     sensors.begin(parts);
     int loose = 0;
     for (Part part : parts) {
-      loose += part instanceof Run && kept.contains(part.bounds()) ? 0 : part.rows();
+      loose +=
+          part instanceof Run run
+              ? kept.contains(run.bounds()) ? 0 : run.rowsIn(kept)
+              : part.rows();
     }
     makeRoom(loose);
     for (Part part : parts) {
       if (!kept.contains(part.bounds())) {
-        part.scan(kept).forEachRemaining(this::add);
+        switch (part) {
+          case Tail tail -> tail.scan(kept).forEachRemaining(this::add);
+          case Run run -> addPartOf(run, kept);
+        }
         continue;
       }
       switch (part) {
@@ -128,6 +136,34 @@ final class Draft {
     for (int row = 0; row < leaf.rows(); row++) {
       long place = Pairs.of((int) lons[row], (int) lats[row]);
       add(codes[row], times[row], place, values[row]);
+    }
+  }
+
+  /** Unpacks a run's rows in a box, and numbers only the sensors that those have. */
+  private void addPartOf(Run run, Box box) {
+    long[] renamed = new long[run.sensorCount()];
+    var known = new BitSet(renamed.length);
+    var sensor = new Dictionary.Reader();
+    var leaves = new Leaves(run, box, Selection.ALL);
+    for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
+      Turn.giveWay();
+      long[] lons = leaf.decode(Leaf.LON);
+      long[] values = leaf.decode(Leaf.VALUE);
+      long[] lats = leaf.decode(Leaf.LAT);
+      long[] times = leaf.decode(Leaf.TIME);
+      long[] codes = leaf.decode(Leaf.SENSOR);
+      for (int row = 0; row < leaf.rows(); row++) {
+        if (box.contains((int) lons[row], (int) lats[row], times[row])) {
+          int code = (int) codes[row];
+          if (!known.get(code)) {
+            known.set(code);
+            sensor.seek(run.sensors(), code);
+            int[] ends = {sensor.from(), sensor.from() + sensor.length()};
+            sensors.add(sensor.bytes(), ends, 1, renamed, code);
+          }
+          add(renamed[code], times[row], Pairs.of((int) lons[row], (int) lats[row]), values[row]);
+        }
+      }
     }
   }
 

@@ -1,12 +1,15 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.Totals;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +193,13 @@ public final class Run implements Part {
   @Override
   public Box bounds() {
     return bounds;
+  }
+
+  /** How many of its rows lie in a box. */
+  public int rowsIn(Box box) {
+    var inside = new Totals(1);
+    Search.aggregate(List.of(this), box, Buckets.of(box), inside, null);
+    return (int) inside.count(0);
   }
 
   /** When the fullest slab begins: the run's place in time, whatever its stragglers. */

@@ -45,11 +45,24 @@ public final class RunBuilder {
   public static @Nullable Run merge(
       List<? extends Part> parts, Box kept, Shape shape, Workspace space) {
     space.draft.begin(parts, kept);
-    return space.draft.rowsLeft() == 0 ? null : new RunBuilder(space, shape).build();
+    return space.draft.rowsLeft() == 0 ? null : new RunBuilder(space, shape).build(null);
+  }
+
+  /**
+   * The same, as one slab for a period of time, with no timelines. Rows before and after the period
+   * get slabs of their own, so a window that ends with it crosses no cell.
+   */
+  public static @Nullable Run mergePeriod(
+      List<Run> runs, Box kept, Box period, int leafRows, Workspace space) {
+    space.draft.begin(runs, kept);
+    return space.draft.rowsLeft() == 0
+        ? null
+        : new RunBuilder(space, new Shape(leafRows, Integer.MAX_VALUE, false))
+            .build(new Usual(period.fromMillis(), period.untilMillis()));
   }
 
   /** Builds the latest slab first, so that late rows are carried back to the slab of their time. */
-  private Run build() {
+  private Run build(@Nullable Usual period) {
     var slabs = new Cells(MAX_SLABS);
     var filter = new Filter(draft.rowsLeft());
     int count =
@@ -60,7 +73,7 @@ public final class RunBuilder {
       draft.fill(rows + rows / 16);
       filter.add(draft, carried);
       splitter.begin();
-      Usual usual = usualTimes();
+      Usual usual = period != null ? period : usualTimes();
       int until = draft.size();
       if (left == count) {
         until = splitter.splitAtTime(0, until, usual.untilMillis);

@@ -2,12 +2,9 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Filter;
 import io.gridfold.cell.Run;
-import io.gridfold.cell.Search;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Totals;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +24,7 @@ final class DiskWork {
   private final NodeStores node;
   private final Contents contents;
   private final Sealer sealer;
+  private final Regrouping regrouping;
   private final Folder folder;
   private final Consumer<DamagedFileException> onDamage;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -50,6 +48,7 @@ final class DiskWork {
     this.onDamage = onDamage;
     sealer = new Sealer(node, contents, folder, manifest);
     this.folder = folder;
+    regrouping = new Regrouping(node, folder, sealer);
     job = new Job(node.background, this::step);
   }
 
@@ -83,6 +82,7 @@ final class DiskWork {
       stalled = true;
       onDamage.accept(e);
     }
+    regrouping.end();
     return true;
   }
 
@@ -94,6 +94,7 @@ final class DiskWork {
     }
     if (closing) {
       now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
+      regrouping.end();
       folder.close();
       closed.complete(null);
       scrubs.forEach(left -> left.ended.complete(null));
@@ -135,6 +136,9 @@ final class DiskWork {
   }
 
   private boolean tidy(Version version) {
+    if (regrouping.isUnderWay()) {
+      return regrouping.step(job);
+    }
     Box kept = contents.retained();
     List<Run> all = version.segments().stream().map(Segment::run).toList();
     // A segment copied from a larger node may be too big to unpack here.
@@ -165,14 +169,12 @@ final class DiskWork {
         return compact(List.of(run), kept);
       }
     }
-    return false;
+    return regrouping.begin(version.segments(), kept);
   }
 
   /** Whether enough of a segment lies outside a box to pay for rewriting it. */
   private static boolean worthTrimming(Run run, Box kept) {
-    var inside = new Totals(1);
-    Search.aggregate(List.of(run), kept, Buckets.of(kept), inside, null);
-    return 4 * inside.count(0) <= 3L * run.rows();
+    return 4L * run.rowsIn(kept) <= 3L * run.rows();
   }
 
   private void giveFilter(Run run) {

@@ -11,7 +11,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ final class Folder {
 
   /** The runs of the files that are in use, by the files' numbers. */
   private final Map<Long, Run> runs = new TreeMap<>();
+
+  /** The numbers of the files of a regrouping that is under way. */
+  private final Set<Long> aside = new TreeSet<>();
 
   private long nextNumber = 1;
 
@@ -152,12 +157,35 @@ final class Folder {
 
   /** Writes a run to a new file, which counts only once a manifest names it. */
   Segment write(Run run) {
+    uncommitted.add(Manifest.Entry.name(nextNumber));
+    return write(run, false);
+  }
+
+  /** Writes a segment by place, which stays through the commits that do not name it yet. */
+  Segment writeAside(Run run) {
+    aside.add(nextNumber);
+    return write(run, true);
+  }
+
+  /** Deletes the segments that were written aside, and that no commit has named. */
+  void dropAside() {
+    for (long number : aside) {
+      runs.remove(number);
+      disk.delete(pathOf(Manifest.Entry.name(number)));
+    }
+    aside.clear();
+  }
+
+  long freeBytes() {
+    return disk.freeBytes();
+  }
+
+  private Segment write(Run run, boolean byPlace) {
     long number = nextNumber++;
     String name = Manifest.Entry.name(number);
-    uncommitted.add(name);
     long bytes = run.bytes().byteSize();
     int crc = new Checkpoint.File(name, bytes, run).writeTo(disk, path);
-    Segment segment = open(new Manifest.Entry(number, bytes, crc, run.outline()));
+    Segment segment = open(new Manifest.Entry(number, bytes, crc, run.outline(), byPlace));
     segment.run().setFilter(run.filter());
     // Reads its end back, and spares the first query the wait.
     DamagedFileException.whileMapped(segment.run()::bytes);
@@ -178,6 +206,7 @@ final class Folder {
     disk.syncFolder(path);
     AtomicFile.write(disk, pathOf(MANIFEST), manifest.encode());
     uncommitted.clear();
+    manifest.segments().forEach(file -> aside.remove(file.number()));
     deleteUnnamed(manifest);
   }
 
@@ -192,6 +221,7 @@ final class Folder {
   private void deleteUnnamed(Manifest manifest) {
     var named = new HashSet<>(List.of(MANIFEST));
     manifest.segments().forEach(file -> named.add(file.name()));
+    aside.forEach(number -> named.add(Manifest.Entry.name(number)));
     for (long number : List.copyOf(runs.keySet())) {
       if (!named.contains(Manifest.Entry.name(number)) && runs.remove(number) instanceof Run run) {
         // Earlier versions still read it.

@@ -18,15 +18,16 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
    * A segment's file.
    *
    * @param outline see {@link io.gridfold.cell.Run#outline}; null in a manifest from before 0.4.0
+   * @param byPlace whether a {@link Regrouping} wrote it, so that it is merged no more
    */
   record Entry(
       @JsonProperty("number") long number,
       @JsonProperty("bytes") long bytes,
       @JsonProperty("crc32c") int crc32c,
-      @JsonProperty("outline") @JsonInclude(JsonInclude.Include.NON_NULL)
-          long @Nullable [] outline) {
+      @JsonProperty("outline") @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] outline,
+      @JsonProperty("byPlace") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPlace) {
     Entry with(long newNumber, long @Nullable [] newOutline) {
-      return new Entry(newNumber, bytes, crc32c, newOutline);
+      return new Entry(newNumber, bytes, crc32c, newOutline, byPlace);
     }
 
     String name() {

@@ -22,6 +22,7 @@ record MergePolicy(StoreSettings settings) {
   List<Run> segmentsToMerge(List<Segment> segments) {
     List<Run> runs =
         segments.stream()
+            .filter(segment -> !segment.file().byPlace())
             .map(Segment::run)
             .sorted(Comparator.comparingLong(Run::typicalMillis))
             .toList();

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -31,12 +32,16 @@ final class NodeStores implements Stores {
   final LongConsumer repeatedRows;
   final LongConsumer seals;
   final LongConsumer compactions;
+  final LongConsumer regroupings;
   final LongConsumer scrubbedBytes;
   private final LongConsumer builtRows;
   private final LongConsumer cellSplits;
   private final Disk disk;
   private final Mappings mappings;
-  private final Workspaces workspaces = new Workspaces();
+  final Workspaces workspaces = new Workspaces();
+
+  /** Whether some store is regrouping. They take turns, since each needs room on the disk. */
+  final AtomicBoolean regrouping = new AtomicBoolean();
 
   /** Counts the weight of the rows that merges have unpacked, which take much memory. */
   private final Gate merging;
@@ -65,6 +70,9 @@ final class NodeStores implements Stores {
     cellSplits = meters.counter("gridfold_cell_splits_total", "Cells split in two");
     seals = meters.counter("gridfold_seals_total", "Checkpoints that wrote segments");
     compactions = meters.counter("gridfold_compactions_total", "Merges and trims of segments");
+    regroupings =
+        meters.counter(
+            "gridfold_regroupings_total", "Old hours of tiles that were divided by place");
     scrubbedBytes =
         meters.counter("gridfold_store_scrubbed_bytes_total", "Bytes of segments checked");
   }

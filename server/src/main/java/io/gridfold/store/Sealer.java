@@ -7,6 +7,7 @@ import io.gridfold.env.DiskFullException;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +48,31 @@ final class Sealer {
     }
   }
 
+  /** Replaces some segments by others that have been written, at the same cut. */
+  void swap(List<Run> runs, List<Segment> written) {
+    written.forEach(segment -> node.partials.enroll(segment.run()));
+    commit(Objects.requireNonNull(durable).cut(), runs, List.of(), written, Box.ALL);
+  }
+
   private Checkpoint commit(long cut, List<? extends Part> parts, Box kept) {
+    var wanted = parts.stream().filter(part -> part.bounds().overlaps(kept)).toList();
+    return commit(cut, parts, wanted, List.of(), kept);
+  }
+
+  private Checkpoint commit(
+      long cut,
+      List<? extends Part> parts,
+      List<? extends Part> wanted,
+      List<Segment> written,
+      Box kept) {
     List<Segment> before = contents.version().segments();
     var segments = new ArrayList<>(before);
     segments.removeIf(segment -> parts.contains(segment.run()));
+    segments.addAll(written);
     int unchanged = segments.size();
     Manifest manifest;
     try {
-      List<? extends Part> wanted = parts.stream().filter(p -> p.bounds().overlaps(kept)).toList();
+
       for (var group : node.policy.groupsToSeal(wanted)) {
         if (node.mergeInto(folder, group, kept) instanceof Segment segment) {
           segments.add(segment);

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,15 @@ final class Scrubber {
     this.context = context;
     this.tiles = tiles;
     copyBytesPerTick = context.tuning().copyBytesPerSecond() / (Tuning.SECONDS / Tiles.TICK_NANOS);
-    verifying = new Lane(tiles::vouch);
+    LongConsumer counter =
+        context.counter(
+            "gridfold_verified_tiles_total",
+            "Tile replicas that were read through, so that another could be dropped.");
+    verifying =
+        new Lane(replica -> {
+          counter.accept(1);
+          tiles.vouch(replica);
+        });
   }
 
   void verify(Replica replica) {

@@ -30,6 +30,8 @@ record NodeCommands(LocalCluster.Plan plan) {
           Map.entry("drop-voter", "5s"),
           Map.entry("checkpoint", "2s"),
           Map.entry("retile", "3s"),
+          Map.entry("scrub", "5s"),
+          Map.entry("recent", "10s"),
           Map.entry("snapshot-every", "300"),
           Map.entry("tile-rows-per-second", "200"),
           Map.entry("fan-out", "3"),

@@ -1,0 +1,227 @@
+package io.gridfold.store;
+
+import io.gridfold.bench.workload.Query;
+import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.Windows;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Totals;
+import io.gridfold.runtime.FileDisk;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+
+/**
+ * Old tiles, from the files that StoreBench keeps. {@code -Dstep} is {@code age} or {@code regroup},
+ * which rewrite them, {@code ask}, or {@code month}, which links them into as many as 30 days have.
+ */
+public final class DaysBench {
+  static final long HOUR = 3_600_000;
+  static final long FROM = StoreBench.ORIGIN / HOUR * HOUR;
+  static final ArrayDeque<Runnable> TASKS = new ArrayDeque<>();
+  static final StoreSettings SETTINGS = StoreSettings.standard(384 << 20);
+
+  public static void main(String[] args) throws Exception {
+    Path root = Path.of(args[0]);
+    var disk = new FileDisk(root);
+    var node = new NodeStores(disk, TASKS::add, new Counters(), SETTINGS);
+    List<String> names = disk.list("").stream().filter(name -> name.matches("\\d+")).toList();
+    String step = System.getProperty("step", "ask");
+    if (step.equals("month")) {
+      month(root, names, node);
+      return;
+    }
+    List<TileStore> tiles = names.stream().map(name -> node.open(name, System.out::println)).toList();
+    if (step.equals("ask")) {
+      askAll(root, tiles);
+    } else {
+      rewrite(node, tiles, step.equals("regroup"));
+    }
+  }
+
+  static void settle() {
+    for (Runnable task; (task = TASKS.poll()) != null; ) {
+      task.run();
+    }
+  }
+
+  static void rewrite(NodeStores node, List<TileStore> tiles, boolean regroup) {
+    var present = new RowsBuilder(0);
+    for (int row = 0; row < SETTINGS.slabRows(); row++) {
+      present.add("car", FROM + 48 * HOUR, row, row, 0);
+    }
+    TileStore live = node.create("live", System.out::println);
+    live.add(1, List.of(present.build()));
+    var _ = live.checkpoint();
+    settle();
+    node.regrouping.set(!regroup);
+    long start = StoreBench.THREAD.getCurrentThreadCpuTime();
+    tiles.forEach(tile -> {
+      tile.retain(Box.ALL.during(0, FROM + HOUR));
+      settle();
+    });
+    double rows = tiles.stream().mapToLong(tile -> tile.size().rows()).sum();
+    System.out.printf(
+        "%.0f M rows in %d segments: %.0f ns and %.2f bytes a row%n",
+        rows / 1e6,
+        tiles.stream().mapToInt(tile -> tile.durable().files().size()).sum(),
+        (StoreBench.THREAD.getCurrentThreadCpuTime() - start) / rows,
+        tiles.stream().mapToLong(tile -> tile.size().sealedBytes()).sum() / rows);
+  }
+
+  /** New boxes of one size that hold rows of these tiles. */
+  static List<Box> boxes(Query.Size size, int count, List<TileStore> tiles) {
+    var drawn = StoreBench.WORKLOAD.queries();
+    var shares = Arrays.stream(Query.Size.values()).map(one -> one == size ? 100.0 : 0).toList();
+    var mix =
+        new QueryMix(
+            StoreBench.WORLD,
+            new QueryMix.Settings(shares, drawn.shapes(), Windows.trailing(HOUR), 0, 0, 0),
+            FROM + HOUR);
+    var random = new Random(2);
+    var boxes = new ArrayList<Box>();
+    while (boxes.size() < count) {
+      var place = mix.next(FROM + HOUR, random).box();
+      var box = new Box(place.westE7(), place.eastE7() + 1, place.southE7(), place.northE7() + 1, 0, Box.FOREVER);
+      if (ask(tiles, box, 0, Box.FOREVER).count(0) > 0) {
+        boxes.add(box);
+      }
+    }
+    return boxes;
+  }
+
+  /** Each call moves an edge, so that no total is remembered. */
+  static int asked;
+
+  static Totals ask(List<TileStore> tiles, Box box, long... times) {
+    var buckets =
+        new Buckets(
+            new int[] {box.lonFromE7(), box.lonUntilE7() + asked++ % 4_096},
+            new int[] {box.latFromE7(), box.latUntilE7()},
+            times);
+    var totals = new Totals(buckets.count());
+    tiles.forEach(tile -> tile.current().aggregate(Box.ALL, buckets, totals));
+    return totals;
+  }
+
+  static void askAll(Path root, List<TileStore> tiles) throws Exception {
+    long[][] windows = {
+      {0, Box.FOREVER},
+      {FROM + 1_234_567, Box.FOREVER},
+      {FROM + 1_234_567, FROM + 1_834_567},
+      LongStream.rangeClosed(0, 4).map(quarter -> FROM + quarter * HOUR / 4).toArray()
+    };
+    System.out.printf("%-9s%18s%18s%18s%18s   (mean/p99 us of CPU)%n", "", "whole", "one end", "ten minutes", "quarters");
+    long digest = 0;
+    for (Query.Size size : Query.Size.values()) {
+      List<Box> boxes = boxes(size, size.ordinal() < 2 ? 3_000 : 200, tiles);
+      System.out.printf("%-9s", size);
+      for (long[] times : windows) {
+        long[] nanos = new long[boxes.size()];
+        for (int i = -nanos.length / 2; i < nanos.length; i++) {
+          long start = StoreBench.THREAD.getCurrentThreadCpuTime();
+          Totals totals = ask(tiles, boxes.get(Math.abs(i)), times);
+          nanos[Math.abs(i)] = StoreBench.THREAD.getCurrentThreadCpuTime() - start;
+          digest = 31 * digest + totals.count(0) + totals.sumE6(0).longValue() + totals.maxE6(0);
+        }
+        System.out.printf("%18s", meanAndP99(nanos, 1_000));
+      }
+      System.out.println();
+    }
+    System.out.printf("digest of answers %x%n", digest);
+    List<Box> boxes = boxes(Query.Size.DISTRICT, 30, tiles);
+    long[] nanos = new long[boxes.size()];
+    long[] bytes = new long[boxes.size()];
+    for (int i = 0; i < nanos.length; i++) {
+      evict(root, tiles);
+      long before = readBytes();
+      long start = System.nanoTime();
+      ask(tiles, boxes.get(i), 0, Box.FOREVER);
+      nanos[i] = System.nanoTime() - start;
+      bytes[i] = readBytes() - before;
+    }
+    System.out.printf("DISTRICT, whole and cold: %s us, %s KiB read%n", meanAndP99(nanos, 1_000), meanAndP99(bytes, 1_024));
+  }
+
+  static String meanAndP99(long[] values, int unit) {
+    Arrays.sort(values);
+    return "%.0f/%d".formatted(Arrays.stream(values).average().orElse(0) / unit, values[values.length * 99 / 100] / unit);
+  }
+
+  /** Takes these files alone out of the page cache, which keeps what is mapped. */
+  static void evict(Path root, List<TileStore> tiles) throws Exception {
+    tiles.forEach(tile -> tile.durable().files().forEach(file -> file.run().unmap()));
+    System.gc();
+    Thread.sleep(200);
+    new ProcessBuilder("find", root.toString(), "-name", "*.segment", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";")
+        .inheritIO().start().waitFor();
+  }
+
+  static long readBytes() throws Exception {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("read_bytes"))
+        .mapToLong(line -> Long.parseLong(line.split(" ")[1]))
+        .sum();
+  }
+
+  static void month(Path root, List<String> names, NodeStores node) throws Exception {
+    int count = Integer.getInteger("links", 8_200);
+    for (int tile = 0; tile < count; tile++) {
+      Path folder = root.resolve("month/" + tile);
+      if (!Files.exists(folder)) {
+        Files.createDirectories(folder);
+        try (var files = Files.list(root.resolve(names.get(tile % names.size())))) {
+          for (Path file : files.toList()) {
+            Files.createLink(folder.resolve(file.getFileName()), file);
+          }
+        }
+      }
+    }
+    var tiles = new ArrayList<TileStore>();
+    long start = System.nanoTime();
+    for (int tile = 0; tile < count; tile++) {
+      new StoredTile(new FileDisk(root), "month/" + tile).cut();
+      tiles.add(node.open("month/" + tile, System.out::println));
+    }
+    long opened = System.nanoTime() - start;
+    System.gc();
+    System.out.printf(
+        "%d tiles, %d segments and %.1f TB opened in %.1f s on one thread, with %d mappings and %d MiB of heap%n",
+        count,
+        tiles.stream().mapToInt(tile -> tile.durable().files().size()).sum(),
+        tiles.stream().mapToLong(tile -> tile.size().sealedBytes()).sum() / 1e12,
+        opened / 1e9,
+        mappings(),
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+    // A box meets one tile of each of 810 layers.
+    List<TileStore> column = tiles.subList(0, 810 * names.size());
+    List<Box> boxes = boxes(Query.Size.DISTRICT, 100, tiles.subList(0, names.size()));
+    long[] nanos = new long[boxes.size()];
+    long most = 0;
+    for (int i = 0; i < nanos.length; i++) {
+      start = System.nanoTime();
+      ask(column, boxes.get(i), 0, Box.FOREVER);
+      nanos[i] = System.nanoTime() - start;
+      most = Math.max(most, mappings());
+    }
+    System.out.printf("DISTRICT over 30 days: %s ms on one thread%n", meanAndP99(nanos, 1_000_000));
+    for (int tile = 0; tile < count; tile++) {
+      tiles.get(tile).durable().files().forEach(Checkpoint.File::contents);
+      most = tile % 100 == 0 ? Math.max(most, mappings()) : most;
+    }
+    try (var open = Files.list(Path.of("/proc/self/fd"))) {
+      System.out.printf("with every segment read: %d mappings at most, %d open files%n", most, open.count());
+    }
+  }
+
+  static long mappings() throws Exception {
+    return Files.readAllLines(Path.of("/proc/self/maps")).size();
+  }
+}

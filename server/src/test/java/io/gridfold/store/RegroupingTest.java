@@ -1,0 +1,153 @@
+package io.gridfold.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Old hours are divided by place. An hour is a second here, and fills twelve segments. */
+class RegroupingTest {
+  private static final String DONE = "gridfold_regroupings_total";
+  private static final int HOUR = 1_000;
+  private static final int ROWS = 250;
+  private static final StoreSettings SETTINGS = new StoreSettings(4, 256, 3, 256, 256, HOUR, 0);
+  private static final int SIDE = 100_000;
+
+  private static Reading anywhere(Rig rig, long time) {
+    var random = rig.random;
+    return new Reading(
+        "c" + random.nextInt(40),
+        time,
+        random.nextInt(SIDE),
+        random.nextInt(SIDE),
+        random.nextInt(99));
+  }
+
+  private static void seal(Rig rig, IntFunction<Reading> rows) {
+    rig.add(IntStream.range(0, ROWS).mapToObj(rows).toList());
+    rig.checkpoint();
+  }
+
+  /** Twelve segments, the last of which runs over the end of the hour. */
+  private static Rig withOneHour(long seed) {
+    var rig = new Rig(SETTINGS, Feed.Kind.TRAFFIC, seed);
+    for (int segment = 0; segment < 12; segment++) {
+      long from = HOUR + 85L * segment;
+      seal(rig, row -> anywhere(rig, from + row / 3));
+    }
+    return rig;
+  }
+
+  /** Seals rows that make the hour old, and stops as soon as they are durable. */
+  private static void age(Rig rig) {
+    rig.add(IntStream.range(0, ROWS).mapToObj(_ -> anywhere(rig, 9 * HOUR)).toList());
+    for (var sealed = rig.store.checkpoint(); !sealed.isDone(); ) {
+      rig.work(1);
+    }
+  }
+
+  private static long scanned(Rig rig, Box box) {
+    var totals = new Totals(1);
+    rig.store.current().aggregate(Box.ALL, Buckets.of(box), totals);
+    return totals.rowsScanned();
+  }
+
+  private static void assertNoStrayFiles(Rig rig) {
+    assertEquals(1 + rig.store.durable().files().size(), rig.disk.list("tile").size());
+  }
+
+  @Example
+  void aLongWindowScansLessAndAWholeHourScansNothing() {
+    Rig rig = withOneHour(1);
+    var place = new Box(SIDE / 4, 3 * SIDE / 4, SIDE / 4, 3 * SIDE / 4, 0, 3 * HOUR);
+    long before = scanned(rig, place);
+    age(rig);
+    rig.settle();
+    assertEquals(1, rig.counters.get(DONE));
+    assertTrue(2 * scanned(rig, place) < before, scanned(rig, place) + " of " + before);
+    assertEquals(0, scanned(rig, Box.ALL.during(HOUR, 2 * HOUR)));
+    rig.verify();
+    assertNoStrayFiles(rig);
+  }
+
+  @Property(tries = 25)
+  void lateRowsRepeatsAndRetentionMayComeAtAnyStep(@ForAll long seed) {
+    Rig rig = withOneHour(seed);
+    age(rig);
+    Box kept = Box.ALL;
+    while (!rig.tasks.isEmpty() && rig.counters.get(DONE) == 0) {
+      rig.work(rig.random.nextInt(12));
+      Reading repeat = List.copyOf(rig.held).get(rig.random.nextInt(12 * ROWS));
+      rig.add(List.of(repeat, anywhere(rig, HOUR + rig.random.nextInt(HOUR))));
+      for (var sealed = rig.store.checkpoint(); !sealed.isDone(); ) {
+        rig.work(1);
+      }
+      if (rig.random.nextInt(3) == 0) {
+        kept = kept.during(Math.max(HOUR, kept.fromMillis()) + 40, Box.FOREVER);
+        rig.store.retain(kept);
+      }
+    }
+    rig.settle();
+    assertTrue(rig.counters.get(DONE) > 0);
+    BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
+    assertNoStrayFiles(rig);
+    rig.restart();
+    BruteForce.verify(
+        rig.stores.open("tile", rig.damage::add).current(), rig.held, kept, rig.random);
+    assertEquals(List.of(), rig.damage);
+  }
+
+  @Property(tries = 25)
+  void aRestartAtAnyStepLeavesEachReadingOnce(@ForAll long seed) {
+    Rig rig = withOneHour(seed);
+    age(rig);
+    TileVersion before = rig.store.current();
+    rig.work(rig.random.nextInt(40));
+    BruteForce.verify(before, Set.copyOf(rig.held), Box.ALL, rig.random);
+    rig.restart();
+    rig.store = rig.stores.open("tile", rig.damage::add);
+    rig.verify();
+    assertNoStrayFiles(rig);
+  }
+
+  @Example
+  void aStoreThatClosesGivesUpItsTurnAndItsFiles() {
+    Rig rig = withOneHour(1);
+    age(rig);
+    while (rig.disk.list("tile").size() < 3 + rig.store.durable().files().size()) {
+      rig.work(1);
+    }
+    var _ = rig.store.close();
+    rig.settle();
+    assertNoStrayFiles(rig);
+    rig.store = rig.stores.open("tile", rig.damage::add);
+    rig.scrub(new Scrub(), 0);
+    assertEquals(1, rig.counters.get(DONE));
+    rig.verify();
+  }
+
+  @Example
+  void rowsOnOnePointArePartedInTimeAndThoseOfOneInstantStayAsTheyAre() {
+    for (int instants : new int[] {ROWS, 1}) {
+      var rig = new Rig(SETTINGS, Feed.Kind.TRAFFIC, 1);
+      for (int segment = 0; segment < 5; segment++) {
+        int value = segment;
+        seal(rig, row -> new Reading("c" + row, HOUR + row % instants, 5, 5, value));
+      }
+      age(rig);
+      rig.settle();
+      assertEquals(instants > 1 ? 1 : 0, rig.counters.get(DONE));
+      rig.verify();
+      assertNoStrayFiles(rig);
+    }
+  }
+}
