@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Caller {
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final int MAX_DOUBLINGS = 6;
+  private static final int LARGE_QUERY_BYTES = 16 << 10;
 
   /** One try at a call. */
   private interface Try<T> {
@@ -25,7 +26,7 @@ final class Caller {
   private final Consumer<GridfoldException> onRetry;
   private final HedgeDelay queries;
 
-  /** A second copy of a write or a download costs the cluster far more than that of a query. */
+  /** A second copy of a write, a download or many regions costs far more than that of a query. */
   private final HedgeDelay bulk = new HedgeDelay(Duration.ofSeconds(1), Duration.ofSeconds(6));
 
   private volatile boolean surveyed;
@@ -48,7 +49,10 @@ final class Caller {
     return repeat(
         attempts -> {
           survey();
-          return round(request, request.streamed() ? bulk : queries, attempts);
+          return round(
+              request,
+              (request.streamed() || request.body().length > LARGE_QUERY_BYTES) ? bulk : queries,
+              attempts);
         },
         rounds -> rounds < 2,
         failure -> {});

@@ -69,6 +69,22 @@ public final class Gridfold {
     return get(query.path("aggregate"), Answer.class);
   }
 
+  /**
+   * Aggregates for each feature of a GeoJSON geometry, Feature or FeatureCollection, which takes
+   * the place of the query's box. A point or a line needs the property {@code radius}, in metres.
+   */
+  public RegionAnswers aggregate(Query query, String geoJson) {
+    byte[] reply = ask(query.path("aggregate"), geoJson.getBytes(StandardCharsets.UTF_8));
+    return Json.read(reply, RegionAnswers.class);
+  }
+
+  /**
+   * Posts GeoJSON to a path that only reads, so it is hedged and retried. Gives the reply's body.
+   */
+  public byte[] ask(String path, byte[] geoJson) {
+    return caller.read(new Request("POST", path, "application/geo+json", geoJson, false)).bytes();
+  }
+
   /** Divides the query's box into a heat map. */
   public Grid grid(Query query, int cols, int rows) {
     return get(query.with("cols", "" + cols).with("rows", "" + rows).path("grid"), Grid.class);

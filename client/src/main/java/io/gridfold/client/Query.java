@@ -25,10 +25,34 @@ public record Query(String dataset, Map<String, String> parameters) {
 
   /** The box includes its edges. Longitude comes first. */
   public Query box(double west, double south, double east, double north) {
+    return withNumbers("bbox", west, south, east, north);
+  }
+
+  /** In place of a box: all in or on a ring, given as longitude and latitude in turn. */
+  public Query polygon(double... corners) {
+    return withNumbers("polygon", corners);
+  }
+
+  /** In place of a box: all within a distance of a point. */
+  public Query circle(double lon, double lat, double metres) {
+    return withNumbers("circle", lon, lat, metres);
+  }
+
+  /** Only readings with this value or more. */
+  public Query minValue(double least) {
+    return withNumbers("min_value", least);
+  }
+
+  /** Only readings with this value or less. */
+  public Query maxValue(double greatest) {
+    return withNumbers("max_value", greatest);
+  }
+
+  private Query withNumbers(String name, double... numbers) {
     return with(
-        "bbox",
-        DoubleStream.of(west, south, east, north)
-            .mapToObj(degrees -> BigDecimal.valueOf(degrees).toPlainString())
+        name,
+        DoubleStream.of(numbers)
+            .mapToObj(number -> BigDecimal.valueOf(number).toPlainString())
             .collect(Collectors.joining(",")));
   }
 
@@ -79,6 +103,6 @@ public record Query(String dataset, Map<String, String> parameters) {
   }
 
   private static String encode(String text) {
-    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace("%2C", ",");
   }
 }

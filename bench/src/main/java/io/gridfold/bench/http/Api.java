@@ -68,6 +68,14 @@ public final class Api implements AutoCloseable {
     call(request(node, path, CALL_TIMEOUT).POST(BodyPublishers.noBody()).build()).close();
   }
 
+  public byte[] post(int node, String path, String type, byte[] body)
+      throws IOException, InterruptedException {
+    var request = request(node, path, CALL_TIMEOUT).header("Content-Type", type);
+    try (InputStream reply = call(request.POST(BodyPublishers.ofByteArray(body)).build())) {
+      return reply.readAllBytes();
+    }
+  }
+
   private InputStream call(HttpRequest request) throws IOException, InterruptedException {
     HttpResponse<InputStream> response = client.send(request, BodyHandlers.ofInputStream());
     if (response.statusCode() / 100 == 2) {

@@ -86,7 +86,7 @@ public final class ClientTarget implements Target {
   }
 
   private Reply ask(Query query) {
-    var box = io.gridfold.client.Query.of(dataset).with("bbox", query.box().bbox());
+    var box = new io.gridfold.client.Query(dataset, query.scope());
     if (query.heatMap()) {
       // The client's heat maps do not say which window "now" came to.
       long to = Clock.millis() - query.endsAgoMillis();
@@ -99,12 +99,14 @@ public final class ClientTarget implements Target {
     var range =
         box.with("from", "now-" + (query.endsAgoMillis() + query.spanMillis()) + "ms")
             .with("to", "now-" + query.endsAgoMillis() + "ms");
+    var asked =
+        query.series()
+            ? range.series(
+                Duration.ofMillis(query.windowMillis()), Duration.ofMillis(query.stepMillis()))
+            : range;
+    String body = query.body();
     Answer answer =
-        client.aggregate(
-            query.series()
-                ? range.series(
-                    Duration.ofMillis(query.windowMillis()), Duration.ofMillis(query.stepMillis()))
-                : range);
+        body.isEmpty() ? client.aggregate(asked) : client.aggregate(asked, body).answer(0);
     return new Reply.Done(answer.cut(), () -> Json.windows(Json.MAPPER.writeValueAsBytes(answer)));
   }
 

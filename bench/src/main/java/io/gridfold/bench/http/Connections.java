@@ -45,6 +45,12 @@ final class Connections {
   /** The client closes an idle connection first, so that no request races the server's close. */
   private static final int IDLE_SECONDS = 15;
 
+  /** What a request is. */
+  enum Kind {
+    WRITE,
+    QUERY
+  }
+
   record Response(int status, byte[] body) {}
 
   private final Access access;
@@ -105,15 +111,15 @@ final class Connections {
   }
 
   /**
-   * The body, which is CSV, is made on the event loop once a connection is free. A write's time-out
-   * starts then, since it says when to try another node; a query's includes the wait.
+   * The body is made on the event loop once a connection is free. A write's time-out starts then,
+   * since it says when to try another node; a query's includes the wait.
    */
   CompletableFuture<Response> send(
-      HttpMethod method, String path, Supplier<ByteBuf> body, Duration timeout, Runnable taken) {
+      Kind kind, String path, Supplier<ByteBuf> body, Duration timeout, Runnable taken) {
     var response = new CompletableFuture<Response>();
     loop.execute(() -> {
       taken.run();
-      boolean write = method.equals(HttpMethod.POST);
+      boolean write = kind == Kind.WRITE;
       if (!write) {
         expire(response, timeout);
       }
@@ -128,7 +134,7 @@ final class Connections {
               if (write) {
                 expire(response, timeout);
               }
-              exchange(acquired.getNow(), request(method, path, body.get()), response);
+              exchange(acquired.getNow(), request(kind, path, body.get()), response);
             }
           });
     });
@@ -142,12 +148,17 @@ final class Connections {
     var _ = response.whenComplete((_, _) -> timer.cancel(false));
   }
 
-  private DefaultFullHttpRequest request(HttpMethod method, String path, ByteBuf body) {
+  private DefaultFullHttpRequest request(Kind kind, String path, ByteBuf body) {
+    HttpMethod method = body.isReadable() ? HttpMethod.POST : HttpMethod.GET;
     var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, body);
     request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
     access.headers().forEach(request.headers()::set);
     if (body.isReadable()) {
-      request.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/csv");
+      request
+          .headers()
+          .set(
+              HttpHeaderNames.CONTENT_TYPE,
+              kind == Kind.WRITE ? "text/csv" : "application/geo+json");
       HttpUtil.setContentLength(request, body.readableBytes());
     }
     return request;

@@ -13,7 +13,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -96,7 +95,7 @@ public final class HttpTarget implements Target {
   public CompletableFuture<Reply> write(int node, Batch batch, Duration timeout, Runnable taken) {
     return writes
         .to(node)
-        .send(HttpMethod.POST, access.path("readings"), () -> csv(batch), timeout, taken)
+        .send(Connections.Kind.WRITE, access.path("readings"), () -> csv(batch), timeout, taken)
         .thenApply(response -> acknowledgement(response, batch))
         .exceptionally(HttpTarget::silent);
   }
@@ -106,9 +105,9 @@ public final class HttpTarget implements Target {
     return queries
         .to(node)
         .send(
-            HttpMethod.GET,
+            Connections.Kind.QUERY,
             access.path(endpoint(query)),
-            () -> Unpooled.EMPTY_BUFFER,
+            () -> Unpooled.wrappedBuffer(query.body().getBytes(UTF_8)),
             timeout,
             taken)
         .thenApply(response -> answer(response, query))
@@ -117,10 +116,13 @@ public final class HttpTarget implements Target {
 
   private static String endpoint(Query query) {
     long agoMillis = query.endsAgoMillis();
+    var scope = new StringBuilder("?");
+    query
+        .scope()
+        .forEach((name, value) -> scope.append(name).append('=').append(value).append('&'));
     String range =
-        "?bbox="
-            + query.box().bbox()
-            + ("&from=now-" + (agoMillis + query.spanMillis()) + "ms")
+        scope
+            + ("from=now-" + (agoMillis + query.spanMillis()) + "ms")
             + (agoMillis == 0 ? "&to=now" : "&to=now-" + agoMillis + "ms");
     if (query.heatMap()) {
       return "grid" + range + "&cols=" + Query.GRID_SIDE + "&rows=" + Query.GRID_SIDE;

@@ -40,8 +40,14 @@ public final class Json {
     throw new IllegalArgumentException("the reply has no " + name);
   }
 
+  /** The windows of a reply, or of its only region. */
   public static List<Answer.Window> windows(byte[] body) {
-    return MAPPER.readTree(body).required("windows").valueStream().map(Json::window).toList();
+    JsonNode reply = MAPPER.readTree(body);
+    return windows(reply.has("regions") ? reply.get("regions").required(0) : reply);
+  }
+
+  public static List<Answer.Window> windows(JsonNode place) {
+    return place.required("windows").valueStream().map(Json::window).toList();
   }
 
   static List<Answer.Window> cells(byte[] body) {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -35,11 +36,17 @@ public final class Queries {
 
   /** Sends the mix with Poisson arrivals, until the thread is interrupted. */
   public void run(QueryMix mix, double perSecond) throws InterruptedException {
+    run(mix, query -> query, perSecond);
+  }
+
+  /** The same, with a change to each query. */
+  public void run(QueryMix mix, UnaryOperator<Query> change, double perSecond)
+      throws InterruptedException {
     var random = ThreadLocalRandom.current();
     long dueNanos = Clock.nanos();
     while (perSecond > 0) {
       dueNanos += (long) (random.nextExponential() * 1e9 / perSecond);
-      Query query = mix.next(dueNanos / 1_000_000, random);
+      Query query = change.apply(mix.next(dueNanos / 1_000_000, random));
       Clock.sleepUntil(dueNanos);
       var _ = send(query, dueNanos, traffic.tallies());
     }
@@ -75,7 +82,8 @@ public final class Queries {
         });
   }
 
-  private void sample(Query query, long askedMillis, long nanos, Reply.Done done) {
+  /** Offers an answer to the check. */
+  public void sample(Query query, long askedMillis, long nanos, Reply.Done done) {
     sampler.offer(
         query,
         nanos > SLOW_NANOS || traffic.troubled(),

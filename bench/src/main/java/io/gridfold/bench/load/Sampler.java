@@ -16,7 +16,12 @@ import java.util.function.Supplier;
  */
 public final class Sampler {
   private record Stratum(
-      Query.Size size, int windows, boolean heatMap, boolean past, boolean troubled) {}
+      Query.Size size,
+      int windows,
+      boolean heatMap,
+      boolean region,
+      boolean past,
+      boolean troubled) {}
 
   private static final class Reservoir {
     final List<Supplier<Answer>> kept = new ArrayList<>();
@@ -43,7 +48,13 @@ public final class Sampler {
     long room = (long) Math.ceil(budget * sizeShare * kindShare * (past ? 0.1 : 1));
     Reservoir reservoir =
         reservoirs.computeIfAbsent(
-            new Stratum(query.size(), query.windows(), query.heatMap(), past, troubled),
+            new Stratum(
+                query.size(),
+                query.windows(),
+                query.heatMap(),
+                query.outline() != null,
+                past,
+                troubled),
             _ -> new Reservoir());
     long place = ThreadLocalRandom.current().nextLong(++reservoir.seen);
     if (reservoir.kept.size() < room) {

@@ -126,12 +126,12 @@ public final class Traffic {
   }
 
   /** A request that starts now must get this cut or a later one. */
-  long highestCut() {
+  public long highestCut() {
     return highestCut.get();
   }
 
   /** Checks the cut of every reply against {@link #highestCut} as it was before the request. */
-  void sawCut(String what, int node, long floorCut, long cut) {
+  public void sawCut(String what, int node, long floorCut, long cut) {
     highestCut.accumulateAndGet(cut, Math::max);
     if (cut < floorCut) {
       violated(

@@ -1,6 +1,7 @@
 package io.gridfold.bench.oracle;
 
 import io.gridfold.bench.workload.Box;
+import io.gridfold.bench.workload.Outline;
 import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.Reading;
 import java.util.Arrays;
@@ -15,7 +16,8 @@ import java.util.stream.IntStream;
  * time.
  */
 final class Expectation {
-  private record RequestKey(long firstCar, int request) {}
+  /** A whole request, or with the complement of its slot, one reading on a region's edge. */
+  private record RequestKey(long firstCar, long request) {}
 
   private final Answer answer;
   private final long[] fromMillis;
@@ -52,14 +54,21 @@ final class Expectation {
       return;
     }
     long value = reading.valueE6();
+    Outline outline = answer.query().outline();
+    Outline.Side side =
+        outline == null ? Outline.Side.IN : outline.side(reading.latE7(), reading.lonE7());
+    if (side == Outline.Side.OUT || value < answer.query().minValueE6()) {
+      return;
+    }
     for (int k = 0; k < fromMillis.length; k++) {
       if (reading.timeMillis() >= fromMillis[k] && reading.timeMillis() < toMillis[k]) {
         int part = answer.query().heatMap() ? cell(reading) : k;
-        if (certain) {
+        if (certain && side == Outline.Side.IN) {
           add(part, 1, value, value, value);
         } else {
           doubt(
-              new RequestKey(receipts.fleet().firstCar(), request),
+              new RequestKey(
+                  receipts.fleet().firstCar(), side == Outline.Side.IN ? request : ~slot),
               part,
               new Totals(1, value, value, value));
         }

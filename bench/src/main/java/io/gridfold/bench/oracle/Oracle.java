@@ -102,9 +102,10 @@ public final class Oracle {
       case WRONG -> {
         int k = Arrays.mismatch(got.toArray(), certain.toArray());
         yield Verdict.wrong(
-            "bbox=%s&from=%d&to=%d%s at cut %d: got %s, expected %s and any of %d doubtful requests"
+            "%s%s from %d to %d%s at cut %d: got %s, expected %s and any of %d doubtful requests"
                 .formatted(
-                    answer.query().box().bbox(),
+                    answer.query().scope(),
+                    answer.query().body(),
                     answer.windows().get(k).fromMillis(),
                     answer.windows().get(k).toMillis(),
                     answer.query().heatMap() ? ", cell " + k : "",

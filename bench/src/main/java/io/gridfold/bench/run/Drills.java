@@ -5,6 +5,9 @@ import io.gridfold.bench.http.Api;
 import io.gridfold.bench.http.Json;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Queries;
+import io.gridfold.bench.workload.Atlas;
+import io.gridfold.bench.workload.Focus;
+import io.gridfold.bench.workload.Outline;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -19,6 +22,7 @@ public final class Drills {
   private static final Duration AFTERMATH = Duration.ofSeconds(15);
   private static final Duration COUNTING = Duration.ofSeconds(1);
   private static final int MOST_VICTIMS = 5;
+  private static final int ROAD_SEGMENTS = 50_000;
 
   /** The drills, which the command line names in kebab case. */
   public enum Drill {
@@ -41,6 +45,12 @@ public final class Drills {
     EXPORT,
     BACKFILL,
     WATCH,
+    POLYGONS,
+    CIRCLES,
+    CORRIDORS,
+    MOVING,
+    DISTRICTS,
+    ROADS,
     CROWD;
 
     public boolean needsLocalCluster() {
@@ -121,10 +131,25 @@ public final class Drills {
       case HUGE_QUERY -> led(drill, _ -> neighbours.hugeQueries());
       case EXPORT -> led(drill, _ -> neighbours.export());
       case WATCH -> led(drill, _ -> neighbours.watch(settings.watches(), settings.watchStep()));
+      case POLYGONS -> focused(drill, Focus.POLYGONS);
+      case CIRCLES -> focused(drill, Focus.CIRCLES);
+      case CORRIDORS -> focused(drill, Focus.CORRIDORS);
+      case MOVING -> focused(drill, Focus.MOVING);
+      case DISTRICTS -> many(drill, Atlas.districts(run.world()), Duration.ofSeconds(1));
+      case ROADS -> many(drill, Atlas.roads(run.world(), ROAD_SEGMENTS), Duration.ofMinutes(1));
       case BACKFILL -> List.of(step("backfill", _ -> neighbours.backfill()));
       case CROWD ->
           List.of(step("crowd", this::crowd), step("crowded", Step.Event.waiting(settings.time())));
     };
+  }
+
+  private List<Step> focused(Drill drill, Focus focus) {
+    return List.of(step(drill.toString(), Step.Event.waiting(settings.time())).focused(focus));
+  }
+
+  private List<Step> many(Drill drill, List<Outline> regions, Duration period) {
+    var user = new ManyRegions(run, api, settings.time());
+    return led(drill, queries -> user.ask(regions, period, queries));
   }
 
   private List<Step> eachNode(Drill drill, IntFunction<Step.Event> event) {

@@ -131,7 +131,7 @@ public final class Run {
     var sampler = new Sampler(rough ? 0 : Math.ceilDiv(plan.checksPerStep(), meeting.parts()));
     var queries = new Queries(traffic, sampler);
     double rate = step.queriesPerSecond() / meeting.parts();
-    senders.add(new Background("queries", () -> queries.run(asked, rate)));
+    senders.add(new Background("queries", () -> queries.run(asked, step.change(), rate)));
     Thread.sleep(plan.settle());
 
     Supplier<Map<String, Double>> spending = monitor.start();
@@ -266,6 +266,10 @@ public final class Run {
 
   public QueryMix mix() {
     return mix;
+  }
+
+  World world() {
+    return world;
   }
 
   Traffic traffic() {

@@ -1,15 +1,24 @@
 package io.gridfold.bench.run;
 
 import io.gridfold.bench.load.Queries;
+import io.gridfold.bench.workload.Focus;
+import io.gridfold.bench.workload.Query;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 
 /**
  * A timed stretch at one load.
  *
  * @param readingsPerSecond the plan's rate, or more, which more cars make up
+ * @param change what becomes of each query of the mix
  */
 public record Step(
-    String name, double queriesPerSecond, double readingsPerSecond, Event event, Kind kind) {
+    String name,
+    double queriesPerSecond,
+    double readingsPerSecond,
+    Event event,
+    Kind kind,
+    UnaryOperator<Query> change) {
   /** What a step is for. */
   public enum Kind {
     USUAL,
@@ -22,7 +31,7 @@ public record Step(
   }
 
   public Step(String name, double queriesPerSecond, double readingsPerSecond, Event event) {
-    this(name, queriesPerSecond, readingsPerSecond, event, Kind.USUAL);
+    this(name, queriesPerSecond, readingsPerSecond, event, Kind.USUAL, query -> query);
   }
 
   /** What happens during a step, which lasts until it returns. */
@@ -39,18 +48,22 @@ public record Step(
   }
 
   public Step at(double rate) {
-    return new Step(name, rate, readingsPerSecond, event, kind);
+    return new Step(name, rate, readingsPerSecond, event, kind, change);
   }
 
   Step fed(double rate) {
-    return new Step(name, queriesPerSecond, rate, event, kind);
+    return new Step(name, queriesPerSecond, rate, event, kind, change);
   }
 
   Step as(String otherName, Kind otherKind) {
-    return new Step(otherName, queriesPerSecond, readingsPerSecond, event, otherKind);
+    return new Step(otherName, queriesPerSecond, readingsPerSecond, event, otherKind, change);
   }
 
   Step during(Event other) {
-    return new Step(name, queriesPerSecond, readingsPerSecond, other, kind);
+    return new Step(name, queriesPerSecond, readingsPerSecond, other, kind, change);
+  }
+
+  Step focused(Focus focus) {
+    return new Step(name, queriesPerSecond, readingsPerSecond, event, kind, focus::of);
   }
 }

@@ -1,5 +1,9 @@
 package io.gridfold.bench.workload;
 
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An aggregate over a box and a window, or a heat map of them.
  *
@@ -7,6 +11,8 @@ package io.gridfold.bench.workload;
  * @param windows 1, or the length of a series whose windows start {@link #stepMillis} apart
  * @param endsAgoMillis how long before now the last window ends
  * @param heatMap whether the box is divided into {@link #GRID_SIDE} columns and as many rows
+ * @param outline the part of the box that counts, if not all of it
+ * @param minValueE6 the least value that counts; no value is below 0
  */
 public record Query(
     Box box,
@@ -15,7 +21,9 @@ public record Query(
     long windowMillis,
     int windows,
     long endsAgoMillis,
-    boolean heatMap) {
+    boolean heatMap,
+    @Nullable Outline outline,
+    int minValueE6) {
   public static final long STEP_MILLIS = 60_000;
   public static final int GRID_SIDE = 64;
   static final int LONG_SERIES_WINDOWS = 600;
@@ -34,6 +42,54 @@ public record Query(
       this.leastMetres = leastMetres;
       this.mostMetres = mostMetres;
     }
+  }
+
+  public Query(
+      Box box,
+      Size size,
+      boolean saved,
+      long windowMillis,
+      int windows,
+      long endsAgoMillis,
+      boolean heatMap) {
+    this(box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, null, 0);
+  }
+
+  public Query in(Outline region) {
+    return new Query(
+        region.box(),
+        size,
+        saved,
+        windowMillis,
+        windows,
+        endsAgoMillis,
+        heatMap,
+        region,
+        minValueE6);
+  }
+
+  Query from(int leastE6) {
+    return new Query(
+        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, leastE6);
+  }
+
+  /** The parameters that choose its readings, but for the time and a region that needs a body. */
+  public Map<String, String> scope() {
+    var scope = new TreeMap<String, String>();
+    if (outline == null) {
+      scope.put("bbox", box.bbox());
+    } else if (outline.fitsAUrl()) {
+      scope.put(outline.parameter(), outline.numbers());
+    }
+    if (minValueE6 > 0) {
+      scope.put("min_value", Double.toString(minValueE6 / 1e6));
+    }
+    return scope;
+  }
+
+  /** The GeoJSON of a region that needs a body, or else nothing. */
+  public String body() {
+    return outline == null || outline.fitsAUrl() ? "" : outline.feature();
   }
 
   public boolean series() {

@@ -27,7 +27,7 @@ import tools.jackson.core.json.JsonFactory;
 @Command(
     name = "export",
     sortOptions = false,
-    description = "Print the readings in a box and time range, at one cut.")
+    description = "Print the readings in a place and time range, at one cut.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class ExportCommand implements Callable<Integer> {
   private static final int PAGE_ROWS = 4096;

@@ -2,19 +2,23 @@ package io.gridfold.cli.data;
 
 import io.gridfold.client.Query;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Asks for an aggregate, a series or a grid, and prints it. */
 @Command(
     name = "query",
     sortOptions = false,
-    description = "Print the count, sum, average, minimum and maximum in a box and time range.")
+    description = "Print the count, sum, average, minimum and maximum in a place and time range.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class QueryCommand implements Callable<Integer> {
   private enum Format {
@@ -23,7 +27,16 @@ public final class QueryCommand implements Callable<Integer> {
     JSON
   }
 
+  private static final JsonMapper EXACT_JSON =
+      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+
   @Mixin private Selection selection;
+
+  @Option(
+      names = "--regions",
+      paramLabel = "FILE",
+      description = "GeoJSON, or - for standard input. Each feature is answered, all at one cut.")
+  private @Nullable Path regions;
 
   @Option(
       names = "--window",
@@ -50,6 +63,42 @@ public final class QueryCommand implements Callable<Integer> {
     boolean grid = cols != null || rows != null;
     Query query = Selection.with(Selection.with(selection.query(), "window", window), "step", step);
     query = Selection.with(Selection.with(query, "cols", cols), "rows", rows);
+    if (regions == null) {
+      print(query, grid);
+    } else {
+      printRegions(query, regions);
+    }
+    if (System.out.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
+    return 0;
+  }
+
+  private void printRegions(Query query, Path file) throws IOException {
+    byte[] geoJson;
+    try (var in = new Sources(List.of(file)).open(file)) {
+      geoJson = in.readAllBytes();
+    }
+    Query asked = format == Format.CSV ? query.with("format", "csv") : query;
+    byte[] reply = cluster.connect().ask(asked.path("aggregate"), geoJson);
+    if (format != Format.TABLE) {
+      System.out.write(reply);
+      return;
+    }
+    JsonNode answer = EXACT_JSON.readTree(reply);
+    List<String> header = List.of("from", "to", "count", "sum", "avg", "min", "max");
+    var table = new Table(Stream.concat(Stream.of("region"), header.stream()).toList(), 3);
+    for (JsonNode region : answer.path("regions")) {
+      String id = region.path("id").asString();
+      for (JsonNode line : region.path("windows")) {
+        table.add(Stream.concat(Stream.of(id), cells(line, header, "-").stream()).toList());
+      }
+    }
+    table.print(System.out);
+    System.out.println("at cut " + answer.path("cut"));
+  }
+
+  private void print(Query query, boolean grid) throws IOException {
     JsonNode answer =
         cluster.connect().request("GET", query.path(grid ? "grid" : "aggregate"), null);
     List<String> header =
@@ -70,10 +119,6 @@ public final class QueryCommand implements Callable<Integer> {
         System.out.println("at cut " + answer.path("cut"));
       }
     }
-    if (System.out.checkError()) {
-      throw new IOException("cannot write to standard output");
-    }
-    return 0;
   }
 
   private static List<String> cells(JsonNode line, List<String> header, String none) {

@@ -17,6 +17,21 @@ final class Selection {
   private @Nullable String bbox;
 
   @Option(
+      names = "--polygon",
+      paramLabel = "LON,LAT,...",
+      description = "Or the corners of a ring.")
+  private @Nullable String polygon;
+
+  @Option(names = "--circle", paramLabel = "LON,LAT,METRES", description = "Or a circle.")
+  private @Nullable String circle;
+
+  @Option(names = "--min-value", paramLabel = "N", description = "Leave out lower values.")
+  private @Nullable String minValue;
+
+  @Option(names = "--max-value", paramLabel = "N", description = "Leave out higher values.")
+  private @Nullable String maxValue;
+
+  @Option(
       names = "--from",
       paramLabel = "TIME",
       description = "RFC 3339, epoch milliseconds, or such as now-10m. Default: 1970.")
@@ -33,7 +48,8 @@ final class Selection {
 
   Query query() {
     Query times = with(with(with(Query.of(dataset), "from", from), "to", to), "tz", tz);
-    return with(times, "bbox", bbox);
+    Query values = with(with(times, "min_value", minValue), "max_value", maxValue);
+    return with(with(with(values, "bbox", bbox), "polygon", polygon), "circle", circle);
   }
 
   static Query with(Query query, String name, @Nullable String value) {

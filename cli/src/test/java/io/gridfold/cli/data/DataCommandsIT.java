@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.client.Query;
+import io.gridfold.client.RegionAnswers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -84,6 +86,52 @@ class DataCommandsIT {
         "[{\"sensor\":\"=Müller\",\"time\":\"2020-01-05T08:00:00.000Z\",\"lat\":52.5,\"lon\":-13.4,"
             + "\"value\":47.5}]\n",
         Gridfold.run("export", url, "--dataset=out", "--format=json").succeeded());
+  }
+
+  @Test
+  void theCommandsAndTheClientTakeRegionsAndValues() throws Exception {
+    String url = "--url=" + cluster.urls();
+    String rows =
+        "parked,1600000000000,1,1,0\nslow,1600000000000,1,1,7.5\nfar,1600000000000,5,-5,9\n";
+    Gridfold.run(
+            "import",
+            url,
+            "--dataset=roads",
+            Files.writeString(dir.resolve("roads.csv"), Samples.HEADER + rows))
+        .succeeded();
+    String geoJson =
+        """
+        {"type": "FeatureCollection", "features": [
+          {"type": "Feature", "id": "a,\\u001b", "properties": {"radius": 9},
+           "geometry": {"type": "LineString", "coordinates": [[0, 0], [2, 2]]}},
+          {"type": "Polygon", "coordinates": [[[-6, 4], [-4, 4], [-5, 6]]]}]}
+        """;
+    Path file = Files.writeString(dir.resolve("roads.geojson"), geoJson);
+
+    String table =
+        Gridfold.run("query", url, "--dataset=roads", "--regions", file, "--min-value=3")
+            .succeeded();
+    assertTrue(
+        table.matches("(?s)region .*\na,\\? .* 1 +7.5 .*\n1 .* 1 +9 .*\nat cut \\d+\n"), table);
+    assertEquals(
+        Samples.HEADER + "parked,2020-09-13T12:26:40.000Z,1,1,0\n",
+        Gridfold.run("export", url, "--dataset=roads", "--circle=1,1,5", "--max-value=2")
+            .succeeded());
+    String ring =
+        Gridfold.run("query", url, "--dataset=roads", "--polygon", "-6,4,-4,4,-5,6", "--format=csv")
+            .succeeded();
+    assertTrue(ring.endsWith(",1,9,9.0,9,9\n"), ring);
+
+    var client = io.gridfold.client.Gridfold.at(List.of(cluster.urls().split(",", -1))).build();
+    Query roads = Query.of("roads");
+    RegionAnswers answers = client.aggregate(roads.maxValue(7.5), geoJson);
+    assertEquals(
+        List.of("a,\u001b", "1"),
+        answers.regions().stream().map(RegionAnswers.Region::id).toList());
+    assertEquals(client.aggregate(roads.circle(1, 1, 5)).windows(), answers.answer(0).windows());
+    assertEquals(
+        client.aggregate(roads.polygon(0, 0, 3, 0, 0, 3).minValue(8)).windows(),
+        answers.answer(1).windows());
   }
 
   @Test
