@@ -262,7 +262,10 @@ final class Exchange {
     if (error.code == HttpError.Code.OVERLOADED || error.code == HttpError.Code.UNAVAILABLE) {
       replyHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
-    reply(HttpResponseStatus.valueOf(error.code.status), Json.TYPE, error.toJson());
+    reply(
+        HttpResponseStatus.valueOf(error.code.status),
+        Json.TYPE,
+        error.toJson(InfluxWrites.isTargetOf(request)));
   }
 
   /** Ends a reply that has begun, so that it cannot be taken for whole. */

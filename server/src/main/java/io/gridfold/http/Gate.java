@@ -40,14 +40,16 @@ final class Gate {
       return;
     }
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
-    boolean bearer = authorization.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    Set<Right> rights =
-        bearer ? tokens.rightsOf(authorization.substring(BEARER.length()).strip()) : Set.of();
+    String token =
+        authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+            ? authorization.substring(BEARER.length()).strip()
+            : InfluxWrites.isTargetOf(exchange.request) ? InfluxWrites.token(authorization) : null;
+    Set<Right> rights = token == null ? Set.of() : tokens.rightsOf(token);
     if (rights.isEmpty()) {
       exchange.replyHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       throw new HttpError(
           HttpError.Code.UNAUTHORIZED,
-          bearer
+          token != null
               ? "this node does not know that token"
               : "send the header Authorization: Bearer TOKEN");
     }

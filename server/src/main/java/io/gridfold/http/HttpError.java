@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonGenerator;
 
 /** A refusal as the client sees it: a status, a code and a message that names the cause. */
 final class HttpError extends RuntimeException {
@@ -27,6 +28,7 @@ final class HttpError extends RuntimeException {
     URL_TOO_LONG(414),
     UNSUPPORTED_MEDIA_TYPE(415),
     EXPECTATION_FAILED(417),
+    EXPIRED(422),
     OVERLOADED(429),
     HEADERS_TOO_LARGE(431),
     INTERNAL(500),
@@ -91,14 +93,26 @@ final class HttpError extends RuntimeException {
   }
 
   byte[] toJson() {
+    return toJson(false);
+  }
+
+  /** InfluxDB's clients look for the code and the message at the top, so those get them twice. */
+  byte[] toJson(boolean forInflux) {
     return Json.object(out -> {
-      out.writeObjectPropertyStart("error");
-      out.writeStringProperty("code", code.name().toLowerCase(Locale.ROOT));
-      out.writeStringProperty("message", getMessage());
-      if (line > 0) {
-        out.writeNumberProperty("line", line);
+      if (forInflux) {
+        describe(out);
       }
+      out.writeObjectPropertyStart("error");
+      describe(out);
       out.writeEndObject();
     });
+  }
+
+  private void describe(JsonGenerator out) {
+    out.writeStringProperty("code", code.name().toLowerCase(Locale.ROOT));
+    out.writeStringProperty("message", getMessage());
+    if (line > 0) {
+      out.writeNumberProperty("line", line);
+    }
   }
 }

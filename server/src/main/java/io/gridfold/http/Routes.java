@@ -52,6 +52,20 @@ final class Routes {
                 InputOptions.PARAMETERS,
                 (e, p) -> writes.serve(e, WriteRequest.of(e, p)))
             .readingBody(),
+        new Route(
+                POST,
+                InfluxWrites.V1_PATH,
+                WRITE,
+                InfluxWrites.V1_PARAMETERS,
+                (e, p) -> writes.serve(e, InfluxWrites.request(p, "db")))
+            .readingBody(),
+        new Route(
+                POST,
+                InfluxWrites.V2_PATH,
+                WRITE,
+                InfluxWrites.V2_PARAMETERS,
+                (e, p) -> writes.serve(e, InfluxWrites.request(p, "bucket")))
+            .readingBody(),
         new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate),
         new Route(
                 POST,

@@ -19,10 +19,11 @@ record WriteRequest(String dataset, InputFormat format, InputOptions options, Re
   static WriteRequest of(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     var options = InputOptions.ofRequest(parameters.values());
+    InputFormat format = format(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""));
     return new WriteRequest(
         dataset,
-        format(exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")),
-        options,
+        format,
+        format == InputFormat.LINE ? options.forDataset(dataset) : options,
         (reply, parsed, written) -> reply.replyJson(print(parsed, written, options)));
   }
 
@@ -31,7 +32,8 @@ record WriteRequest(String dataset, InputFormat format, InputOptions options, Re
         .orElseThrow(() ->
             new HttpError(
                 HttpError.Code.UNSUPPORTED_MEDIA_TYPE,
-                "Content-Type must be text/csv, application/x-ndjson or application/json, but is "
+                "Content-Type must be text/csv, application/x-ndjson, application/json,"
+                    + " application/geo+json or text/x-line-protocol, but is "
                     + quote(contentType)));
   }
 

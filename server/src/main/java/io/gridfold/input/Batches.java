@@ -8,7 +8,9 @@ import java.util.function.Consumer;
 
 /** Gathers one input's good and bad rows, and hands them on in batches. One thread uses it. */
 final class Batches {
-  private final InputFormat format;
+  /** How rows are found and numbered. Lines that each hold an array of them are JSON. */
+  final InputFormat format;
+
   private final InputOptions options;
   private final int expectedRows;
   private final int batchRows;
@@ -25,7 +27,7 @@ final class Batches {
       int expectedRows,
       int batchRows,
       Consumer<Parsed> sink) {
-    this.format = format;
+    this.format = format == InputFormat.NDJSON && options.rows != null ? InputFormat.JSON : format;
     this.options = options;
     this.expectedRows = expectedRows;
     this.batchRows = batchRows;

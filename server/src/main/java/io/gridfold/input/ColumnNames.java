@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +25,11 @@ final class ColumnNames {
       return (exact & bit) != 0 ? 3 : (named & bit) != 0 ? 2 : (aliased & bit) != 0 ? 1 : 0;
     }
 
-    private Match and(Match other) {
+    Match without(int fields) {
+      return new Match(exact & ~fields, named & ~fields, aliased & ~fields);
+    }
+
+    Match and(Match other) {
       return new Match(exact | other.exact, named | other.named, aliased | other.aliased);
     }
   }
@@ -34,21 +39,67 @@ final class ColumnNames {
   private final Map<Field, String> given;
   private final Map<String, Match> matches = new HashMap<>();
 
-  ColumnNames(Map<Field, String> given) {
+  /** The given names that may be paths, folded. */
+  private final List<String> paths;
+
+  private ColumnNames(Map<Field, String> given) {
     this.given = given;
+    given.forEach(
+        (field, name) -> matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and));
+    paths = matches.keySet().stream().filter(name -> name.contains(".")).toList();
+    List<Field> usual =
+        Field.STORED.stream()
+            .filter(field -> !isGiven(field))
+            .filter(field -> !isGiven(Field.POSITION) || (field != Field.LAT && field != Field.LON))
+            .toList();
+    usual.forEach(field -> matches.merge(field.key, new Match(0, field.bit(), 0), Match::and));
+    for (Field field : usual) {
+      field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
+    }
+  }
+
+  /** The names that a write's parameters give. */
+  static ColumnNames of(Map<String, String> parameters) {
+    var given = new EnumMap<Field, String>(Field.class);
     for (Field field : Field.ALL) {
-      String name = given.getOrDefault(field, field.key);
-      matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and);
+      if (parameters.get(field.key) instanceof String name
+          && (field.bit() & Field.TIME_PARTS) == 0) {
+        given.put(field, name);
+      }
+    }
+    String[] parts = given.getOrDefault(Field.TIME, "").split(",", -1);
+    if (parts.length == 2 && !parts[0].isBlank() && !parts[1].isBlank()) {
+      given.put(Field.DATE, parts[0]);
+      given.put(Field.CLOCK, parts[1]);
     }
     if (given.getOrDefault(Field.LAT, "lat").equals(given.getOrDefault(Field.LON, "lon"))) {
       throw new BadInputException(
-          "lat and lon would come from one column; give both lat= and lon=");
+          "lat and lon would come from one column; give both lat= and lon=, or position= if it"
+              + " holds both");
     }
-    for (Field field : Field.ALL) {
-      if (!given.containsKey(field)) {
-        field.aliases.forEach(alias -> matches.putIfAbsent(alias, new Match(0, 0, field.bit())));
+    if (given.containsKey(Field.POSITION)
+        && (given.containsKey(Field.LAT) || given.containsKey(Field.LON))) {
+      throw new BadInputException("give position=, or lat= and lon=, not both");
+    }
+    return given.isEmpty() ? USUAL : new ColumnNames(given);
+  }
+
+  boolean isGiven(Field field) {
+    return given.containsKey(field);
+  }
+
+  /** Whether a given name goes on from this path, to a key inside it. */
+  boolean leadsOn(String path) {
+    if (paths.isEmpty()) {
+      return false;
+    }
+    String prefix = fold(path) + ".";
+    for (String name : paths) {
+      if (name.startsWith(prefix)) {
+        return true;
       }
     }
+    return false;
   }
 
   Match match(String name) {
@@ -87,6 +138,7 @@ final class ColumnNames {
         + noun
         + " is named "
         + BadInputException.quote(given.getOrDefault(field, field.key))
+        + (field == Field.TIME && isGiven(Field.DATE) ? ", nor does each part name one" : "")
         + "; name the one that holds it with "
         + field.key
         + "=NAME"
@@ -103,7 +155,7 @@ final class ColumnNames {
         + "=NAME";
   }
 
-  private static String fold(String name) {
+  static String fold(String name) {
     return name.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT);
   }
 }

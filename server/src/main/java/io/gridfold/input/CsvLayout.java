@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * What each column of a CSV input holds.
@@ -15,6 +16,8 @@ import java.util.List;
  */
 record CsvLayout(
     char separator, int[] fields, int named, int missing, int repeated, boolean padded) {
+  private static final Pattern PAIR = Pattern.compile("[ (]*+[-+.\\d]++ *+, *+[-+.\\d]++[ )]*+");
+
   static CsvLayout of(char separator, List<String> names, InputOptions options) {
     int[] columns = new int[Field.ALL.size()];
     int[] ranks = new int[Field.ALL.size()];
@@ -39,14 +42,16 @@ record CsvLayout(
       }
     }
     int[] fields = new int[names.size()];
-    int missing = options.neededFields();
+    int found = 0;
+    int unused = ranks[Field.TIME.index()] > 0 ? Field.TIME_PARTS : 0;
     for (Field field : Field.ALL) {
-      if (ranks[field.index()] > 0) {
+      if (ranks[field.index()] > 0 && (unused & field.bit()) == 0) {
         fields[columns[field.index()]] |= field.bit();
-        missing &= ~field.bit();
+        found |= field.bit();
       }
     }
-    return new CsvLayout(separator, fields, named, missing, repeated, padded);
+    int missing = options.neededFields() & ~Field.withJoinedTime(found);
+    return new CsvLayout(separator, fields, named, missing, repeated & ~unused, padded);
   }
 
   /** The decimal mark, until a position shows another. */
@@ -66,6 +71,10 @@ record CsvLayout(
 
   /** Whether a line's cells have numbers where the position belongs. */
   boolean fits(List<String> cells) {
+    int position = column(Field.POSITION);
+    if (position >= 0) {
+      return position < cells.size() && PAIR.matcher(cells.get(position)).matches();
+    }
     return isNumber(cells, column(Field.LAT)) && isNumber(cells, column(Field.LON));
   }
 

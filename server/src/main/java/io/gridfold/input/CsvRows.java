@@ -12,6 +12,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   private final CsvLayout layout;
   private final boolean hasHeader;
+  private final boolean joinsTime;
   private final RowDraft draft;
   private final LaterHeader laterHeader;
   private final long linesLeftOut;
@@ -27,6 +28,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     this.layout = layout;
     this.draft = draft;
     hasHeader = options.columns == null;
+    joinsTime = layout.column(Field.DATE) >= 0;
     laterHeader = new LaterHeader(layout, options);
   }
 
@@ -90,7 +92,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   private void endCell(int fields, char[] text, int from, int until, boolean quoted) {
     afterWholeNumber = (fields & NUMBERS) != 0 && !quoted && !hasPoint(text, from, until);
-    if (fields == 0 || draft.isFaulty()) {
+    if ((fields & ~Field.TIME_PARTS) == 0 || draft.isFaulty()) {
       laterHeader.keep(cells - 1, text, from, until);
     }
   }
@@ -133,6 +135,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   void endRow() {
     boolean wrongWidth =
         cells < layout.named() || (cells > layout.fields().length && !extraIsHarmless());
+    if (joinsTime && !wrongWidth) {
+      draft.joinTime();
+    }
     if (filledCells == 0
         || ((wrongWidth || draft.isFaulty())
             && laterHeader.repeatsHeader(line, cells, draft.sensor()))) {

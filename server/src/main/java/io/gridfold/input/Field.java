@@ -2,15 +2,24 @@ package io.gridfold.input;
 
 import java.util.List;
 
-/** The five fields of a reading. A set of them is a mask of their bits. */
+/**
+ * The five fields of a reading, and then the cells that hold a part of one, or two. A set of them
+ * is a mask of their bits.
+ */
 enum Field {
   SENSOR("sensor"),
   TIME("time", "timestamp"),
   LAT("lat", "latitude"),
   LON("lon", "longitude", "lng"),
-  VALUE("value");
+  VALUE("value"),
+  POSITION("position"),
+  /** The first of two columns that {@code time=} names. */
+  DATE("time"),
+  CLOCK("time");
 
   static final List<Field> ALL = List.of(values());
+  static final List<Field> STORED = List.of(SENSOR, TIME, LAT, LON, VALUE);
+  static final int TIME_PARTS = DATE.bit() | CLOCK.bit();
   private static final Field[] BY_INDEX = values();
 
   /** The field's usual column name, and the parameter that names another. */
@@ -31,6 +40,11 @@ enum Field {
 
   int bit() {
     return 1 << index();
+  }
+
+  /** Adds the time to a mask that has both its parts. */
+  static int withJoinedTime(int mask) {
+    return (mask & TIME_PARTS) == TIME_PARTS ? mask | TIME.bit() : mask;
   }
 
   /** The first field of a mask that is not empty. */

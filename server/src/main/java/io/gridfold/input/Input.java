@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * unless the options skip bad rows; a fault that hides where the next row starts always throws.
  */
 public final class Input {
-  /** The longest line of CSV, in characters, or of NDJSON, in bytes. */
+  /** The longest line of CSV, in characters, or of NDJSON or line protocol, in bytes. */
   public static final int MAX_LINE_CHARS = 1 << 20;
 
   public static final int MAX_JSON_DEPTH = 64;
@@ -41,6 +41,7 @@ public final class Input {
   public static Parsed parse(
       InputFormat format, InputOptions options, byte[] body, long nowMillis) {
     int expectedRows = Math.min(body.length / ROW_BYTES + 1, 16_384);
+    options.requireSuit(format);
     var batches = new Batches(format, options, expectedRows, Integer.MAX_VALUE, _ -> {});
     OtherFormats.refuse(format, body);
     try {
@@ -71,6 +72,7 @@ public final class Input {
       int batchRows,
       Consumer<Parsed> sink)
       throws IOException {
+    options.requireSuit(format);
     var batches = new Batches(format, options, batchRows, batchRows, sink);
     var whole = new PushbackInputStream(in, OtherFormats.HEAD_BYTES);
     byte[] head = whole.readNBytes(OtherFormats.HEAD_BYTES);
@@ -88,12 +90,17 @@ public final class Input {
       LongSupplier clock,
       Batches batches)
       throws IOException {
-    switch (format) {
-      case CSV -> new CsvInput(options, clock, batches).read(in);
-      case NDJSON ->
-          new JsonInput(options, clock, batches).readLines(new PlainText(in, expectedBytes));
-      case JSON ->
-          new JsonInput(options, clock, batches).readArray(new PlainText(in, expectedBytes));
+    if (format == InputFormat.CSV) {
+      new CsvInput(options, clock, batches).read(in);
+      return;
+    }
+    var text = new PlainText(in, expectedBytes);
+    if (format == InputFormat.LINE) {
+      new LineInput(text, options, clock, batches).read();
+    } else if (batches.format == InputFormat.NDJSON) {
+      new JsonInput(text, options, clock, batches).readLines();
+    } else {
+      new JsonInput(text, options, clock, batches).readDocuments();
     }
   }
 }

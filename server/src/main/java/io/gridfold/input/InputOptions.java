@@ -2,8 +2,8 @@ package io.gridfold.input;
 
 import static io.gridfold.input.BadInputException.quote;
 
-import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +17,28 @@ public final class InputOptions {
           "lat",
           "lon",
           "value",
+          "position",
           "constant",
           "columns",
+          "rows",
           "time_unit",
+          "precision",
           "tz",
           "time_format",
           "decimal",
           "on_error");
 
-  public static final InputOptions DEFAULTS = new InputOptions(Map.of(), false);
+  /** The parameters that a format would have to pass over, so that it refuses them. */
+  private static final Map<InputFormat, List<String>> UNSUITED =
+      Map.of(
+          InputFormat.CSV, List.of("rows", "precision"),
+          InputFormat.NDJSON, List.of("precision"),
+          InputFormat.JSON, List.of("precision"),
+          InputFormat.GEOJSON, List.of("lat", "lon", "position", "rows", "precision"),
+          InputFormat.LINE,
+              List.of("time", "position", "rows", "time_unit", "tz", "time_format", "decimal"));
+
+  public static final InputOptions DEFAULTS = new InputOptions(Map.of(), false, "", true);
 
   static final String CONSTANT_AND_VALUE =
       "constant= is for input with no value, and this has one; leave constant= out";
@@ -35,33 +48,51 @@ public final class InputOptions {
   final @Nullable List<String> columns;
   final @Nullable Long constantE6;
   final char decimalMark;
+  final @Nullable String rows;
+  final Precision precision;
+
+  /** In line protocol, a field of this name holds the value. */
+  final String dataset;
+
+  /** Off only in tests, which compare what {@link PlainRow} reads with the general way. */
+  final boolean readsPlainRows;
 
   /** Whether {@link Input#MAX_SKIPPED_ROWS} and {@link Input#MAX_BROKEN_LINES} apply. */
   final boolean limitsSkipping;
 
   private final boolean skipsBadRows;
+  private final int neededFields;
+  private final Map<String, String> parameters;
 
   /** Throws {@link BadInputException} for a parameter that is unknown or wrong. */
   public static InputOptions of(Map<String, String> parameters) {
-    return parameters.isEmpty() ? DEFAULTS : new InputOptions(parameters, false);
+    return parameters.isEmpty() ? DEFAULTS : new InputOptions(parameters, false, "", true);
   }
 
   /** As {@link #of}, for a request to a node, whose cores other clients need too. */
   public static InputOptions ofRequest(Map<String, String> parameters) {
-    return parameters.isEmpty() ? DEFAULTS : new InputOptions(parameters, true);
+    return parameters.isEmpty() ? DEFAULTS : new InputOptions(parameters, true, "", true);
   }
 
-  private InputOptions(Map<String, String> parameters, boolean limitsSkipping) {
+  /** These options, for input that goes to a dataset. */
+  public InputOptions forDataset(String name) {
+    return new InputOptions(parameters, limitsSkipping, name, readsPlainRows);
+  }
+
+  InputOptions withoutPlainRows() {
+    return new InputOptions(parameters, limitsSkipping, dataset, false);
+  }
+
+  private InputOptions(
+      Map<String, String> parameters, boolean limitsSkipping, String dataset, boolean plainRows) {
+    this.parameters = Map.copyOf(parameters);
+    this.dataset = dataset;
+    readsPlainRows = plainRows;
     this.limitsSkipping = limitsSkipping;
     parameters.forEach(InputOptions::check);
-    var given = new EnumMap<Field, String>(Field.class);
-    for (Field field : Field.ALL) {
-      String name = parameters.get(field.key);
-      if (name != null) {
-        given.put(field, name);
-      }
-    }
-    names = given.isEmpty() ? ColumnNames.USUAL : new ColumnNames(given);
+    names = ColumnNames.of(parameters);
+    rows = parameters.get("rows");
+    precision = Precision.of(parameters.get("precision"));
     times =
         new TimeReader(
             parameters.get("time_unit"), parameters.get("tz"), parameters.get("time_format"));
@@ -69,12 +100,19 @@ public final class InputOptions {
     columns = listed == null ? null : List.of(listed.split(",", -1));
     String constant = parameters.get("constant");
     constantE6 = constant == null ? null : constant(constant);
-    if (constant != null && given.containsKey(Field.VALUE)) {
+    if (constant != null && names.isGiven(Field.VALUE)) {
       throw new BadInputException("give value= or constant=, not both");
     }
     String decimal = choice(parameters, "decimal", "point", "comma");
     decimalMark = decimal == null ? NumberReader.NO_MARK : decimal.equals("point") ? '.' : ',';
     skipsBadRows = "skip".equals(choice(parameters, "on_error", "fail", "skip"));
+    neededFields =
+        Field.SENSOR.bit()
+            | Field.TIME.bit()
+            | (names.isGiven(Field.POSITION)
+                ? Field.POSITION.bit()
+                : Field.LAT.bit() | Field.LON.bit())
+            | (constant == null ? Field.VALUE.bit() : 0);
   }
 
   /** Whether {@code on_error=skip} was given. */
@@ -88,8 +126,37 @@ public final class InputOptions {
 
   /** The fields that each row must supply. */
   int neededFields() {
-    int all = (1 << Field.ALL.size()) - 1;
-    return constantE6 == null ? all : all & ~Field.VALUE.bit();
+    return neededFields;
+  }
+
+  boolean suit(InputFormat format) {
+    return unsuited(format) == null;
+  }
+
+  /** Throws {@link BadInputException} unless each of the options applies to the format. */
+  void requireSuit(InputFormat format) {
+    if (unsuited(format) instanceof String name) {
+      throw new BadInputException(
+          name
+              + "= does not apply to input in the format "
+              + format.name().toLowerCase(Locale.ROOT)
+              + switch (name) {
+                case "precision" -> "; give time_unit= in its place";
+                case "time_unit" -> "; give precision= in its place";
+                default -> "";
+              });
+    }
+  }
+
+  private @Nullable String unsuited(InputFormat format) {
+    if (!parameters.isEmpty()) {
+      for (String name : UNSUITED.getOrDefault(format, List.of())) {
+        if (parameters.containsKey(name)) {
+          return name;
+        }
+      }
+    }
+    return null;
   }
 
   /** A misspelt option that was passed over would be a silent misread. */

@@ -1,91 +1,182 @@
 package io.gridfold.input;
 
-import java.io.FilterInputStream;
+import static io.gridfold.input.BadInputException.quote;
+
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
 
 /**
- * Reads one JSON array or NDJSON input. Numbers are taken as their digits, so a 64-bit id or a long
- * decimal never passes through a double. Jackson takes over at the first row that is not plain. One
- * thread uses it.
+ * Finds the readings in one input of JSON, NDJSON or GeoJSON. Jackson reads what is around them,
+ * and the rows that are not plain. One thread uses it.
  */
 final class JsonInput {
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(Input.MAX_JSON_DEPTH)
-                  .maxStringLength(Input.MAX_LINE_CHARS)
-                  .maxDocumentLength(-1)
-                  .maxTokenCount(-1)
-                  .build())
-          .build();
+  private static final String NAME_THE_ARRAY =
+      "name the array inside an outer object with rows=NAME";
 
-  /** The ends of Jackson's messages that speak of its settings, which a sender cannot change. */
-  private static final Pattern LIBRARY_ADVICE =
-      Pattern.compile(
-          "(: enable `|, from `| in null$| \\(start marker| \\(not recognized| \\(for ).*",
-          Pattern.DOTALL);
+  /** The names that GeoJSON of before 2016, and GDAL to this day, have for WGS 84. */
+  private static final Pattern WGS_84 = Pattern.compile("(?i).*(CRS:?84h?|EPSG.*[:/](4326|4979))");
 
+  private final InputFormat format;
+  private final PlainText text;
   private final InputOptions options;
   private final Batches batches;
-  private final LongSupplier clockMillis;
   private final RowDraft draft;
-  private final int[] ranks = new int[Field.ALL.size()];
+  private final JsonRow row;
+  private final PlainJson plain;
+  private final JsonTokens tokens;
 
-  JsonInput(InputOptions options, LongSupplier clockMillis, Batches batches) {
+  /** The number of the row that is read next. */
+  private long element = 1;
+
+  JsonInput(PlainText text, InputOptions options, LongSupplier clockMillis, Batches batches) {
+    format = batches.format;
+    this.text = text;
     this.options = options;
     this.batches = batches;
-    this.clockMillis = clockMillis;
     draft = new RowDraft(options, '.', clockMillis, batches);
+    row = new JsonRow(options, draft, format == InputFormat.GEOJSON);
+    var plainRow = new PlainRow(text, options, '.', clockMillis, batches);
+    plain = new PlainJson(text, plainRow, options, row.root);
+    tokens = new JsonTokens(text);
   }
 
   /** Past a syntax error nobody can tell where elements start, so on_error=skip cannot go on. */
-  void readArray(PlainText text) throws IOException {
-    long element = 1 + plain(text).readElements();
-    boolean begun = element > 1;
-    InputStream in = text.rest(begun ? "[{}" : "");
-    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), new Unchecked(in))) {
-      JsonToken first = parser.nextToken();
-      if (first != null && first != JsonToken.START_ARRAY) {
-        throw new BadInputException(
-            "JSON input must be an array of objects; send one object a line as NDJSON"
-                + " (application/x-ndjson)");
-      }
-      if (begun) {
-        parser.nextToken();
-        parser.skipChildren();
-      }
-      for (; first != null && parser.nextToken() != JsonToken.END_ARRAY; element++) {
-        end(element, readObject(parser));
-      }
-      if (parser.nextToken() != null) {
-        throw new BadInputException(InputFormat.JSON, element, "more follows the array's end");
+  void readDocuments() throws IOException {
+    try (JsonParser parser = tokens.parser()) {
+      while (parser.nextToken() != null) {
+        if (format == InputFormat.GEOJSON) {
+          readGeoJson(parser);
+        } else if (options.rows != null) {
+          readOuterObject(parser, options.rows);
+        } else {
+          readOnlyArray(parser);
+        }
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (JacksonException e) {
-      throw new BadInputException(InputFormat.JSON, element, reason(e));
+      throw new BadInputException(format, element, JsonTokens.reason(e));
+    }
+  }
+
+  private void readOnlyArray(JsonParser parser) throws IOException {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw new BadInputException(
+          "JSON input must be an array of objects; "
+              + NAME_THE_ARRAY
+              + ", send one object a line as application/x-ndjson, or send GeoJSON as"
+              + " application/geo+json");
+    }
+    readElements(parser);
+    if (parser.nextToken() != null) {
+      throw new BadInputException(format, element, "more follows the array's end");
+    }
+  }
+
+  /** An object without the array is refused, or a misspelt name would store nothing in silence. */
+  private void readOuterObject(JsonParser parser, String rows) throws IOException {
+    int arrays = readArraysNamed(parser, "", ColumnNames.fold(rows));
+    if (arrays != 1) {
+      throw new BadInputException(
+          (arrays == 0 ? "no array" : "more than one array")
+              + " in the outer object is named "
+              + quote(rows)
+              + "; rows= takes a key such as entity, or a path such as data.vehicles");
+    }
+  }
+
+  /** Looks inside the current value, whose keys' paths have this prefix, and counts the arrays. */
+  private int readArraysNamed(JsonParser parser, String prefix, String wanted) throws IOException {
+    if (!parser.currentToken().isStructStart() || !wanted.startsWith(prefix)) {
+      parser.skipChildren();
+      return 0;
+    }
+    int arrays = 0;
+    for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
+      String path = prefix + index;
+      if (parser.currentToken() == JsonToken.PROPERTY_NAME) {
+        path = prefix + ColumnNames.fold(parser.currentName());
+        parser.nextToken();
+      }
+      if (path.equals(wanted) && parser.currentToken() == JsonToken.START_ARRAY) {
+        readElements(parser);
+        arrays++;
+      } else {
+        arrays += readArraysNamed(parser, path + ".", wanted);
+      }
+    }
+    return arrays;
+  }
+
+  /** Reads a collection, or a single feature. Only its keys tell which, in whatever order. */
+  private void readGeoJson(JsonParser parser) throws IOException {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw new BadInputException("GeoJSON input must be a FeatureCollection or a Feature");
+    }
+    boolean collection = false;
+    row.begin();
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
+        collection = true;
+        readElements(parser);
+      } else if (name.equals("crs")) {
+        requireWgs84(parser);
+      } else {
+        row.readValue(parser, row.root.inside(name));
+      }
+    }
+    if (!collection) {
+      end(element++, row.finish());
+    }
+  }
+
+  /**
+   * Another system's coordinates may well lie within the ranges, and be stored in a wrong place.
+   */
+  private static void requireWgs84(JsonParser parser) {
+    String named = "";
+    for (int depth = 0; ; parser.nextToken()) {
+      JsonToken token = parser.currentToken();
+      if (token == JsonToken.VALUE_STRING && "name".equals(parser.currentName())) {
+        named = BadInputException.printable(parser.getString(), 100);
+      }
+      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      if (depth == 0) {
+        break;
+      }
+    }
+    if (parser.currentToken() != JsonToken.VALUE_NULL && !WGS_84.matcher(named).matches()) {
+      throw new BadInputException(
+          "the GeoJSON's crs "
+              + quote(named)
+              + " is not WGS 84; convert it first, as with ogr2ogr -t_srs EPSG:4326");
+    }
+  }
+
+  private void readElements(JsonParser parser) throws IOException {
+    boolean shallow =
+        parser.streamReadContext().getNestingDepth() + PlainJson.MOST_DEPTH <= Input.MAX_JSON_DEPTH;
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      end(element, row.read(parser));
+      element++;
+      if (shallow
+          && parser.currentToken() == JsonToken.END_OBJECT
+          && draft.readsPoints()
+          && tokens.isAtCursor(parser)) {
+        element += plain.readElements();
+      }
     }
   }
 
   /** Each line gets a parser of its own, so that a broken line spoils no other. */
-  void readLines(PlainText text) throws IOException {
-    long plainLines = plain(text).readLines();
+  void readLines() throws IOException {
+    long plainLines = plain.readLines();
     if (!text.hasMore()) {
       return;
     }
@@ -94,27 +185,26 @@ final class JsonInput {
       if (lines.firstVisible() == '{') {
         end(lines.number(), readLine(lines));
       } else if (lines.startsWith(CsvExport.BROKEN_OFF)) {
-        throw new BadInputException(InputFormat.NDJSON, lines.number(), CsvExport.BROKEN_OFF_FAULT);
+        throw new BadInputException(format, lines.number(), CsvExport.BROKEN_OFF_FAULT);
       } else if (lines.firstVisible() >= 0) {
         end(lines.number(), "each line of NDJSON must be one JSON object, in UTF-8");
       }
     }
   }
 
-  private PlainJson plain(PlainText text) {
-    return new PlainJson(text, new PlainRow(text, options, '.', clockMillis, batches), options);
-  }
-
   private @Nullable String readLine(ByteLines line) {
-    try (JsonParser parser =
-        JSON.createParser(ObjectReadContext.empty(), line.buffer(), line.start(), line.length())) {
+    try (JsonParser parser = JsonTokens.parserOf(line)) {
       parser.nextToken();
-      String fault = readObject(parser);
+      String fault = row.read(parser);
       return parser.nextToken() == null
           ? fault
           : "the line must hold one JSON object and nothing else. " + Input.LOST_LINE_ENDS;
     } catch (JacksonException e) {
-      String reason = reason(e);
+      String reason =
+          line.length() == 1
+              ? "this object goes on over several lines; put each reading on one, or "
+                  + NAME_THE_ARRAY
+              : JsonTokens.reason(e);
       batches.countBroken(line.number(), reason);
       return reason;
     }
@@ -126,74 +216,6 @@ final class JsonInput {
       batches.handOnIfFull();
     } else {
       draft.reject(line, fault);
-    }
-  }
-
-  /** Reads the current value into the draft, and gives what is wrong with it as a whole. */
-  private @Nullable String readObject(JsonParser parser) {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
-      parser.skipChildren();
-      return "a reading must be a JSON object";
-    }
-    Arrays.fill(ranks, 0);
-    int seen = 0;
-    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
-      ColumnNames.Match match = options.names.match(key);
-      parser.nextToken();
-      seen |= match.fields();
-      for (int mask = match.fields() & options.neededFields(); mask != 0; mask &= mask - 1) {
-        Field field = Field.first(mask);
-        if (match.rank(field) == ranks[field.index()]) {
-          draft.fail(field, ColumnNames.repeated(field, "key"));
-        } else if (match.rank(field) > ranks[field.index()]) {
-          ranks[field.index()] = match.rank(field);
-          readField(field, parser);
-        }
-      }
-      parser.skipChildren();
-    }
-    int missing = options.neededFields() & ~seen;
-    if (missing != 0) {
-      return options.names.missing(Field.first(missing), "key");
-    }
-    return seen == options.neededFields() ? null : InputOptions.CONSTANT_AND_VALUE;
-  }
-
-  private void readField(Field field, JsonParser parser) {
-    JsonToken token = parser.currentToken();
-    if (token == JsonToken.VALUE_STRING
-        || token == JsonToken.VALUE_NUMBER_INT
-        || (token == JsonToken.VALUE_NUMBER_FLOAT && field != Field.SENSOR)) {
-      char[] text = parser.getStringCharacters();
-      int from = parser.getStringOffset();
-      draft.set(field, text, from, from + parser.getStringLength());
-    } else {
-      String found = token.isStructStart() ? "an object or array" : parser.getString();
-      String wanted = field == Field.SENSOR ? "an integer" : "a number";
-      draft.fail(field, field.key + " must be text or " + wanted + ", not " + found);
-    }
-  }
-
-  private static String reason(JacksonException e) {
-    String detail = LIBRARY_ADVICE.matcher(String.valueOf(e.getOriginalMessage())).replaceFirst("");
-    return e instanceof StreamConstraintsException
-        ? "the JSON is past a limit: " + detail.replace(" (", " ").replace(")", "")
-        : "not valid JSON: " + BadInputException.printable(detail, 160);
-  }
-
-  /** Keeps the source's failures apart from Jackson's own, which it reports for a bad encoding. */
-  private static final class Unchecked extends FilterInputStream {
-    Unchecked(InputStream in) {
-      super(in);
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int length) {
-      try {
-        return in.read(into, offset, length);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
     }
   }
 }

@@ -22,6 +22,7 @@ final class NumberReader {
 
   private final char statedMark;
   private char positionMark;
+  private boolean markIsUnknown;
   private char doubtfulMark;
   private long doubtfulE6;
   private boolean latFitsAsLon;
@@ -46,6 +47,27 @@ final class NumberReader {
       }
       positionMark = other(positionMark);
     }
+    return inRange(field, e7, text, from, until);
+  }
+
+  /**
+   * As {@link #position}, for one of two numbers that a comma separates. They must have points, and
+   * so say nothing of a file in which a decimal comma is likely.
+   */
+  int partOfPosition(Field field, char[] text, int from, int until) {
+    markIsUnknown |= positionMark != '.';
+    long e7 = Decimals.scan(text, from, until, '.', Decimals.DEGREE_SCALE, false);
+    if (e7 == Decimals.NOT_A_NUMBER) {
+      throw notANumber(field, text, from, until);
+    }
+    return inRange(field, e7, text, from, until);
+  }
+
+  boolean readsPoints() {
+    return positionMark == '.';
+  }
+
+  private int inRange(Field field, long e7, char[] text, int from, int until) {
     if (Math.abs(e7) > (field == Field.LAT ? MAX_LAT_E7 : MAX_LON_E7)) {
       latFitsAsLon |= field == Field.LAT && Math.abs(e7) <= MAX_LON_E7;
       throw new BadInputException(
@@ -91,7 +113,7 @@ final class NumberReader {
   }
 
   void confirmValue() {
-    if (doubtfulMark != NO_MARK && doubtfulMark != positionMark) {
+    if (doubtfulMark != NO_MARK && (doubtfulMark != positionMark || markIsUnknown)) {
       throw new BadInputException(
           "value is ambiguous, as its '"
               + doubtfulMark

@@ -58,14 +58,14 @@ final class OtherFormats {
         throw new BadInputException("this is " + mark.name);
       }
     }
-    if (head.length < 4 || format == InputFormat.JSON) {
+    if (head.length < 4 || format == InputFormat.JSON || format == InputFormat.GEOJSON) {
       return;
     }
     boolean unmarked =
         (head[0] > 0 && head[1] == 0 && head[2] > 0 && head[3] == 0)
             || (head[0] == 0 && head[1] > 0 && head[2] == 0 && head[3] > 0);
     boolean marked = head[0] + head[1] == (byte) 0xff + (byte) 0xfe && head[0] < 0 && head[1] < 0;
-    if (unmarked || (marked && format == InputFormat.NDJSON)) {
+    if (unmarked || (marked && format != InputFormat.CSV)) {
       throw new BadInputException("this is UTF-16 text; save it with the UTF-8 encoding");
     }
   }

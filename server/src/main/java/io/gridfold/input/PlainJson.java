@@ -1,84 +1,111 @@
 package io.gridfold.input;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
-/** Reads flat JSON objects that hold one {@link PlainRow} each. One thread uses it. */
+/** Reads JSON objects that hold one {@link PlainRow} each. One thread uses it. */
 final class PlainJson {
-  private static final int MOST_KEYS = 32;
+  /** Far below the limit of JSON, which also counts the levels around a row. */
+  static final int MOST_DEPTH = 8;
 
   private final PlainText text;
   private final PlainRow row;
   private final InputOptions options;
-
-  /** The keys of the latest object, in order, and the mask of the fields that each names. */
-  private final byte[][] keys = new byte[MOST_KEYS][];
-
-  private final int[] named = new int[MOST_KEYS];
+  private final InputKey root;
+  private final KnownKeys keys;
+  private final KeyChoice choice = new KeyChoice();
   private boolean withinLine;
-  private long rows;
 
-  PlainJson(PlainText text, PlainRow row, InputOptions options) {
+  PlainJson(PlainText text, PlainRow row, InputOptions options, InputKey root) {
     this.text = text;
     this.row = row;
     this.options = options;
+    this.root = root;
+    keys = new KnownKeys(text);
   }
 
   /** Reads lines until one is not plain, and returns how many it has read. */
   long readLines() throws IOException {
     withinLine = true;
-    return readAll(() -> readObject() && text.skipLineEnd() && row.end());
+    return readAll(() -> readRow() && text.skipLineEnd() && row.end());
   }
 
-  /** As {@link #readLines}, for an array. The cursor ends just after the last element read. */
+  /** As {@link #readLines}, from just after one element of an array to just after another. */
   long readElements() throws IOException {
-    return readAll(() -> skip(rows == 0 ? '[' : ',') && readObject() && row.end());
+    return readAll(() -> skip(',') && readRow() && row.end());
   }
 
   private long readAll(BooleanSupplier reader) throws IOException {
+    long rows = 0;
     while (PlainRow.suits(options, '.') && text.take(reader)) {
       rows++;
     }
     return rows;
   }
 
-  private boolean readObject() {
-    int seen = 0;
-    for (int key = 0; key < MOST_KEYS && skip(key == 0 ? '{' : ','); key++) {
-      if (!readKey(key) || !skip(':')) {
-        return false;
-      }
-      int fields = named[key];
-      skipBlanks();
-      if (Integer.bitCount(fields) > 1 || (seen & fields) != 0 || !readValue(fields)) {
-        return false;
-      }
-      seen |= fields;
-      if (skip('}')) {
-        return seen == options.neededFields();
-      }
-    }
-    return false;
+  private boolean readRow() {
+    keys.beginRow();
+    choice.beginRow();
+    return skip('{') && readMembers(root, 1) && choice.hasExactly(options.neededFields());
   }
 
-  private boolean readKey(int key) {
-    if (!skip('"')) {
+  private boolean readMembers(InputKey object, int depth) {
+    if (skip('}')) {
+      return true;
+    }
+    do {
+      if (!skip('"')) {
+        return false;
+      }
+      int from = text.at;
+      text.skipText('"');
+      InputKey key = keys.member(object, from);
+      if (!text.skip('"') || !skip(':') || !readValue(key, depth)) {
+        return false;
+      }
+    } while (skip(','));
+    return text.skip('}');
+  }
+
+  private boolean readItems(InputKey array, int depth) {
+    if (skip(']')) {
+      return true;
+    }
+    int index = 0;
+    do {
+      if (!readValue(keys.element(array, index++), depth)) {
+        return false;
+      }
+    } while (skip(','));
+    return text.skip(']');
+  }
+
+  private boolean readValue(InputKey key, int depth) {
+    int fields = choice.offer(key);
+    skipBlanks();
+    byte first = text.bytes[text.at];
+    if (first <= '9') {
+      return Integer.bitCount(fields) <= 1
+          && (first == '"' ? row.read(fields, '"') : row.readNumber(fields));
+    }
+    if (fields != 0 || depth == MOST_DEPTH) {
       return false;
     }
-    int from = text.at;
-    text.skipText('"');
-    byte[] known = keys[key];
-    if (known == null || !Arrays.equals(known, 0, known.length, text.bytes, from, text.at)) {
-      keys[key] = Arrays.copyOfRange(text.bytes, from, text.at);
-      named[key] = options.names.match(new String(keys[key], StandardCharsets.US_ASCII)).fields();
+    if (text.skip('{')) {
+      return readMembers(key, depth + 1);
     }
-    return text.skip('"');
+    return text.skip('[')
+        ? readItems(key, depth + 1)
+        : skipWord(first == 'n' ? "null" : first == 't' ? "true" : "false");
   }
 
-  private boolean readValue(int fields) {
-    return text.bytes[text.at] == '"' ? row.read(fields, '"') : row.readNumber(fields);
+  private boolean skipWord(String word) {
+    for (int at = 0; at < word.length(); at++) {
+      if (!text.skip(word.charAt(at))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean skip(char c) {

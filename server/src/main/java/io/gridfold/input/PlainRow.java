@@ -20,6 +20,7 @@ final class PlainRow {
   private final LongSupplier clockMillis;
   private final Batches batches;
   private final char mark;
+  private final boolean hasConstant;
   private final char[] chars = new char[MOST_CHARS];
 
   /** The text of the latest minute whose times are all valid, and when it starts. */
@@ -41,12 +42,14 @@ final class PlainRow {
     this.mark = mark;
     this.clockMillis = clockMillis;
     this.batches = batches;
+    hasConstant = options.constantE6 != null;
     valueE6 = options.constantE6 == null ? 0 : options.constantE6;
   }
 
   /** Whether a value such as 1.234 is certainly no thousand, in rows with this decimal mark. */
   static boolean suits(InputOptions options, char mark) {
-    return options.decimalMark == NumberReader.NO_MARK || options.decimalMark == mark;
+    return options.readsPlainRows
+        && (options.decimalMark == NumberReader.NO_MARK || options.decimalMark == mark);
   }
 
   /**
@@ -72,7 +75,7 @@ final class PlainRow {
     }
     Field field = Field.first(fields);
     if (field != Field.SENSOR && field != Field.TIME) {
-      return readBare(field, '"');
+      return field != Field.POSITION && readBare(field, '"');
     }
     int from = text.at;
     return skipDigits() > 0
@@ -89,15 +92,78 @@ final class PlainRow {
     if (field == Field.TIME) {
       return readTime(separator);
     }
+    if (field.index() > Field.VALUE.index()) {
+      return field == Field.POSITION && mark == '.' && separator != ',' && readPosition();
+    }
     long number = number(field == Field.VALUE ? Decimals.VALUE_SCALE : Decimals.DEGREE_SCALE);
     if (field == Field.LAT) {
       latE7 = number;
     } else if (field == Field.LON) {
       lonE7 = number;
+    } else if (hasConstant) {
+      return false;
     } else {
       valueE6 = number;
     }
     return number != NONE;
+  }
+
+  private boolean readPosition() {
+    if (!readBare(Field.LAT, ',') || !text.skip(',')) {
+      return false;
+    }
+    text.skip(' ');
+    return readBare(Field.LON, ',');
+  }
+
+  /** As {@link #read}, for the value of a tag in line protocol. */
+  boolean readTag(int fields) {
+    int from = text.at;
+    if (fields == 0 || fields == Field.SENSOR.bit()) {
+      return text.skipName() && (fields == 0 || setSensor(from));
+    }
+    return readBare(Field.first(fields), ',');
+  }
+
+  /** As {@link #read}, for the value of a field in line protocol. */
+  boolean readField(int fields) {
+    int from = text.at;
+    if (text.bytes[from] == '"') {
+      return read(fields, '"');
+    }
+    if (fields == 0) {
+      return text.skipName();
+    }
+    if (!readNumber(fields)) {
+      return false;
+    }
+    byte suffix = text.bytes[text.at];
+    if (suffix != 'i' && suffix != 'u') {
+      return true;
+    }
+    int end = text.at;
+    text.at = suffix == 'i' && text.bytes[from] == '-' ? from + 1 : from;
+    skipDigits();
+    return text.at == end && text.skip((char) suffix);
+  }
+
+  /** Reads the time that ends a line of line protocol. */
+  boolean readTimestamp(Precision precision) {
+    int first = text.at;
+    long time = 0;
+    for (int count = text.skipDigits(); count > 0; count = text.skipDigits()) {
+      time = time * Decimals.tenTo(count) + text.digits(text.at - count, count, count);
+    }
+    // Nineteen digits overflow into the sign at worst.
+    if (text.at == first || text.at - first > 19 || time < 0) {
+      return false;
+    }
+    try {
+      timeMillis = precision.millis(time, clockMillis.getAsLong());
+      return true;
+    } catch (BadInputException _) {
+      return false;
+    }
   }
 
   /** Adds the row whose needed fields have all been read, unless one is out of range. */

@@ -102,6 +102,21 @@ final class PlainText {
             }));
   }
 
+  /** Reads as a stream does, but no further than just after the next such byte. */
+  int copyThrough(char last, byte[] into, int offset, int length) throws IOException {
+    if (!hasMore()) {
+      return -1;
+    }
+    int from = at;
+    int until = from + Math.min(length, limit - from);
+    while (at < until && bytes[at] != last) {
+      at++;
+    }
+    at = Math.min(at + 1, until);
+    System.arraycopy(bytes, from, into, offset, at - from);
+    return at - from;
+  }
+
   boolean skip(char c) {
     if (bytes[at] != c) {
       return false;
@@ -127,6 +142,22 @@ final class PlainText {
       stops = (word | (word - ' ' * ONES) | zeroed) & TOP_BITS;
       at += Long.numberOfTrailingZeros(stops) >>> 3;
     } while (stops == 0);
+  }
+
+  /** As {@link #skipText}, up to a space, a comma or an equals sign. Says whether it passed any. */
+  boolean skipName() {
+    int from = at;
+    long stops;
+    do {
+      long word = word(at);
+      long zeroed =
+          ((word ^ (',' * ONES)) - ONES)
+              | ((word ^ ('=' * ONES)) - ONES)
+              | ((word ^ ('\\' * ONES)) - ONES);
+      stops = (word | (word - '#' * ONES) | zeroed) & TOP_BITS;
+      at += Long.numberOfTrailingZeros(stops) >>> 3;
+    } while (stops == 0);
+    return at > from;
   }
 
   /** Passes up to eight digits, and returns how many. */

@@ -16,6 +16,9 @@ final class RowDraft {
   private final Batches batches;
   private final byte[] sensor = new byte[Rows.MAX_SENSOR_BYTES];
   private final @Nullable String[] faults = new String[Field.ALL.size()];
+  private final boolean hasConstant;
+  private String date = "";
+  private String clock = "";
   private int faultyFields;
   private int sensorLength;
   private long timeMillis;
@@ -28,6 +31,7 @@ final class RowDraft {
     this.numbers = new NumberReader(options.decimalMark, likelyMark);
     this.clockMillis = clockMillis;
     this.batches = batches;
+    hasConstant = options.constantE6 != null;
     valueE6 = options.constantE6 == null ? 0 : options.constantE6;
   }
 
@@ -50,12 +54,77 @@ final class RowDraft {
         case TIME -> timeMillis = times.read(text, from, until, clockMillis.getAsLong());
         case LAT -> latE7 = numbers.position(field, text, from, until);
         case LON -> lonE7 = numbers.position(field, text, from, until);
-        case VALUE -> valueE6 = numbers.value(text, from, until);
+        case VALUE -> setValue(text, from, until);
+        case POSITION -> setPosition(text, from, until);
+        case DATE -> date = new String(text, from, until - from);
+        case CLOCK -> clock = new String(text, from, until - from);
       }
       faultyFields &= ~field.bit();
     } catch (BadInputException e) {
       fail(field, e.reason());
     }
+  }
+
+  private void setValue(char[] text, int from, int until) {
+    if (!hasConstant) {
+      valueE6 = numbers.value(text, from, until);
+    }
+  }
+
+  /** Reads {@code lat,lon}, perhaps in parentheses. Square brackets often have longitude first. */
+  private void setPosition(char[] text, int from, int until) {
+    int inset = text[from] == '(' && text[until - 1] == ')' ? 1 : 0;
+    int comma = from;
+    while (comma < until && text[comma] != ',') {
+      comma++;
+    }
+    if (comma == until) {
+      throw new BadInputException(
+          "position "
+              + BadInputException.quote(text, from, until)
+              + " is not a latitude and a longitude, as in 52.52,13.40");
+    }
+    latE7 = partOfPosition(Field.LAT, text, from + inset, comma);
+    lonE7 = partOfPosition(Field.LON, text, comma + 1, until - inset);
+  }
+
+  private int partOfPosition(Field field, char[] text, int start, int end) {
+    int from = skipBlanks(text, start, end);
+    return numbers.partOfPosition(field, text, from, dropBlanks(text, from, end));
+  }
+
+  void setMillis(long millis) {
+    timeMillis = millis;
+  }
+
+  /** Sets the time from its two parts, which have been set or failed. */
+  void joinTime() {
+    char[] joined = (date + ' ' + clock).toCharArray();
+    if ((faultyFields & Field.TIME_PARTS) == 0) {
+      setTrimmed(Field.TIME, joined, 0, joined.length);
+    }
+  }
+
+  /**
+   * Settles a row whose keys have all passed, and hold every needed field. Gives what is wrong with
+   * it as a whole.
+   */
+  @Nullable String settle(KeyChoice choice) {
+    for (int tied = choice.tied(); tied != 0; tied &= tied - 1) {
+      fail(Field.first(tied), ColumnNames.repeated(Field.first(tied), "key"));
+    }
+    if ((choice.seen() & Field.TIME.bit()) != 0) {
+      faultyFields &= ~Field.TIME_PARTS;
+    } else if ((choice.seen() & Field.TIME_PARTS) != 0) {
+      joinTime();
+    }
+    boolean twoValues = hasConstant && (choice.seen() & Field.VALUE.bit()) != 0;
+    return twoValues ? InputOptions.CONSTANT_AND_VALUE : null;
+  }
+
+  /** Whether no position has shown a decimal comma since the last that showed a point. */
+  boolean readsPoints() {
+    return numbers.readsPoints();
   }
 
   void fail(Field field, String reason) {

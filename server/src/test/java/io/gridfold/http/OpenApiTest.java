@@ -30,6 +30,8 @@ class OpenApiTest {
       write|on_error=skip|[{"sensor":7,"time":1799136000000,"lat":1,"lon":2,"value":3.5},{}]
       write||[]
       write||[{}]
+      writeInflux1|db=speed|m,id=7 lat=1,lon=2,value=3 1799136000000000000
+      writeInflux2|bucket=speed&precision=s|m,id=7 lat=1,lon=2,value=3 1799136000
       export||
       aggregate||
       aggregate|from=now-3s&to=now&step=1s|
@@ -128,6 +130,10 @@ class OpenApiTest {
               call[2],
               "Content-Type",
               "application/json");
+      if (operation.spec.get("responses").has("204")) {
+        assertEquals(204, reply.status(), line);
+        continue;
+      }
       assertEquals(
           call[0].startsWith("watch") || call[2].equals("[{}]") ? 400 : 200, reply.status(), line);
       String type = reply.header("content-type").replaceFirst(";.*", "");

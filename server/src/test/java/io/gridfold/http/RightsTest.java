@@ -21,6 +21,8 @@ class RightsTest {
   private static final Map<String, String> NEEDS =
       """
       POST /v1/datasets/{name}/readings write
+      POST /write write
+      POST /api/v2/write write
       GET /v1/datasets/{name}/readings export
       GET /v1/datasets/{name}/aggregate read
       GET /v1/datasets/{name}/grid read

@@ -11,7 +11,9 @@ import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
@@ -20,6 +22,58 @@ final class InputBenchmark {
   private static final int BODIES = 64;
 
   private static final long[] TENS = LongStream.iterate(1, ten -> 10 * ten).limit(8).toArray();
+
+  /** A row has the sensor, time, lat, lon, value and epoch milliseconds as its arguments. */
+  private record Feed(String name, InputFormat format, String options, String whole, String row) {
+    String print(Rows rows) {
+      var printed = new StringJoiner(whole.contains("[") ? "," : "\n");
+      String[] lines = new String(CsvExport.page(rows), UTF_8).lines().toArray(String[]::new);
+      for (int at = 0; at < lines.length; at++) {
+        printed.add(
+            row.formatted((Object[]) (lines[at] + "," + rows.timeMillis()[at]).split(",", -1)));
+      }
+      return whole.formatted(printed).replace('\'', '"');
+    }
+  }
+
+  private static final String PATHS =
+      "sensor=car.id time=car.time lat=car.at.lat lon=car.at.lon value=car.speed";
+  private static final String NESTED =
+      "{'car':{'id':'%s','time':'%s','at':{'lat':%s,'lon':%s},'speed':%s}}";
+  private static final String LINE = "cars,sensor=%s lat=%3$s,lon=%4$s,speed=%5$s %6$s000000";
+  private static final String POINT =
+      "{'type':'Feature','id':'%s','geometry':{'type':'Point','coordinates':[%4$s,%3$s]},"
+          + "'properties':{'time':'%2$s','value':%5$s}}";
+  private static final List<Feed> FEEDS =
+      List.of(
+          new Feed("line", InputFormat.LINE, "precision=ns", "%s", LINE),
+          new Feed(
+              "line, escapes",
+              InputFormat.LINE,
+              "precision=ns",
+              "%s",
+              LINE.replace("=%s", "=my\\ %s")),
+          new Feed("nested ndjson", InputFormat.NDJSON, PATHS, "%s", NESTED),
+          new Feed("nested, rows=", InputFormat.JSON, PATHS + " rows=all", "{'all':[%s]}", NESTED),
+          new Feed("geojson", InputFormat.GEOJSON, "sensor=id", "{'features':[%s]}", POINT),
+          new Feed(
+              "geojson, escapes",
+              InputFormat.GEOJSON,
+              "sensor=id",
+              "{'features':[%s]}",
+              POINT.replace("'%s", "'\\/%s")),
+          new Feed(
+              "csv, position=",
+              InputFormat.CSV,
+              "position=at",
+              "sensor,time,at,value\n%s",
+              "%s,%s,'%s,%s',%s"),
+          new Feed(
+              "csv, joined time",
+              InputFormat.CSV,
+              "time=day,hour",
+              "sensor,day,hour,lat,lon,value\n%s",
+              "%s,%2$.10s,00:00:07.250Z,%3$s,%4$s,%5$s"));
 
   private interface Job {
     int run(int body) throws Exception;
@@ -45,6 +99,14 @@ final class InputBenchmark {
       time("csv, own scanner", size, body -> new ByteScanner(csv[body]).read(size));
       time("ndjson", size, body -> parse(InputFormat.NDJSON, lines[body]));
       time("json", size, body -> parse(InputFormat.JSON, arrays[body]));
+      for (Feed feed : FEEDS) {
+        byte[][] bodies = each(rows, feed::print);
+        InputOptions options = Inputs.options(feed.options.split(" "));
+        time(
+            feed.name,
+            size,
+            body -> Input.parse(feed.format, options, bodies[body], Inputs.NOW).rows().size());
+      }
       time("csv export", size, body -> CsvExport.page(rows[body]).length);
     }
   }

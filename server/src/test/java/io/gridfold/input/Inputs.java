@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.reading.Rows;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -24,9 +25,10 @@ final class Inputs {
 
   static InputOptions options(String... pairs) {
     return InputOptions.of(
-        Arrays.stream(pairs)
-            .map(pair -> pair.split("=", 2))
-            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
+            Arrays.stream(pairs)
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])))
+        .forDataset("speed");
   }
 
   static byte[] utf8(String text) {
@@ -81,5 +83,37 @@ final class Inputs {
       throw new UncheckedIOException(e);
     }
     return batches;
+  }
+
+  /** The rows and faults of an input that is read whole, or so many bytes at a time. */
+  static List<String> outcome(InputFormat format, String text, InputOptions options, int most)
+      throws IOException {
+    var batches = new ArrayList<Parsed>();
+    try {
+      if (most == 0) {
+        batches.add(Input.parse(format, options, utf8(text), NOW));
+      } else {
+        Input.stream(format, options, trickle(text, most), () -> NOW, 1000, batches::add);
+      }
+    } catch (BadInputException e) {
+      return List.of(e.getMessage());
+    }
+    var outcome = new ArrayList<>(show(batches.getFirst().rows()));
+    batches.getFirst().errors().forEach(error -> outcome.add(error.toString()));
+    return outcome;
+  }
+
+  static InputStream trickle(String text, int most) {
+    return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)) {
+      @Override
+      public synchronized int read(byte[] into, int offset, int length) {
+        return super.read(into, offset, Math.min(length, most));
+      }
+
+      @Override
+      public synchronized int available() {
+        return 0;
+      }
+    };
   }
 }

@@ -4,20 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/**
- * Plain rows mean what the tokenizers make of them. An input that starts with a byte-order mark has
- * no plain rows, so each input is compared with itself behind one.
- */
+/** Plain rows mean what the tokenizers make of them. */
 class PlainRowsTest {
   private static final String STRAYS = "0159.,;:-+eEZT \t\r\n\"'\\{}[]#/=\0\u007f\u00e9";
   private static final String[][] OPTIONS = {
@@ -40,11 +34,12 @@ class PlainRowsTest {
     int whole = 0;
     for (int trial = 0; trial < 12_000; trial++) {
       InputFormat format = List.of(InputFormat.values()).get(trial % 3);
-      String[] options = OPTIONS[random.nextInt(OPTIONS.length)];
+      InputOptions options = Inputs.options(OPTIONS[random.nextInt(OPTIONS.length)]);
       String text = spoil(input(format, trial % 100 < 3 ? 400 : 5));
-      List<String> expected = outcome(format, "\ufeff" + text, options, 1 << 20);
-      assertEquals(expected, outcome(format, text, options, 1 + random.nextInt(200)), text);
-      assertEquals(expected, outcome(format, text, options, 0), text);
+      List<String> expected =
+          Inputs.outcome(format, "\ufeff" + text, options.withoutPlainRows(), 1 << 20);
+      assertEquals(expected, Inputs.outcome(format, text, options, 1 + random.nextInt(200)), text);
+      assertEquals(expected, Inputs.outcome(format, text, options, 0), text);
       whole += expected.size() == 5 && !expected.toString().contains("BadRow") ? 1 : 0;
     }
     assertTrue(whole > 1500, whole + " inputs had no fault");
@@ -55,7 +50,7 @@ class PlainRowsTest {
     for (int most = 1; most < 300; most++) {
       var batches = new Batches(InputFormat.CSV, InputOptions.DEFAULTS, 4, 1000, _ -> {});
       String line = "car-7,2027-01-05T08:00:07.250Z,-52.52,13.4050001,47\r\n";
-      var csv = new PlainText(trickle(line.repeat(9).strip(), most), 100);
+      var csv = new PlainText(Inputs.trickle(line.repeat(9).strip(), most), 100);
       List<String> names = List.of("sensor", "time", "lat", "lon", "value");
       CsvLayout layout = CsvLayout.of(',', names, InputOptions.DEFAULTS);
       assertEquals(9, new PlainCsv(csv, row(csv, batches), layout).read());
@@ -64,15 +59,19 @@ class PlainRowsTest {
       String object =
           "{\"sensor\":\"car-7\",\"time\":1799136007250,\"lat\":-52.52,\"lon\":13.4050001,"
               + " \"value\": 47}";
-      var lines = new PlainText(trickle((object + "\n").repeat(9), most), 200);
-      assertEquals(9, new PlainJson(lines, row(lines, batches), InputOptions.DEFAULTS).readLines());
-      var array = new PlainText(trickle("[" + (object + ",\n").repeat(9), most), 200);
-      assertEquals(
-          9, new PlainJson(array, row(array, batches), InputOptions.DEFAULTS).readElements());
+      var lines = new PlainText(Inputs.trickle((object + "\n").repeat(9), most), 200);
+      assertEquals(9, json(lines, batches).readLines());
+      var array = new PlainText(Inputs.trickle("," + (object + ",\n").repeat(9), most), 200);
+      assertEquals(9, json(array, batches).readElements());
       assertEquals(
           List.of("car-7 2027-01-05T08:00:07.250Z -525200000 134050001 47000000"),
           Inputs.show(batches.current().rows()).stream().distinct().toList());
     }
+  }
+
+  private static PlainJson json(PlainText text, Batches batches) {
+    return new PlainJson(
+        text, row(text, batches), InputOptions.DEFAULTS, InputKey.row(ColumnNames.USUAL));
   }
 
   private static PlainRow row(PlainText text, Batches batches) {
@@ -110,6 +109,7 @@ class PlainRowsTest {
     }
     return switch (format) {
           case CSV -> String.join(separator, header) + end + String.join(end, lines);
+          case GEOJSON, LINE -> throw new AssertionError("see FeedFuzzTest");
           case NDJSON -> String.join(end, lines);
           case JSON -> "[" + String.join("," + end, lines) + "]";
         }
@@ -148,38 +148,5 @@ class PlainRowsTest {
 
   private String pick(String... choices) {
     return choices[random.nextInt(choices.length)];
-  }
-
-  /** The rows and faults of an input that is read whole, or so many bytes at a time. */
-  private static List<String> outcome(InputFormat format, String text, String[] pairs, int most)
-      throws IOException {
-    var batches = new ArrayList<Parsed>();
-    InputOptions options = Inputs.options(pairs);
-    try {
-      if (most == 0) {
-        batches.add(Input.parse(format, options, Inputs.utf8(text), Inputs.NOW));
-      } else {
-        Input.stream(format, options, trickle(text, most), () -> Inputs.NOW, 1000, batches::add);
-      }
-    } catch (BadInputException e) {
-      return List.of(e.getMessage());
-    }
-    var outcome = new ArrayList<>(Inputs.show(batches.getFirst().rows()));
-    batches.getFirst().errors().forEach(error -> outcome.add(error.toString()));
-    return outcome;
-  }
-
-  private static InputStream trickle(String text, int most) {
-    return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)) {
-      @Override
-      public synchronized int read(byte[] into, int offset, int length) {
-        return super.read(into, offset, Math.min(length, most));
-      }
-
-      @Override
-      public synchronized int available() {
-        return 0;
-      }
-    };
   }
 }

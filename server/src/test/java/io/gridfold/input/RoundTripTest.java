@@ -95,7 +95,7 @@ class RoundTripTest {
     assertTrue(decoded.heapBytes() <= 2 * bytes.length);
   }
 
-  @Property(tries = 8000)
+  @Property(tries = 14_000)
   void damagedTextIsRefusedOrReadAsValidRows(
       @ForAll InputFormat format, @ForAll boolean skip, @ForAll long seed) {
     String object =
@@ -108,6 +108,15 @@ class RoundTripTest {
                       + "\"é\",2027-01-05T08:00:00.2+01,5.5,1e2,4.125\n".repeat(3);
               case NDJSON -> (object + "\n").repeat(3);
               case JSON -> "[" + object + "," + object + "]";
+              case GEOJSON ->
+                  "{\"features\":[@,@]}"
+                      .replace(
+                          "@",
+                          "{\"geometry\":{\"coordinates\":[1e2,5.5]},\"properties\":"
+                              + object
+                              + "}");
+              case LINE ->
+                  "m,id=é\\ a lat=5.5,lon=1e2,x=\"y\",value=4i 1799136000250000000\n".repeat(3);
             });
     var random = new Random(seed);
     byte[] likely = Inputs.utf8("\",;\n\r\t .-e09{}[]:\\'#\0");

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     sortOptions = false,
-    description = "Load CSV, JSON or NDJSON files, plain or gzipped. It is safe to run twice.")
+    description = "Load CSV, JSON, GeoJSON or line protocol, plain or gzipped. Safe to run twice.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class ImportCommand implements Callable<Integer> {
   private static final int FILES_AT_ONCE = 4;
@@ -39,7 +39,9 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dataset", required = true, paramLabel = "NAME", description = "Where to load.")
   private String dataset;
 
-  @Option(names = "--format", description = "csv, json or ndjson. Default: by the content.")
+  @Option(
+      names = "--format",
+      description = "csv, json, ndjson, geojson or line. Default: by the content.")
   private @Nullable InputFormat format;
 
   @Mixin private ReadOptions reading;
@@ -63,7 +65,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    InputOptions options = reading.toInputOptions(onError);
+    InputOptions options = reading.toInputOptions(dataset, onError);
     var sources = new Sources(files);
     if (dryRun) {
       var rows = new AtomicLong();
@@ -119,7 +121,8 @@ public final class ImportCommand implements Callable<Integer> {
   private void read(Sources sources, Path file, InputOptions options, Consumer<Rows> sink) {
     String name = Sources.name(file);
     try (var in = sources.open(file)) {
-      InputFormat found = format == null ? Sources.format(in) : format;
+      InputFormat found =
+          format == null ? InputFormat.ofContent(Sources.head(in), options) : format;
       var good = new AtomicLong();
       var bad = new AtomicLong();
       Consumer<Parsed> onBatch =

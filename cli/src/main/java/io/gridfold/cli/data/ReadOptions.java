@@ -22,7 +22,10 @@ public final class ReadOptions {
   @Option(names = "--sensor", paramLabel = "NAME", description = "The sensor's column or key.")
   private @Nullable String sensor;
 
-  @Option(names = "--time", paramLabel = "NAME", description = "The time's column or key.")
+  @Option(
+      names = "--time",
+      paramLabel = "NAME",
+      description = "The time's column or key, or two to join, as in day,hour.")
   private @Nullable String time;
 
   @Option(names = "--lat", paramLabel = "NAME", description = "The latitude's column or key.")
@@ -34,6 +37,9 @@ public final class ReadOptions {
   @Option(names = "--value", paramLabel = "NAME", description = "The value's column or key.")
   private @Nullable String value;
 
+  @Option(names = "--position", paramLabel = "NAME", description = "One that holds lat,lon.")
+  private @Nullable String position;
+
   @Option(names = "--constant", paramLabel = "N", description = "The value, if the input has none.")
   private @Nullable String constant;
 
@@ -42,6 +48,16 @@ public final class ReadOptions {
       paramLabel = "LIST",
       description = "The columns of CSV with no header, as in sensor,time,lon,lat,,value.")
   private @Nullable String columns;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "NAME",
+      description =
+          "The array of readings in an outer JSON object. It and any key may be a path, as in a.b.0.")
+  private @Nullable String rows;
+
+  @Option(names = "--precision", paramLabel = "UNIT", description = "Of line protocol's times.")
+  private @Nullable String precision;
 
   @Option(names = "--time-unit", paramLabel = "UNIT", description = "s, ms, us or ns.")
   private @Nullable String timeUnit;
@@ -64,7 +80,7 @@ public final class ReadOptions {
       description = "point or comma: settles values such as 1,234.")
   private @Nullable String decimal;
 
-  public InputOptions toInputOptions(String onError) {
+  public InputOptions toInputOptions(String dataset, String onError) {
     var parameters = new HashMap<String, String>();
     parameters.put("on_error", onError);
     for (String name : InputOptions.PARAMETERS) {
@@ -74,7 +90,7 @@ public final class ReadOptions {
       }
     }
     try {
-      return InputOptions.of(parameters);
+      return InputOptions.of(parameters).forDataset(dataset);
     } catch (BadInputException e) {
       throw new ParameterException(spec.commandLine(), withFlags(e.reason()), e);
     }

@@ -13,12 +13,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A command's input files, plain or gzipped, and how much of them has been read. Thread-safe. */
-public final class Sources {
+final class Sources {
   /** The name of standard input, and of standard output. */
   static final Path STANDARD = Path.of("-");
 
   private static final int BUFFER_BYTES = 1 << 16;
-  private static final int HEAD_BYTES = 1024;
 
   private final AtomicLong readBytes = new AtomicLong();
   private final double totalBytes;
@@ -58,35 +57,13 @@ public final class Sources {
     return file.equals(STANDARD) ? "standard input" : file.toString();
   }
 
-  static InputFormat format(BufferedInputStream in) throws IOException {
-    return format(head(in));
-  }
-
   /** The first bytes, which stay to be read. */
   static byte[] head(BufferedInputStream in) throws IOException {
-    return peek(in, HEAD_BYTES);
+    return peek(in, InputFormat.HEAD_BYTES);
   }
 
   static boolean isPipe(Path file) {
     return file.equals(STANDARD) || !Files.isRegularFile(file);
-  }
-
-  /** Goes by the content, since a .json file holds NDJSON as often as an array. */
-  public static InputFormat format(byte[] head) {
-    int first = 0;
-    for (int at = 0; at < head.length; at++) {
-      // This passes over blanks, a byte-order mark and the zeros of UTF-16.
-      if (head[at] > ' ') {
-        if (first == '[') {
-          return head[at] == '{' || head[at] == ']' ? InputFormat.JSON : InputFormat.CSV;
-        }
-        if (head[at] != '[') {
-          return head[at] == '{' ? InputFormat.NDJSON : InputFormat.CSV;
-        }
-        first = '[';
-      }
-    }
-    return InputFormat.CSV;
   }
 
   private static byte[] peek(BufferedInputStream in, int bytes) throws IOException {

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kafka",
     sortOptions = false,
-    description = "Store the CSV or JSON records of Kafka topics, each reading once.")
+    description = "Store the CSV, JSON or line protocol of Kafka topics, each reading once.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 final class KafkaCommand implements Callable<Integer> {
   @Option(names = "--dataset", required = true, paramLabel = "NAME", description = "Where to load.")
@@ -64,7 +64,7 @@ final class KafkaCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var records = new RecordReader(reading.toInputOptions("skip"));
+    var records = new RecordReader(reading.toInputOptions(dataset, "skip"));
     Properties properties = properties();
     var deadLetters =
         new DeadLetters(

@@ -1,6 +1,5 @@
 package io.gridfold.cli.kafka;
 
-import io.gridfold.cli.data.Sources;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
@@ -10,12 +9,12 @@ import io.gridfold.reading.Rows;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Reads one Kafka record's value: CSV, a JSON object, an array of them, or NDJSON. Immutable. */
+/** Reads one Kafka record's value: what a file may hold, or one JSON object. Immutable. */
 record RecordReader(InputOptions options) {
   /** A record that cannot be read at all counts as one bad row. */
   Parsed read(byte[] value, long nowMillis) {
     try {
-      InputFormat format = Sources.format(value);
+      InputFormat format = InputFormat.ofContent(value, options);
       if (format == InputFormat.NDJSON && !firstLineEndsAnObject(value)) {
         var array =
             ByteBuffer.allocate(value.length + 2).put((byte) '[').put(value).put((byte) ']');

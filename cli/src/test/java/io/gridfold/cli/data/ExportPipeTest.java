@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Input;
+import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -104,7 +105,7 @@ class ExportPipeTest {
     var in = new BufferedInputStream(new ByteArrayInputStream(bytes));
     var values = new ArrayList<Long>();
     Input.stream(
-        Sources.format(in),
+        InputFormat.ofContent(Sources.head(in), InputOptions.DEFAULTS),
         InputOptions.of(Map.of("on_error", "skip")),
         new WholeInput(in, piped),
         () -> Long.MAX_VALUE,

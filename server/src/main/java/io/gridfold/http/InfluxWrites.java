@@ -1,0 +1,89 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Service;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.netty.handler.codec.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Speaks as the clients of InfluxDB 1 and 2 expect, on the two paths that they write to. */
+final class InfluxWrites {
+  static final String V1_PATH = "/write";
+  static final String V2_PATH = "/api/v2/write";
+
+  private static final List<String> READ =
+      List.of("precision", "sensor", "lat", "lon", "value", "constant");
+
+  /** Clients send the others unasked, and they mean nothing here. */
+  static final List<String> V1_PARAMETERS = parameters("db", "rp", "consistency", "u", "p");
+
+  static final List<String> V2_PARAMETERS = parameters("bucket", "org", "orgID", "consistency");
+
+  private static final String TOKEN = "Token ";
+  private static final String BASIC = "Basic ";
+
+  private InfluxWrites() {}
+
+  private static List<String> parameters(String... own) {
+    return Stream.concat(Stream.of(own), READ.stream()).toList();
+  }
+
+  static boolean isTargetOf(HttpRequest request) {
+    return request.uri().startsWith(V1_PATH + "?") || request.uri().startsWith(V2_PATH + "?");
+  }
+
+  /** The token in either version's Authorization header. Version 1 has it as the password. */
+  static @Nullable String token(String authorization) {
+    if (authorization.regionMatches(true, 0, TOKEN, 0, TOKEN.length())) {
+      return authorization.substring(TOKEN.length()).strip();
+    }
+    if (!authorization.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
+      return null;
+    }
+    try {
+      byte[] bytes = Base64.getDecoder().decode(authorization.substring(BASIC.length()).strip());
+      String userAndPassword = new String(bytes, StandardCharsets.UTF_8);
+      return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  /** The Content-Type is not looked at, since the clients send several. */
+  static WriteRequest request(Parameters parameters, String datasetParameter) {
+    String dataset =
+        new Parameters(parameters.require(datasetParameter), parameters.values()).dataset();
+    var options = new HashMap<>(parameters.values());
+    options.keySet().retainAll(READ);
+    options.remove("precision", "");
+    return new WriteRequest(
+        dataset,
+        InputFormat.LINE,
+        InputOptions.ofRequest(options).forDataset(dataset),
+        InfluxWrites::reply);
+  }
+
+  private static void reply(Exchange exchange, Parsed parsed, Service.Written written) {
+    exchange.replyHeaders.set("Gridfold-Cut", written.cut());
+    if (written.earliestCut() < written.cut()) {
+      exchange.replyHeaders.set("Gridfold-Earliest-Cut", written.earliestCut());
+    }
+    if (written.expired() > 0) {
+      // Clients know a partial write by these first words, and do not send it again.
+      throw new HttpError(
+          HttpError.Code.EXPIRED,
+          "partial write: points beyond retention policy dropped="
+              + written.expired()
+              + "; the other "
+              + (parsed.rows().size() - written.expired())
+              + " are stored");
+    }
+    exchange.replyNoContent();
+  }
+}

@@ -1,0 +1,63 @@
+package io.gridfold.input;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of the latest plain row, in order. Rows mostly repeat them, so that a key is seldom
+ * decoded or looked up. One thread uses it.
+ */
+@SuppressWarnings("ReferenceEquality") // A parent that is merely equal only costs a look-up.
+final class KnownKeys {
+  private static final int MOST_KEYS = 64;
+
+  /** The index of an object's member, which has text in its place. */
+  private static final int NO_INDEX = -1;
+
+  @SuppressWarnings("ArrayRecordComponent") // never compared or handed out
+  private record Known(InputKey parent, int index, byte[] text, InputKey key) {}
+
+  private final PlainText text;
+  private final @Nullable Known[] known = new Known[MOST_KEYS];
+  private int next;
+
+  KnownKeys(PlainText text) {
+    this.text = text;
+  }
+
+  void beginRow() {
+    next = 0;
+  }
+
+  /** The key whose text, which is ASCII, ends at the cursor. */
+  InputKey member(InputKey parent, int from) {
+    return find(parent, NO_INDEX, from);
+  }
+
+  InputKey element(InputKey parent, int index) {
+    return find(parent, index, text.at);
+  }
+
+  private InputKey find(InputKey parent, int index, int from) {
+    if (parent.inner() == null) {
+      return InputKey.IGNORED;
+    }
+    int slot = next++ % MOST_KEYS;
+    Known last = known[slot];
+    if (last != null
+        && last.parent == parent
+        && last.index == index
+        && Arrays.equals(last.text, 0, last.text.length, text.bytes, from, text.at)) {
+      return last.key;
+    }
+    byte[] name = Arrays.copyOfRange(text.bytes, from, text.at);
+    InputKey key =
+        parent.inside(
+            index == NO_INDEX
+                ? new String(name, StandardCharsets.US_ASCII)
+                : Integer.toString(index));
+    known[slot] = new Known(parent, index, name, key);
+    return key;
+  }
+}

@@ -1,0 +1,64 @@
+package io.gridfold.input;
+
+import java.util.function.BooleanSupplier;
+
+/** Reads a line of line protocol that holds a {@link PlainRow}. One thread uses it. */
+final class PlainLines implements BooleanSupplier {
+  private final PlainText text;
+  private final PlainRow row;
+  private final Precision precision;
+  private final int keyedFields;
+  private final InputKey tags;
+  private final InputKey fields;
+  private final KnownKeys keys;
+  private final KeyChoice choice = new KeyChoice();
+
+  PlainLines(PlainText text, PlainRow row, InputOptions options, InputKey tags, InputKey fields) {
+    this.text = text;
+    this.row = row;
+    this.tags = tags;
+    this.fields = fields;
+    precision = options.precision;
+    keyedFields = options.neededFields() & ~Field.TIME.bit();
+    keys = new KnownKeys(text);
+  }
+
+  @Override
+  public boolean getAsBoolean() {
+    keys.beginRow();
+    choice.beginRow();
+    if (text.bytes[text.at] == '#' || !text.skipName()) {
+      return false;
+    }
+    while (text.skip(',')) {
+      int won = readKey(tags);
+      if (won < 0 || !row.readTag(won)) {
+        return false;
+      }
+    }
+    if (!text.skip(' ')) {
+      return false;
+    }
+    do {
+      int won = readKey(fields);
+      if (won < 0 || !row.readField(won)) {
+        return false;
+      }
+    } while (text.skip(','));
+    return text.skip(' ')
+        && choice.hasExactly(keyedFields)
+        && row.readTimestamp(precision)
+        && text.skipLineEnd()
+        && row.end();
+  }
+
+  /** Gives the mask of the one field that the key holds, 0 for none, or -1 if it is not plain. */
+  private int readKey(InputKey parent) {
+    int from = text.at;
+    if (!text.skipName()) {
+      return -1;
+    }
+    int won = choice.offer(keys.member(parent, from));
+    return text.skip('=') && Integer.bitCount(won) <= 1 ? won : -1;
+  }
+}

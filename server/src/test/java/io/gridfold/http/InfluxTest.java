@@ -1,0 +1,169 @@
+package io.gridfold.http;
+
+import static io.gridfold.http.TestNode.SPEED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.influxdb.client.InfluxDBClientFactory;
+import com.influxdb.client.domain.WritePrecision;
+import com.influxdb.client.write.Point;
+import com.influxdb.exceptions.InfluxException;
+import io.gridfold.input.Input;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.influxdb.InfluxDBException;
+import org.influxdb.InfluxDBFactory;
+import org.influxdb.dto.BatchPoints;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Writes with InfluxDB's own Java clients. */
+class InfluxTest {
+  private static final String WRITER = "writer-0123456789";
+  private static final String ADMIN = "admin-0123456789";
+  private static final long MILLIS = 1_799_136_000_000L;
+  private static final String LINE = "m,id=u lat=1,lon=2,value=47u 1799136000000000000";
+  private static final String NOTE = "a \"note\",\nvalue=1 \\";
+  private static final List<String> SENSORS =
+      List.of("C:\\cars\\7", "a car, no=7", "quoted \"Łódź\"", "x\\,y");
+
+  @AutoClose
+  private final TestNode node =
+      new TestNode(
+          Tokens.parse(List.of("write " + WRITER, "admin " + ADMIN)),
+          TestNode.LIMITS,
+          1 << 26,
+          InstantSource.fixed(TestNode.NOW));
+
+  private List<String> stored() {
+    byte[] csv = node.get(SPEED + "/readings", "Authorization", "Bearer " + ADMIN).bytes();
+    var rows = Input.parse(InputFormat.CSV, InputOptions.DEFAULTS, csv, MILLIS).rows();
+    return IntStream.range(0, rows.size())
+        .mapToObj(
+            n -> List.of(rows.sensor(n), rows.timeMillis()[n], rows.latE7()[n], rows.valueE6()[n]))
+        .map(Object::toString)
+        .sorted()
+        .toList();
+  }
+
+  private void assertAllStored() {
+    var expected = new ArrayList<>(List.of("[u, " + MILLIS + ", 10000000, 47000000]"));
+    SENSORS.forEach(
+        sensor -> expected.add("[" + sensor + ", " + MILLIS + ", 525200066, -47000000]"));
+    assertEquals(expected.stream().sorted().toList(), stored());
+  }
+
+  @Test
+  void theClientOfVersion1() {
+    try (var client = InfluxDBFactory.connect(node.url(), "anybody", WRITER).enableGzip()) {
+      for (TimeUnit unit : List.of(TimeUnit.NANOSECONDS, TimeUnit.MICROSECONDS, TimeUnit.HOURS)) {
+        var batch = BatchPoints.database("speed").retentionPolicy("autogen").precision(unit);
+        for (String sensor : SENSORS) {
+          batch.point(
+              org.influxdb.dto.Point.measurement("my cars, all")
+                  .time(MILLIS, TimeUnit.MILLISECONDS)
+                  .tag("sensor", sensor)
+                  .addField("lat", 52.5200066)
+                  .addField("lon", 13.4)
+                  .addField("a note", NOTE)
+                  .addField("speed", -47L)
+                  .build());
+        }
+        client.write(batch.build());
+      }
+      client.setDatabase("speed").write(LINE);
+      assertAllStored();
+
+      var refusal = assertThrows(InfluxDBException.class, () -> client.write("m,id=a value=1"));
+      assertTrue(
+          refusal.getMessage().contains("line 1: the line has no time"), refusal.getMessage());
+    }
+  }
+
+  @Test
+  void theClientOfVersion2() {
+    try (var client =
+        InfluxDBClientFactory.create(node.url(), WRITER.toCharArray(), "any", "speed")) {
+      var writes = client.enableGzip().getWriteApiBlocking();
+      for (WritePrecision unit : WritePrecision.values()) {
+        writes.writePoints(
+            SENSORS.stream()
+                .map(sensor ->
+                    Point.measurement("my cars, all")
+                        .time(Instant.ofEpochMilli(MILLIS), unit)
+                        .addTag("id", sensor)
+                        .addTag("latitude", "52.5200066")
+                        .addField("lon", 13.4)
+                        .addField("a note", NOTE)
+                        .addField("value", -47))
+                .toList());
+      }
+      writes.writeRecord(WritePrecision.NS, LINE);
+      assertAllStored();
+
+      node.service.expiredRows = 1;
+      var partial =
+          assertThrows(
+              InfluxException.class,
+              () ->
+                  writes.writeRecords(WritePrecision.NS, List.of(LINE, LINE.replace("=u", "=v"))));
+      assertEquals(422, partial.status());
+      assertTrue(partial.getMessage().contains("dropped=1; the other 1 are stored"));
+    }
+  }
+
+  private TestNode.Reply post(String path, String body, String authorization) {
+    return node.send("POST", path, body, "Authorization", authorization);
+  }
+
+  @Test
+  void aRefusedWriteStoresNothing() {
+    String token = "Token " + WRITER;
+    var reply = post("/write?db=speed&rp=&precision=&u=root&p=root", LINE, token);
+    assertEquals(204, reply.status());
+    assertTrue(Long.parseLong(reply.header("gridfold-cut")) > 0);
+
+    String other = LINE.replace("=u", "=v");
+    post("/write?db=speed", other, "Token unknown").refused(401, "does not know");
+    post("/write?db=speed", other, "Basic %%%").refused(401, "Authorization");
+    post(SPEED + "/readings", other, token).refused(401, "Bearer");
+    post("/api/v2/write?org=speed", other, token).refused(400, "bucket is missing");
+    post("/api/v2/write?bucket=speed/autogen", other, token).refused(400, "name must match");
+    post("/write?db=speed&on_error=skip", other, token).refused(400, "unknown parameter");
+    post("/write?db=speed", other + "\nm,id=w lat=91,lon=2,value=3 " + MILLIS + "000000", token)
+        .refused(400, "line 2: lat");
+    assertEquals(1, stored().size());
+  }
+
+  @Test
+  void theUsualPathTakesLinesAndFeaturesToo() {
+    String feature =
+        "{\"id\":\"f\",\"geometry\":{\"coordinates\":[2,1]},\"properties\":{\"time\":"
+            + MILLIS
+            + ",\"value\":3}}";
+    for (String[] body :
+        new String[][] {
+          {"text/x-line-protocol", LINE.replace("value", "speed")},
+          {"application/geo+json", feature}
+        }) {
+      var reply =
+          node.send(
+              "POST",
+              SPEED + "/readings",
+              body[1],
+              "Authorization",
+              "Bearer " + WRITER,
+              "Content-Type",
+              body[0]);
+      assertEquals(1, reply.ok().get("accepted").asInt());
+    }
+    assertEquals(2, stored().size());
+  }
+}
