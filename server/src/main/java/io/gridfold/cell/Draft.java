@@ -87,6 +87,7 @@ final class Draft {
       Packed next = packed.removeLast();
       var leaves = new Leaves(next.run, next.slab);
       for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
+        Turn.giveWay();
         add(leaf, next.renamed);
       }
     }

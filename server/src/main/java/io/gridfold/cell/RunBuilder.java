@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import java.util.Arrays;
 import java.util.List;
@@ -151,6 +152,7 @@ public final class RunBuilder {
   /** Splits a range at its median, to the nearest whole cell, until each piece is one cell. */
   private void addCells(
       int from, int until, int cellRows, Cells siblings, @Nullable Timeline ofParent) {
+    Turn.giveWay();
     int cells = Math.ceilDiv(until - from, cellRows);
     if (cells == 1) {
       addCell(from, until, siblings, ofParent);

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -168,6 +169,7 @@ public final class Search {
 
   /** Empties the batch at a depth, into the totals and the next batch. */
   private void enter(int depth) {
+    Turn.giveWay();
     Batch batch = scratch.batch(depth);
     Cells cells = batch.cells;
     for (int cell = 0; cell < cells.size(); cell++) {

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import jdk.incubator.vector.IntVector;
@@ -16,6 +17,7 @@ final class TailScan {
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
     for (int from = 0; from < rows.size(); from += found.length) {
+      Turn.giveWay();
       int count =
           findInPlace(
               rows, from, Math.min(rows.size(), from + found.length), question.box, scratch);

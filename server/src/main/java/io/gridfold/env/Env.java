@@ -10,12 +10,13 @@ import java.util.random.RandomGenerator;
  *
  * @param loop owns all protocol state, and never blocks
  * @param consensusLoop owns the Raft member, and blocks on its log
- * @param foreground short work that a client waits for: slicing, applying cuts, small queries
- * @param heavy long work that a client waits for: large queries and exports
- * @param background work that nobody waits for: folding, sealing, compacting and scrubbing
+ * @param foreground the feed, which never gives way: slicing and applying cuts
+ * @param heavy large queries and exports, which must call {@link Turn#giveWay}
+ * @param background work that nobody waits for, which must too: building and scrubbing
  * @param io short blocking calls to the disk
  * @param random for the main loop only; other threads take a seed from it
  * @param wallClock for retention, pacing and display only; no promise depends on it
+ * @param queryLoops small queries
  */
 public record Env(
     Loop loop,
@@ -28,4 +29,5 @@ public record Env(
     Disk disk,
     RandomGenerator random,
     InstantSource wallClock,
-    Meters meters) {}
+    Meters meters,
+    QueryLoops queryLoops) {}

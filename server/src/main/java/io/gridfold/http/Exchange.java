@@ -3,6 +3,7 @@ package io.gridfold.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -99,6 +100,8 @@ final class Exchange {
   /** Goes on when a future ends. If the client goes first, a query's future is cancelled. */
   <T> void await(CompletableFuture<T> future, Consumer<T> next) {
     awaited = future;
+    // A small query ends on this very loop, and its reply then leaves before the next search.
+    EventLoop loop = channel.eventLoop();
     future.whenCompleteAsync(
         (result, failure) -> {
           awaited = null;
@@ -110,7 +113,13 @@ final class Exchange {
             attempt(() -> next.accept(result));
           }
         },
-        channel.eventLoop());
+        step -> {
+          if (loop.inEventLoop()) {
+            step.run();
+          } else {
+            loop.execute(step);
+          }
+        });
   }
 
   /** Parses or prints about so many bytes, on a thread that suits that size. */

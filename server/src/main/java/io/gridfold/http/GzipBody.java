@@ -45,7 +45,7 @@ final class GzipBody extends WholeGzip {
 
   /** For choosing a thread. A body's own word for its size never keeps it on the event loop. */
   static long expectedBytes(byte[] bytes, int length) {
-    return Math.max(Shared.INLINE_BYTES + 1, declaredBytes(bytes, length));
+    return Math.max(Shared.LOOP_BYTES + 1, declaredBytes(bytes, length));
   }
 
   /** The size that ends a gzip file, which is that of its last member. */

@@ -5,7 +5,6 @@ import io.gridfold.input.BadInputException;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonGenerator;
@@ -84,7 +83,7 @@ final class HttpError extends RuntimeException {
               bad.line() > 0 ? Code.BAD_ROW : Code.BAD_REQUEST,
               String.valueOf(bad.getMessage()),
               bad.line());
-      case RejectedExecutionException _ -> overloaded("too many large requests are waiting");
+
       default -> {
         LOG.error("A request failed on a fault in this program; please report it", failure);
         yield new HttpError(Code.INTERNAL, "the node failed on this request; its log says why");

@@ -38,7 +38,7 @@ public final class HttpServer implements AutoCloseable {
   HttpServer(HttpSettings settings, Service service, HttpLimits limits, InstantSource clock)
       throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
-    shared = new Shared(settings.memoryBytes(), settings.meters(), limits, service);
+    shared = new Shared(settings, settings.meters(), limits, service);
     tls = settings.tls();
     gate = new Gate(settings.tokens(), settings.origins(), address);
     this.service = service;
@@ -62,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      shared.close();
+
       throw new IOException(
           "cannot serve HTTP on "
               + settings.host()
@@ -125,6 +125,5 @@ public final class HttpServer implements AutoCloseable {
     tellClients(Connection.Event.SHUTDOWN);
     closed.awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
     clients.close().awaitUninterruptibly();
-    shared.close();
   }
 }

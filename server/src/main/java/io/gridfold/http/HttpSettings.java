@@ -4,6 +4,7 @@ import io.gridfold.env.Meters;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param port 0 picks a free one
  * @param loops the threads that serve the connections; the caller shuts them down
  * @param channelType the server channel that suits {@code loops}
+ * @param quickWork parses and prints what is too long for a loop
+ * @param bulkWork does so for the largest bodies, so that those hold up no feed
  * @param tls null serves plain HTTP
  * @param metricsText the body of {@code /metrics}; called off the event loops
  * @param memoryBytes how much heap the bodies and replies in flight may take
@@ -24,6 +27,8 @@ public record HttpSettings(
     int port,
     EventLoopGroup loops,
     Class<? extends ServerChannel> channelType,
+    Executor quickWork,
+    Executor bulkWork,
     @Nullable SslContext tls,
     Tokens tokens,
     Origins origins,

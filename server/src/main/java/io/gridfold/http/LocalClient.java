@@ -46,11 +46,7 @@ final class LocalClient implements AutoCloseable {
   LocalClient(HttpSettings settings, Service service, int connections) {
     this.connections = connections;
     shared =
-        new Shared(
-            settings.memoryBytes(),
-            Meters.NONE,
-            HttpLimits.forMemory(settings.memoryBytes()),
-            service);
+        new Shared(settings, Meters.NONE, HttpLimits.forMemory(settings.memoryBytes()), service);
     var gate =
         new Gate(
             Tokens.NONE, Origins.NONE, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -125,6 +121,5 @@ final class LocalClient implements AutoCloseable {
       LockSupport.parkNanos(Tuning.MILLIS);
     }
     loop.shutdownGracefully();
-    shared.close();
   }
 }

@@ -2,24 +2,18 @@ package io.gridfold.http;
 
 import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the connections of one server have in common. Any thread may use it.
- *
- * <p>Work that would delay an event loop goes to one of two pools, so that a backfill or an export
- * does not hold up a feed either.
- */
-final class Shared implements AutoCloseable {
+/** What the connections of one server have in common. Any thread may use it. */
+final class Shared {
   static final int INLINE_BYTES = 16 << 10;
+
+  /** So much is parsed or printed in about half a millisecond, which is not worth two hand-offs. */
+  static final int LOOP_BYTES = 128 << 10;
+
   static final int BULK_BYTES = 512 << 10;
 
   final ClusterHeader cluster;
@@ -29,8 +23,8 @@ final class Shared implements AutoCloseable {
   final HttpMeters meters;
   final AtomicInteger connections = new AtomicInteger();
   final AtomicInteger watches = new AtomicInteger();
-  final ExecutorService quickPool;
-  final ExecutorService bulkPool;
+  private final Executor quickWork;
+  private final Executor bulkWork;
 
   /** Whether the code is still too cold for clients. */
   volatile boolean warmingUp;
@@ -38,38 +32,19 @@ final class Shared implements AutoCloseable {
   /** What else keeps this node from serving. */
   volatile @Nullable String obstacle;
 
-  Shared(long memoryBytes, Meters recorder, HttpLimits limits, Service service) {
+  Shared(HttpSettings settings, Meters recorder, HttpLimits limits, Service service) {
     cluster = new ClusterHeader(service);
     this.limits = limits;
+    long memoryBytes = settings.memoryBytes();
     memory = new MemoryBudget(memoryBytes);
     buffers = new HeldBuffers(Math.min(memoryBytes / 3, PlatformDependent.maxDirectMemory() / 3));
     meters = new HttpMeters(recorder);
-    int cores = Runtime.getRuntime().availableProcessors();
-    quickPool = pool("http-quick", cores);
-    bulkPool = pool("http-bulk", Math.ceilDiv(cores, 2));
-  }
-
-  private ExecutorService pool(String name, int threads) {
-    var pool =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(limits.connections()),
-            new DefaultThreadFactory(name, true));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+    quickWork = settings.quickWork();
+    bulkWork = settings.bulkWork();
   }
 
   /** Where to parse or print so many bytes: null for on the event loop itself. */
   @Nullable Executor poolFor(long bytes) {
-    return bytes <= INLINE_BYTES ? null : bytes <= BULK_BYTES ? quickPool : bulkPool;
-  }
-
-  @Override
-  public void close() {
-    quickPool.shutdown();
-    bulkPool.shutdown();
+    return bytes <= LOOP_BYTES ? null : bytes <= BULK_BYTES ? quickWork : bulkWork;
   }
 }

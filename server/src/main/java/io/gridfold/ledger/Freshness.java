@@ -31,7 +31,7 @@ public final class Freshness {
   /**
    * A relayed waiter needs a round with the voters themselves, or two relays could ask each other.
    */
-  private record Waiter(long deadlineNanos, boolean relayed, LongConsumer then) {}
+  private record Waiter(long deadlineNanos, boolean relayed, Runnable onBegin, LongConsumer then) {}
 
   private final Loop loop;
   private final Peers peers;
@@ -96,7 +96,15 @@ public final class Freshness {
    * call.
    */
   public void fresh(LongConsumer then) {
-    enqueue(false, then);
+    fresh(() -> {}, then);
+  }
+
+  /**
+   * As above, and {@code onBegin} runs just before the round asks anyone. So the cut is fresh for
+   * whatever happened before that, too.
+   */
+  public void fresh(Runnable onBegin, LongConsumer then) {
+    enqueue(false, onBegin, then);
   }
 
   /** Runs the task once a majority of the voters know a cut that the view has. */
@@ -141,6 +149,7 @@ public final class Freshness {
             relayedCounter.accept(1);
             enqueue(
                 true,
+                () -> {},
                 cut ->
                     peers.send(
                         from, new TellCut(ask.round(), cut, true, false, !leaderWatch.isLed())));
@@ -174,8 +183,8 @@ public final class Freshness {
     return Math.min((view.map().nodes().size() - 1) * 200_000L, 10 * Tuning.MILLIS);
   }
 
-  private void enqueue(boolean relayed, LongConsumer then) {
-    waiting.add(new Waiter(loop.nanoTime() + Tuning.REQUEST_NANOS, relayed, then));
+  private void enqueue(boolean relayed, Runnable onBegin, LongConsumer then) {
+    waiting.add(new Waiter(loop.nanoTime() + Tuning.REQUEST_NANOS, relayed, onBegin, then));
     if (round == null) {
       starter.soon();
     }
@@ -187,6 +196,7 @@ public final class Freshness {
     }
     served = waiting;
     waiting = new ArrayDeque<>();
+    served.forEach(waiter -> waiter.onBegin.run());
     viaRelay = relays.isLeaf() && served.stream().noneMatch(Waiter::relayed);
     var begun = new Round(peers.newId(), loop.nanoTime(), view.cut());
     round = begun;

@@ -103,18 +103,6 @@ public final class Node {
     service.warnings = sentences;
   }
 
-  /** Runs the task once the cluster is large and this node shares its machine with others. */
-  public void whenPacked(Runnable task) {
-    env.loop()
-        .execute(() -> {
-          if (running != null && running.isPacked()) {
-            task.run();
-          } else {
-            env.loop().schedule(Tuning.SECONDS, () -> whenPacked(task));
-          }
-        });
-  }
-
   /**
    * Whether the cluster holds no readings yet, and this node has cores to spare meanwhile. A lone
    * founder is for development, and awaits no load.

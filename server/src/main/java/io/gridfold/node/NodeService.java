@@ -89,7 +89,10 @@ final class NodeService implements Service {
 
   @Override
   public CompletableFuture<Answer> aggregate(String dataset, List<Buckets> buckets) {
-    return onLoop((node, done) -> node.roles.queries.aggregate(dataset, buckets, done));
+    return running instanceof RunningNode node
+        ? node.roles.aggregates.aggregate(
+            dataset, buckets, env.loop().nanoTime() + Tuning.REQUEST_NANOS)
+        : CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, STARTING));
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.gridfold.ledger.Relays;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.SliceServer;
 import io.gridfold.query.QueryGateway;
+import io.gridfold.query.ShortPath;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Selection;
 import io.gridfold.store.StoreSettings;
@@ -37,6 +38,7 @@ final class Roles {
   final AdminCommands commands;
   final WriteGateway writes;
   final QueryGateway queries;
+  final ShortPath aggregates;
   final Heart heart;
 
   final IntakeReplica intake;
@@ -79,7 +81,8 @@ final class Roles {
     progress = new ProgressReports(context, tiles, reads::isCrowded);
     writes = new WriteGateway(context, commands, sampler, memory);
     copies = new CopyServer(context, tiles);
-    queries = new QueryGateway(context, tiles);
+    queries = new QueryGateway(context, tiles, reads.aggregator());
+    aggregates = new ShortPath(context, reads, queries);
     heart =
         new Heart(
             context,

@@ -52,6 +52,8 @@ public final class Peers {
   private final Map<NodeId, Long> unheardSinceNanos = new LinkedHashMap<>();
 
   private final ProbePatience patience = new ProbePatience(PATIENCE_NANOS);
+  private final ReplyTimes times = new ReplyTimes();
+  private final RetryBudget budget;
   private final Pacer prober;
   private final Calls calls;
   private long nextId;
@@ -62,6 +64,7 @@ public final class Peers {
     this.network = env.network();
     this.nextId = env.random().nextLong() >>> 2;
     this.prober = new Pacer(loop, () -> PROBE_AGAIN_NANOS, this::probeAgain);
+    this.budget = new RetryBudget(loop.nanoTime());
     this.calls = new Calls(loop, this);
   }
 
@@ -111,8 +114,8 @@ public final class Peers {
   public void receive(NodeId from, PeerMessage message) {
     if (message instanceof Ping) {
       send(from, new Pong());
-    } else if (message instanceof Pong) {
-      unheardSinceNanos.remove(from);
+    } else if (unheardSinceNanos.remove(from) instanceof Long since) {
+      onReplyTook(from, loop.nanoTime() - since);
     }
   }
 
@@ -128,6 +131,41 @@ public final class Peers {
       send(node, new Ping());
       prober.later();
     }
+  }
+
+  /** Takes the time of a small request that was sent only once. Probes are timed here. */
+  public void onReplyTook(NodeId node, long nanos) {
+    times.onReply(node, nanos, loop.nanoTime());
+  }
+
+  /** How long the node's replies to small requests usually take. 0 for this node. */
+  public long meanReplyNanos(NodeId node) {
+    return node.equals(self) ? 0 : times.meanNanos(node);
+  }
+
+  /** Probes a node that is passed over for its times, once they are old, so that it can recover. */
+  public void timeAgain(NodeId node) {
+    if (times.wasTimedBefore(node, loop.nanoTime() - PROBE_AGAIN_NANOS)) {
+      probe(node);
+    }
+  }
+
+  /**
+   * After how long a small request to a node that is alive is worth repeating, if {@link
+   * #mayRetry}.
+   */
+  public long lateAfterNanos(NodeId node) {
+    return Tuning.HEDGE_NANOS + times.usualNanos(node);
+  }
+
+  /** Each request earns a part of a retry. */
+  public void onFirstTries(int requests) {
+    budget.onFirstTries(requests);
+  }
+
+  /** Says whether a request to a node that is alive may be repeated, and if so, counts it. */
+  public boolean mayRetry() {
+    return budget.take(loop.nanoTime());
   }
 
   public boolean isSilent(NodeId node) {

@@ -2,7 +2,6 @@ package io.gridfold.query;
 
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -33,15 +32,15 @@ final class AggregateQuestion implements Question {
   }
 
   @Override
-  public List<Share> plan(long freshCut, ClusterMap map) {
+  public List<Share> plan(long freshCut, TileMap map) {
     cut = freshCut;
     totals.clear();
     nodes.clear();
-    Dataset found = Question.dataset(map, dataset);
+    Dataset found = map.dataset(dataset);
     var shares = new ArrayList<Share>();
     for (int part = 0; part < parts.size(); part++) {
       totals.add(new Totals(parts.get(part).count()));
-      Question.addShares(map, found, parts.get(part).bounds(), part, shares);
+      map.addShares(found, parts.get(part).bounds(), part, shares);
     }
     return shares;
   }

@@ -14,6 +14,7 @@ import io.gridfold.peer.Peers;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
+import io.gridfold.tile.Aggregator;
 import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.Tiles;
 import java.util.HashMap;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * again at a newer cut if it gets stuck, until its time is up. Owned by the main loop.
  */
 public final class QueryGateway {
+  /** For a read that has yet to get a fresh cut. */
+  static final long NO_CUT = 0;
+
   private static final int MAX_READS = 4_096;
   private static final long RESTART_NANOS = 10 * Tuning.MILLIS;
   private static final Backoff SWEEP = new Backoff(Peers.PATIENCE_NANOS / 3, 50 * Tuning.MILLIS);
@@ -37,12 +41,14 @@ public final class QueryGateway {
   private static final class Admitted {
     final Question question;
     final long deadlineNanos;
+    final boolean large;
     final long bytes;
     @Nullable Scatter scatter;
     int restarts;
 
-    Admitted(Question question, long deadlineNanos) {
+    Admitted(Question question, long deadlineNanos, boolean large) {
       this.question = question;
+      this.large = large;
       this.deadlineNanos = deadlineNanos;
       long buckets = 0;
       for (Buckets part : question.parts()) {
@@ -53,19 +59,21 @@ public final class QueryGateway {
   }
 
   private final Context context;
+  private final Aggregator aggregator;
   private final ReplicaChooser chooser;
-  private final RetryBudget budget;
+
   private final Set<Admitted> reads = new LinkedHashSet<>();
   private final Map<Long, Admitted> byScatter = new HashMap<>();
   private final Pacer sweeper;
   private final LongConsumer restartsCounter;
+  private @Nullable TileMap map;
   private long admittedBytes;
   private long admittedAtNanos;
 
-  public QueryGateway(Context context, Tiles tiles) {
+  public QueryGateway(Context context, Tiles tiles, Aggregator aggregator) {
     this.context = context;
-    chooser = new ReplicaChooser(context, tiles);
-    budget = new RetryBudget(context.nowNanos());
+    this.aggregator = aggregator;
+    chooser = new ReplicaChooser(context, tiles, aggregator);
     sweeper =
         new Pacer(
             context.loop(),
@@ -76,16 +84,14 @@ public final class QueryGateway {
             "gridfold_query_restarts_total", "Reads that started again at a newer cut.");
   }
 
-  public void aggregate(
-      String dataset, List<Buckets> parts, CompletableFuture<Service.Answer> done) {
-    admit(new AggregateQuestion(dataset, parts, done));
+  static Refusal tooManyQueries() {
+    return new Refusal(
+        Reason.OVERLOADED, "queries are arriving faster than the cluster can answer them");
   }
 
   public void export(
       String dataset, List<Box> boxes, Selection selection, CompletableFuture<Export> done) {
-    admit(
-        new ScanQuestion(
-            context, map -> List.of(Question.dataset(map, dataset)), boxes, selection, done));
+    admit(new ScanQuestion(context, map -> List.of(map.dataset(dataset)), boxes, selection, done));
   }
 
   public void exportAll(CompletableFuture<Export> done) {
@@ -108,8 +114,7 @@ public final class QueryGateway {
   }
 
   private void exportAll(List<Box> boxes, CompletableFuture<Export> done) {
-    admit(
-        new ScanQuestion(context, map -> List.copyOf(map.datasets()), boxes, Selection.ALL, done));
+    admit(new ScanQuestion(context, TileMap::datasets, boxes, Selection.ALL, done));
   }
 
   public void onResults(NodeId from, Results results) {
@@ -120,8 +125,27 @@ public final class QueryGateway {
     }
   }
 
+  /**
+   * The map by which to plan at a cut, or null if this node has none. Any tiling serves any cut,
+   * since replicas refuse what they lack. The datasets must be the cut's.
+   */
+  @Nullable TileMap mapAt(long cut) {
+    if (context.map().header().catalogCut() > cut || !context.view().isRegistered()) {
+      return null;
+    }
+    if (map == null || !map.isOf(context.map())) {
+      map = new TileMap(context.map());
+    }
+    return map;
+  }
+
   private void admit(Question question) {
-    var read = new Admitted(question, context.nowNanos() + Tuning.REQUEST_NANOS);
+    admit(question, context.nowNanos() + Tuning.REQUEST_NANOS, NO_CUT, false);
+  }
+
+  /** Takes a read, with a cut that is fresh for it or {@link #NO_CUT}. */
+  void admit(Question question, long deadlineNanos, long cut, boolean large) {
+    var read = new Admitted(question, deadlineNanos, large);
     boolean full =
         reads.size() >= MAX_READS
             || admittedBytes + read.bytes > context.tuning().memoryBytes() / 16;
@@ -138,31 +162,34 @@ public final class QueryGateway {
     admittedBytes += read.bytes;
     admittedAtNanos = context.nowNanos();
     sweeper.later();
-    begin(read);
+    if (cut == NO_CUT) {
+      begin(read);
+    } else {
+      scatter(read, cut);
+    }
   }
 
   private void begin(Admitted read) {
-    context
-        .freshness()
-        .fresh(cut -> {
-          if (!reads.contains(read)) {
-            return;
-          }
-          // Any tiling serves any cut, since replicas refuse what they lack. The datasets must be
-          // the cut's.
-          if (context.map().header().catalogCut() > cut) {
-            begin(read);
-            return;
-          }
-          try {
-            var scatter = new Scatter(context, chooser, budget, read.question, cut);
-            read.scatter = scatter;
-            byScatter.put(scatter.id, read);
-          } catch (Refusal refusal) {
-            read.question.future().completeExceptionally(refusal);
-          }
-          check(read);
-        });
+    context.freshness().fresh(cut -> scatter(read, cut));
+  }
+
+  private void scatter(Admitted read, long cut) {
+    if (!reads.contains(read)) {
+      return;
+    }
+    if (!(mapAt(cut) instanceof TileMap tiles)) {
+      begin(read);
+      return;
+    }
+    try {
+      var request = new Scatter.Request(read.question, read.deadlineNanos, read.large);
+      var scatter = new Scatter(context, chooser, request, cut, tiles);
+      read.scatter = scatter;
+      byScatter.put(scatter.id, read);
+    } catch (Refusal refusal) {
+      read.question.future().completeExceptionally(refusal);
+    }
+    check(read);
   }
 
   private void check(Admitted read) {
@@ -171,6 +198,10 @@ public final class QueryGateway {
       forget(read, Set.of());
     } else if (scatter != null && scatter.state() == Scatter.State.DONE) {
       forget(read, read.question.finish(scatter.id));
+    } else if (scatter != null && scatter.state() == Scatter.State.REFUSED) {
+      aggregator.load(scatter.large).onReplicaFull();
+      read.question.future().completeExceptionally(tooManyQueries());
+      forget(read, Set.of());
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);
       endScatter(read, Set.of());
@@ -192,17 +223,21 @@ public final class QueryGateway {
     }
   }
 
+  private Refusal whyLate(Admitted read) {
+    if (read.scatter == null && read.restarts == 0) {
+      return Refusals.noMajority();
+    }
+    return read.scatter != null && read.scatter.isOnlyBusy() && !read.question.parts().isEmpty()
+        ? Refusals.unlessCutOff(
+            context, Reason.OVERLOADED, "the cluster is too busy to answer this query in time")
+        : Refusals.unlessCutOff(
+            context, Reason.UNAVAILABLE, "no replica of some tile answered in time");
+  }
+
   private void sweep() {
     for (Admitted read : List.copyOf(reads)) {
       if (context.nowNanos() - read.deadlineNanos > 0) {
-        boolean hadCut = read.scatter != null || read.restarts > 0;
-        read.question
-            .future()
-            .completeExceptionally(
-                hadCut
-                    ? Refusals.unlessCutOff(
-                        context, Reason.UNAVAILABLE, "no replica of some tile answered in time")
-                    : Refusals.noMajority());
+        read.question.future().completeExceptionally(whyLate(read));
       } else if (read.scatter != null) {
         read.scatter.hedge();
       }

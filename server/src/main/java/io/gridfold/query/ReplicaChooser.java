@@ -5,97 +5,134 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
+import io.gridfold.tile.Aggregator;
 import io.gridfold.tile.TileMessage.Share;
 import io.gridfold.tile.Tiles;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
-/** Picks the replica to ask for a share. Owned by the main loop. */
+/**
+ * Picks the replica to ask for a share, by how soon it would begin: its usual reply time, and the
+ * wait for a core that it last reported. Owned by the main loop.
+ */
 final class ReplicaChooser {
   private static final long AVOID_NANOS = 250 * Tuning.MILLIS;
 
-  /** How much likelier a node is to be asked if that takes no message of its own. */
-  private static final double SHARED_MESSAGE = 4;
+  /** A replica within twice the best time and this much is as good as the best. */
+  private static final long NOISE_NANOS = 3 * Tuning.MILLIS;
 
   private record Held(NodeId node, int tile) {}
 
+  private record Queue(NodeId node, boolean large) {}
+
+  private record Candidate(NodeId node, long nanos) {}
+
   /** From the best to the worst. */
   private enum Standing {
-    HERE,
     WELL,
     HERE_BUT_BEHIND,
     AVOIDED,
     SILENT
   }
 
-  final Slowness slowness = new Slowness();
   private final Context context;
   private final Tiles tiles;
+  private final Aggregator aggregator;
   private final Set<Held> avoided = new HashSet<>();
+
+  /** When each reported queue will have drained, if nothing joins it. */
+  private final Map<Queue, Long> drainedAtNanos = new HashMap<>();
+
   private final Pacer forgetter;
 
-  ReplicaChooser(Context context, Tiles tiles) {
+  ReplicaChooser(Context context, Tiles tiles, Aggregator aggregator) {
     this.context = context;
     this.tiles = tiles;
-    forgetter = new Pacer(context.loop(), () -> AVOID_NANOS, this::forget);
+    this.aggregator = aggregator;
+    forgetter = new Pacer(context.loop(), () -> AVOID_NANOS, avoided::clear);
   }
 
-  /** Notes a replica that was behind or lacked its tile. */
+  /** Notes a replica that was behind, full or without its tile. */
   void avoid(NodeId node, int tile) {
     avoided.add(new Held(node, tile));
     forgetter.later();
   }
 
-  /**
-   * The best replica not yet asked, or null. This node comes first, unless it is far slower than
-   * another. The others draw lots by their {@link Slowness}, so a box mostly takes the same one,
-   * whose cache then knows it.
-   *
-   * @param chosen the nodes that the read goes to anyway, or null to favour no node
-   */
-  @Nullable NodeId choose(Share share, List<NodeId> asked, @Nullable Set<NodeId> chosen) {
-    Tile tile = context.map().tile(share.tile());
-    if (tile == null) {
-      return null;
-    }
-    forgetter.later();
-    NodeId best = null;
-    Standing bestStanding = Standing.SILENT;
-    double bestTicket = Double.MAX_VALUE;
-    boolean here = false;
-    int key = share.clip().lonFromE7() + share.tile();
-    for (NodeId node : tile.replicas()) {
-      if (asked.contains(node)) {
-        continue;
-      }
-      Standing standing = standing(node, tile.id(), chosen != null);
-      if (standing == Standing.HERE) {
-        here = true;
-        continue;
-      }
-      double ticket =
-          slowness.ticket(node, key)
-              / (chosen != null && chosen.contains(node) ? SHARED_MESSAGE : 1);
-      if (standing == bestStanding ? ticket < bestTicket : standing.compareTo(bestStanding) < 0) {
-        best = node;
-        bestStanding = standing;
-        bestTicket = ticket;
-      }
-    }
-    boolean relieved =
-        best != null
-            && bestStanding == Standing.WELL
-            && slowness.relieves(best, context.self(), key);
-    return here && !relieved ? context.self() : best;
+  void onWait(NodeId node, boolean large, long waitNanos) {
+    drainedAtNanos.put(new Queue(node, large), context.nowNanos() + waitNanos);
   }
 
-  private Standing standing(NodeId node, int tile, boolean favourSelf) {
+  /** How long a read would wait for a core there. */
+  long waitNanos(NodeId node, boolean large) {
     if (node.equals(context.self())) {
-      return !tiles.isCurrent(tile)
-          ? Standing.HERE_BUT_BEHIND
-          : favourSelf ? Standing.HERE : Standing.WELL;
+      return aggregator.load(large).waitNanos();
+    }
+    return drainedAtNanos.get(new Queue(node, large)) instanceof Long at
+        ? Math.max(0, at - context.nowNanos())
+        : 0;
+  }
+
+  /**
+   * The best replica not yet asked, or null. Among those that are as good as the best, a small read
+   * takes this node, or else one that it goes to anyway. Otherwise the box decides, so that it
+   * mostly meets the same cache, and a large read is spread.
+   */
+  @Nullable NodeId choose(Share share, List<NodeId> asked, Set<NodeId> chosen, boolean large) {
+    List<Candidate> candidates = candidates(share, asked, large);
+    long bestNanos = Long.MAX_VALUE;
+    for (Candidate candidate : candidates) {
+      bestNanos = Math.min(bestNanos, candidate.nanos);
+    }
+    var good = new ArrayList<NodeId>(candidates.size());
+    for (Candidate candidate : candidates) {
+      if (candidate.nanos <= 2 * bestNanos + NOISE_NANOS) {
+        good.add(candidate.node);
+      } else {
+        context.peers().timeAgain(candidate.node);
+      }
+    }
+    if (!large && good.contains(context.self())) {
+      return context.self();
+    }
+    if (!large && good.stream().anyMatch(chosen::contains)) {
+      good.retainAll(chosen);
+    }
+    long key = (long) (share.clip().lonFromE7() + share.tile() + share.part()) << Integer.SIZE;
+    return good.stream()
+        .min(Comparator.comparingInt(node -> Hashing.hash(key + node.hashCode())))
+        .orElse(null);
+  }
+
+  /** The replicas of the best standing that are not yet asked. */
+  private List<Candidate> candidates(Share share, List<NodeId> asked, boolean large) {
+    var candidates = new ArrayList<Candidate>(3);
+    Standing best = Standing.SILENT;
+    Tile tile = context.map().tile(share.tile());
+    for (NodeId node : tile == null ? List.<NodeId>of() : tile.replicas()) {
+      Standing standing = standing(node, share.tile());
+      if (asked.contains(node) || standing.compareTo(best) > 0) {
+        continue;
+      }
+      if (standing != best) {
+        best = standing;
+        candidates.clear();
+      }
+      candidates.add(
+          new Candidate(node, context.peers().meanReplyNanos(node) + waitNanos(node, large)));
+    }
+    return candidates;
+  }
+
+  private Standing standing(NodeId node, int tile) {
+    if (node.equals(context.self())) {
+      return tiles.isCurrent(tile) ? Standing.WELL : Standing.HERE_BUT_BEHIND;
     }
     if (context.peers().isOutOfReach(node) || !context.map().isUp(node)) {
       return Standing.SILENT;
@@ -103,12 +140,5 @@ final class ReplicaChooser {
     return !avoided.isEmpty() && avoided.contains(new Held(node, tile))
         ? Standing.AVOIDED
         : Standing.WELL;
-  }
-
-  private void forget() {
-    avoided.clear();
-    if (slowness.fade()) {
-      forgetter.later();
-    }
   }
 }

@@ -3,7 +3,6 @@ package io.gridfold.query;
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Box;
@@ -21,7 +20,7 @@ import java.util.function.Function;
 /** Opens a scan of every tile of an export, all at one cut, before any row is read. */
 final class ScanQuestion implements Question {
   private final Context context;
-  private final Function<ClusterMap, List<Dataset>> datasetsOf;
+  private final Function<TileMap, List<Dataset>> datasetsOf;
   private final List<Box> boxes;
   private final Selection selection;
   private final CompletableFuture<Export> future;
@@ -31,7 +30,7 @@ final class ScanQuestion implements Question {
 
   ScanQuestion(
       Context context,
-      Function<ClusterMap, List<Dataset>> datasetsOf,
+      Function<TileMap, List<Dataset>> datasetsOf,
       List<Box> boxes,
       Selection selection,
       CompletableFuture<Export> future) {
@@ -54,14 +53,14 @@ final class ScanQuestion implements Question {
   }
 
   @Override
-  public List<Share> plan(long freshCut, ClusterMap map) {
+  public List<Share> plan(long freshCut, TileMap map) {
     cut = freshCut;
     scans.clear();
     datasets = datasetsOf.apply(map);
     var shares = new ArrayList<Share>();
     for (int part = 0; part < datasets.size(); part++) {
       for (Box box : boxes) {
-        Question.addShares(map, datasets.get(part), box, part, shares);
+        map.addShares(datasets.get(part), box, part, shares);
       }
     }
     shares.replaceAll(share -> share.scanning(selection));

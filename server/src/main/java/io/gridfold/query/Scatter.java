@@ -1,41 +1,45 @@
 package io.gridfold.query;
 
-import io.gridfold.api.Refusal;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import io.gridfold.peer.Peers;
-import io.gridfold.tile.TileMessage;
+import io.gridfold.reading.Buckets;
 import io.gridfold.tile.TileMessage.EndRead;
+import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at a read, at one cut. It asks one replica for each share, in one message for each node,
- * and another replica when that one is silent or lacks the tile. When it is only behind, slow or
- * overloaded, another is asked if the {@link RetryBudget} allows. The first answer to each share
- * counts, and no other. Owned by the main loop.
+ * and another replica when that one is silent or lacks the tile. When it is only behind, late or
+ * full, another is asked if the retry budget allows. No attempt that may still win is given up: a
+ * replica that may be working is asked again, which it ignores if it is. The first answer to each
+ * share counts, and no other. Owned by the main loop.
  */
 final class Scatter {
-  /** A replica that answers probes but not the read is passed over after this long. */
-  private static final long LOST_NANOS = 700 * Tuning.MILLIS;
-
   /** Where a read stands. */
   enum State {
     WAITING,
     DONE,
     /** It cannot end at this cut. */
-    STUCK
+    STUCK,
+    /** The replicas of some share are full. */
+    REFUSED
   }
+
+  /** What all the tries at one read have in common. */
+  record Request(Question question, long deadlineNanos, boolean large) {}
 
   private static final class Pending {
     final Share share;
@@ -46,8 +50,9 @@ final class Scatter {
     final List<NodeId> working = new ArrayList<>(1);
 
     long askedAtNanos;
+    int tries;
 
-    /** When it is worth asking another replica, although the last one asked is alive. */
+    /** When it is worth asking again, although the last one asked is alive. */
     long retryAtNanos;
 
     /** A replica no longer had the cut or the box, so no further one is asked. */
@@ -61,11 +66,11 @@ final class Scatter {
   }
 
   final long id;
-
+final boolean large;
   private final Context context;
+  private final Peers peers;
   private final ReplicaChooser chooser;
-  private final RetryBudget budget;
-  private final Question question;
+  private final Request request;
   private final long cut;
   private final List<Pending> shares = new ArrayList<>();
   private final Set<NodeId> nodes = new LinkedHashSet<>();
@@ -74,25 +79,34 @@ final class Scatter {
   private boolean overloaded;
   private boolean hedged;
 
-  Scatter(
-      Context context, ReplicaChooser chooser, RetryBudget budget, Question question, long cut) {
+  Scatter(Context context, ReplicaChooser chooser, Request request, long cut, TileMap map) {
     this.context = context;
     this.chooser = chooser;
-    this.budget = budget;
-    this.question = question;
+    this.request = request;
     this.cut = cut;
-    id = context.peers().newId();
-    question.plan(cut, context.map()).forEach(share -> shares.add(new Pending(share)));
+    peers = context.peers();
+    id = peers.newId();
+    request.question.plan(cut, map).forEach(share -> shares.add(new Pending(share)));
     unanswered = shares.size();
-    budget.onFirstTries(shares.size());
+large = request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
+    peers.onFirstTries(shares.size());
     ask(shares);
   }
 
   State state() {
-    return unanswered == 0 ? State.DONE : stuck ? State.STUCK : State.WAITING;
+    if (unanswered == 0) {
+      return State.DONE;
+    }
+    return !stuck ? State.WAITING : overloaded ? State.REFUSED : State.STUCK;
+  }
+
+  /** Whether each share that is missing is with a replica that is alive and has its cut. */
+  boolean isOnlyBusy() {
+    return shares.stream().allMatch(pending -> pending.done || mayStillWin(pending));
   }
 
   void onResults(NodeId from, Results results) {
+    chooser.onWait(from, large, results.waitNanos());
     var again = new ArrayList<Pending>(0);
     for (Result result : results.results()) {
       Pending pending = shares.get(result.share());
@@ -102,66 +116,62 @@ final class Scatter {
       pending.working.remove(from);
       switch (result.outcome()) {
         case DONE -> {
-          if (pending.asked.size() == 1 && isSmall()) {
-            long nanos = context.nowNanos() - pending.askedAtNanos;
-            chooser.slowness.onTook(from, Math.max(nanos, results.longestWaitNanos()));
+          if (pending.tries == 1 && result.share() == 0 && isSmall()) {
+            peers.onReplyTook(from, context.nowNanos() - pending.askedAtNanos);
           }
-          settle(pending);
+          pending.done = true;
           unanswered--;
-          question.onShare(pending.share, from, result.totals());
+          request.question.onShare(pending.share, from, result.totals());
         }
         case OUTDATED -> pending.outdated = true;
         case ABSENT, BEHIND, OVERLOADED -> {
-          chooser.avoid(from, pending.share.tile());
-          overloaded |= result.outcome() == TileMessage.Outcome.OVERLOADED;
-          if (result.outcome() != TileMessage.Outcome.BEHIND) {
-            pending.absent.add(from);
-          }
-          boolean lost = pending.absent.containsAll(pending.asked);
-          if (!pending.outdated && (lost || from.equals(pending.asked.getLast()))) {
-            if (result.outcome() == TileMessage.Outcome.ABSENT || mayRetry(pending)) {
-              again.add(pending);
-            } else {
-              stuck |= lost;
-              pending.retryAtNanos = context.nowNanos();
-            }
+          if (needsAnother(pending, from, result.outcome())) {
+            again.add(pending);
           }
         }
       }
       stuck |= !pending.done && pending.outdated && pending.working.isEmpty();
     }
     askAgain(again);
-    if (stuck && overloaded) {
-      question
-          .future()
-          .completeExceptionally(
-              new Refusal(
-                  Refusal.Reason.OVERLOADED,
-                  "the replicas of a tile have more queries than they can answer"));
-    }
   }
 
-  /** Probes the replicas that are late, and passes over those that are silent. */
+  private boolean needsAnother(Pending pending, NodeId from, Outcome outcome) {
+    chooser.avoid(from, pending.share.tile());
+    overloaded |= outcome == Outcome.OVERLOADED;
+    if (outcome != Outcome.BEHIND) {
+      pending.absent.add(from);
+    }
+    boolean lost = pending.absent.containsAll(pending.asked);
+    if (pending.outdated || !(lost || from.equals(pending.asked.getLast()))) {
+      return false;
+    }
+    if (hasAnother(pending) && (outcome == Outcome.ABSENT || peers.mayRetry())) {
+      return true;
+    }
+    stuck |= lost;
+    return false;
+  }
+
+  /** Probes the replicas that are late, passes over those that are silent, and asks again. */
   void hedge() {
     var again = new ArrayList<Pending>(0);
+    long now = context.nowNanos();
     for (Pending pending : shares) {
-      long waited = context.nowNanos() - pending.askedAtNanos;
-      if (!pending.done
-          && (pending.outdated || !pending.absent.isEmpty())
-          && isObsolete(pending.share)) {
+      if (pending.done || pending.asked.isEmpty()) {
+        continue;
+      }
+      boolean slow = now - pending.askedAtNanos > Peers.PATIENCE_NANOS;
+      if (slow) {
+        peers.probe(pending.asked.getLast());
+        pending.working.forEach(peers::probe);
+      }
+      boolean refused = pending.outdated || !pending.absent.isEmpty();
+      if ((isObsolete(pending.share) && (refused || !mayStillWin(pending)))
+          || (pending.outdated && !mayStillWin(pending))) {
         stuck = true;
-      } else if (!pending.done && pending.outdated) {
-        pending.working.forEach(context.peers()::probe);
-        stuck |=
-            waited > 3 * LOST_NANOS
-                || pending.working.stream().allMatch(context.peers()::isOutOfReach);
-      } else if (!pending.done && waited > Peers.PATIENCE_NANOS && !pending.asked.isEmpty()) {
-        NodeId node = pending.asked.getLast();
-        context.peers().probe(node);
-        if (context.peers().isSilent(node)
-            || (context.nowNanos() - pending.retryAtNanos > 0 && mayRetry(pending))) {
-          again.add(pending);
-        }
+      } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending))
+          || (now - pending.retryAtNanos > 0 && peers.mayRetry())) {
+        again.add(pending);
       }
     }
     askAgain(again);
@@ -169,12 +179,15 @@ final class Scatter {
 
   /** Tells the nodes that may still be working on the read, other than those given, to stop. */
   void end(Set<NodeId> keeping) {
-    shares.stream().filter(pending -> !pending.done).forEach(this::settle);
-    if (hedged || unanswered > 0 || question.parts().isEmpty()) {
+    if (hedged || unanswered > 0 || request.question.parts().isEmpty()) {
       nodes.stream()
           .filter(node -> !keeping.contains(node))
           .forEach(node -> context.send(node, new EndRead(id)));
     }
+  }
+
+  private boolean mayStillWin(Pending pending) {
+    return !pending.working.stream().allMatch(peers::isOutOfReach);
   }
 
   /** Whether the map has since taken the share's tile, or some of its box, away. */
@@ -184,19 +197,18 @@ final class Scatter {
         && map.datasetOf(tile).retained(tile.box()).contains(share.clip()));
   }
 
-  /** It costs nothing if no replica is left to ask. */
-  private boolean mayRetry(Pending pending) {
-    return chooser.choose(pending.share, pending.asked, null) == null
-        || budget.take(context.nowNanos());
+  private boolean hasAnother(Pending pending) {
+    return another(pending, Set.of()) != null;
+  }
+
+  private @Nullable NodeId another(Pending pending, Set<NodeId> chosen) {
+    return pending.outdated
+        ? null
+        : chooser.choose(pending.share, pending.asked, chosen, large);
   }
 
   private boolean isSmall() {
-    return !question.parts().isEmpty() && !Read.isLarge(question.parts());
-  }
-
-  private void settle(Pending pending) {
-    pending.done = true;
-    pending.asked.forEach(chooser.slowness::onSettled);
+    return !request.question.parts().isEmpty() && !large;
   }
 
   private void askAgain(List<Pending> pendings) {
@@ -208,27 +220,52 @@ final class Scatter {
 
   private void ask(List<Pending> pendings) {
     var byNode = new LinkedHashMap<NodeId, List<Share>>();
-    // A large read is spread over the replicas, and any other goes to as few nodes as it can.
-    boolean spread = Read.isLarge(question.parts());
     long now = context.nowNanos();
+    long leftNanos = request.deadlineNanos - now;
     for (Pending pending : pendings) {
-      NodeId node = chooser.choose(pending.share, pending.asked, spread ? null : byNode.keySet());
-      if (node == null) {
-        // Every replica has been asked. One that is slow may yet answer, for a while.
-        stuck |=
-            pending.absent.containsAll(pending.asked)
-                || now - pending.askedAtNanos > 3 * LOST_NANOS;
-      } else {
+      NodeId node = another(pending, byNode.keySet());
+      if (node != null) {
         pending.asked.add(node);
         pending.working.add(node);
-        chooser.slowness.onAsked(node);
-        pending.askedAtNanos = now;
-        // A large read is slow anywhere, and asking again would only double the work.
-        pending.retryAtNanos = now + (spread ? 3 : 1) * LOST_NANOS;
-        byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
+      } else if ((node = toRemind(pending)) == null) {
+        stuck = true;
+        continue;
       }
+      pending.askedAtNanos = now;
+      long lateNanos = peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large);
+      // A large read is slow anywhere, and asking soon would only double the work.
+      pending.retryAtNanos =
+          now + (lateNanos << Math.min(pending.tries, 4)) + (large ? leftNanos / 3 : 0);
+      pending.tries++;
+      byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
     }
     nodes.addAll(byNode.keySet());
-    byNode.forEach((node, its) -> context.send(node, new Read(id, cut, its, question.parts())));
+    byNode.forEach((node, its) -> context.send(node, read(its, leftNanos)));
+  }
+
+  /** Each replica that may yet answer in turn, since the read or its answer may have been lost. */
+  private @Nullable NodeId toRemind(Pending pending) {
+    var left = new ArrayList<>(pending.outdated ? pending.working : pending.asked);
+    left.removeAll(pending.absent);
+    return left.isEmpty() ? null : peers.inTurn(left, pending.tries).getFirst();
+  }
+
+  /** It carries only the parts that its shares fill. */
+  private Read read(List<Share> its, long leftNanos) {
+    List<Buckets> all = request.question.parts();
+    if (all.size() <= 1) {
+      return new Read(id, cut, its, all, large, leftNanos);
+    }
+    var parts = new ArrayList<Buckets>();
+    var places = new HashMap<Integer, Integer>();
+    var renumbered = new ArrayList<Share>(its.size());
+    for (Share share : its) {
+      if (places.putIfAbsent(share.part(), parts.size()) == null) {
+        parts.add(all.get(share.part()));
+      }
+      int place = places.getOrDefault(share.part(), 0);
+      renumbered.add(new Share(share.number(), share.tile(), share.clip(), place));
+    }
+    return new Read(id, cut, renumbered, parts, large, leftNanos);
   }
 }

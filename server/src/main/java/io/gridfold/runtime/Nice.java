@@ -8,7 +8,7 @@ import java.lang.invoke.MethodHandle;
 
 /** Java's own thread priorities do nothing on Linux, where setpriority acts on one thread. */
 @SuppressWarnings("restricted")
-public final class Nice {
+final class Nice {
   private static final int PRIO_PROCESS = 0;
   private static final MethodHandle SET_PRIORITY =
       Linker.nativeLinker()
@@ -23,7 +23,7 @@ public final class Nice {
    *
    * @param nice from 0 to 19; every 3 more about halve a thread's share of a busy core
    */
-  public static void set(int nice) {
+  static void set(int nice) {
     try {
       // It fails only if the whole process is nicer than this already.
       int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, 0, nice);

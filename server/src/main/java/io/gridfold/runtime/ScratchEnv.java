@@ -4,14 +4,17 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.Meters;
+import io.gridfold.env.QueryLoops;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * The world of a lone node that is thrown away: one thread for all its work, a folder, and no
@@ -24,7 +27,7 @@ public final class ScratchEnv implements AutoCloseable {
           1,
           Thread.ofPlatform().name("scratch").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
-  private final Loop loop = new OneThread();
+  private final OneThread loop = new OneThread();
   private final Disk disk;
 
   /** A node never closes its logs, and a deleted file keeps its room while it is open. */
@@ -39,7 +42,7 @@ public final class ScratchEnv implements AutoCloseable {
     var random = new SplittableRandom();
     var clock = InstantSource.system();
     return new Env(
-        loop, loop, loop, loop, loop, loop, new Echo(loop), disk, random, clock, Meters.NONE);
+        loop, loop, loop, loop, loop, loop, new Echo(loop), disk, random, clock, Meters.NONE, loop);
   }
 
   /** It lets the tasks that are due end, since an interrupt would look like a failed disk. */
@@ -50,7 +53,38 @@ public final class ScratchEnv implements AutoCloseable {
     disk.delete("");
   }
 
-  private final class OneThread implements Loop {
+  private final class OneThread implements Loop, QueryLoops {
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public void enter(IntConsumer task) {
+      execute(() -> task.accept(0));
+    }
+
+    @Override
+    public Executor loop(int index) {
+      return this;
+    }
+
+    @Override
+    public void queue(Runnable search) {
+      execute(search);
+    }
+
+    @Override
+    public boolean runBriefly(Runnable part) {
+      part.run();
+      return true;
+    }
+
+    @Override
+    public boolean isCrowded() {
+      return false;
+    }
+
     @Override
     public long nanoTime() {
       return System.nanoTime();

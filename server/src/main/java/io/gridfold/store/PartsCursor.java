@@ -3,6 +3,7 @@ package io.gridfold.store;
 import io.gridfold.cell.Part;
 import io.gridfold.cell.RowSelector;
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -44,6 +45,7 @@ final class PartsCursor implements TileVersion.Cursor {
       } else if (leftOut > (long) MOST_LEFT_OUT * maxRows) {
         return page.build();
       } else if (batches.hasNext()) {
+        Turn.giveWay();
         Rows near = batches.next();
         batch = selection.selectsAll() ? near : RowSelector.selected(near, box, selection);
         leftOut += near.size() - batch.size();

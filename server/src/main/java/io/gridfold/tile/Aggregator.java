@@ -2,153 +2,222 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.NodeInfo;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
+import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
- * Computes totals off the main loop. A read that is large, or turns out to be, goes on in the heavy
- * pool one tile at a time, where it takes turns with other large ones and delays no small one.
+ * Computes totals off the main loop. A small read runs on a query loop. One that is large, or turns
+ * out to be, runs on all the threads for large queries, and takes turns with others between its shares.
+ * Any thread may call.
  */
-final class Aggregator {
+public final class Aggregator {
+  /** A process's first searches are slow, which says nothing of how hot their tiles are. */
+  private static final int COLD_SEARCHES = 10_000;
 
-  private static final long TURN_NANOS = 5 * Tuning.MILLIS;
-  private static final long SMALL_NANOS = 100 * Tuning.MILLIS;
+  /** A large read that has not begun is turned away once it has less time left than this. */
+  private static final long LEAST_LEFT_NANOS = Tuning.REQUEST_NANOS / 4;
 
-  /** A process's first reads are slow, which says nothing of how hot their tiles are. */
-  private static final int COLD_READS = 10_000;
+  private static final long TURN_NANOS = 2 * Tuning.MILLIS;
 
-  final QueryQueue queue;
-  private final Context context;
-  private final Tiles tiles;
-
+private final Context context;
+  private final QueryLoops loops;
+  private final LoadShedder small;
+  private final LoadShedder large;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
+  private final AtomicLong searches = new AtomicLong();
 
-  /**
-   * The jobs that may be cancelled, by read. Ids are random enough that nodes do not share them.
-   */
-  private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
+  /** The unfinished jobs, by read. Ids are random enough that nodes do not share them. */
+  private final Map<Long, List<Job>> jobs = new ConcurrentHashMap<>();
 
-  private long reads;
-
-  Aggregator(Context context, Tiles tiles) {
+  Aggregator(Context context) {
     this.context = context;
-    this.tiles = tiles;
-    queue = new QueryQueue(context.env());
+    loops = context.env().queryLoops();
+    int cores = loops.count();
+    long memoryBytes = context.tuning().memoryBytes();
+    small = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.small(cores, memoryBytes));
+    large = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.large(cores));
     timer =
         context.timer(
             "gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
     turnedAwayCounter =
         context.counter(
-            "gridfold_queries_turned_away_total", "Queries that waited too long for a core.");
+            "gridfold_queries_turned_away_total",
+            "Queries that found too many waiting for a core.");
   }
 
-  /** Called on the main loop. */
-  void start(NodeId from, Read read, List<Pinned> shares) {
-    var job = new Job(from, read, shares, context.nowNanos() + Tuning.REQUEST_NANOS);
-    jobs.put(read.read(), job);
-    if (Read.isLarge(read.parts())) {
-      context.env().heavy().execute(job::runLarge);
-    } else {
-      // Queries get slower the longer merging is starved, so a strained node leaves it the cores.
-      int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
-      queue.setWidth(tiles.checkpointer().fill() >= 1 ? Math.ceilDiv(cores, 2) : cores);
-      queue.add(job);
+  public LoadShedder load(boolean isLarge) {
+    return isLarge ? large : small;
+  }
+
+  public void onTurnedAway() {
+    turnedAwayCounter.accept(1);
+  }
+
+  boolean isCold() {
+    return searches.get() < COLD_SEARCHES;
+  }
+
+  /** Whether an earlier copy of the read is still being computed for this share. */
+  boolean isComputing(long read, Share share) {
+    for (Job job : jobs.getOrDefault(read, List.of())) {
+      if (job.shares.stream().anyMatch(pinned -> pinned.share().number() == share.number())) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  void start(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
+    new Job(from, read, shares, read.large(), deadlineNanos).start();
   }
 
   void cancel(long read) {
-    if (jobs.remove(read) instanceof Job job) {
-      job.cancelled = true;
-    }
+    jobs.getOrDefault(read, List.of()).forEach(Job::end);
   }
 
-  private final class Job implements QueryQueue.Query {
+  /** Searches one share. A damaged replica is reported, and its share is absent. */
+  public Result compute(Pinned pinned, List<Buckets> parts) {
+    long startedAtNanos = context.nowNanos();
+    Buckets buckets = parts.get(pinned.share().part());
+    var totals = new Totals(buckets.count());
+    try {
+      pinned.version().aggregate(pinned.share().clip(), buckets, totals);
+    } catch (DamagedFileException damage) {
+      context.loop().execute(() -> pinned.onDamage().accept(damage));
+      return Result.of(pinned.share(), Outcome.ABSENT);
+    }
+    long nanos = context.nowNanos() - startedAtNanos;
+    if (isCold()) {
+      searches.incrementAndGet();
+    }
+    pinned.queryNanos().addAndGet(nanos);
+    timer.accept(nanos);
+    return new Result(pinned.share().number(), Outcome.DONE, totals.pack());
+  }
+
+  private final class Job {
     private final NodeId from;
     private final Read read;
     private final List<Pinned> shares;
+    private final boolean isLarge;
+    private final LoadShedder load;
     private final long deadlineNanos;
-    private final boolean cold = ++reads < COLD_READS && context.map().isLarge();
-    private int next;
-    private long spentNanos;
-    private volatile boolean cancelled;
+    private final AtomicInteger begun = new AtomicInteger();
+    private final AtomicInteger finished = new AtomicInteger();
+    private final AtomicBoolean ended = new AtomicBoolean();
 
-    Job(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
+    Job(NodeId from, Read read, List<Pinned> shares, boolean isLarge, long deadlineNanos) {
       this.from = from;
       this.read = read;
       this.shares = shares;
+      this.isLarge = isLarge;
       this.deadlineNanos = deadlineNanos;
+      load = load(isLarge);
     }
 
-    @Override
-    public void run() {
-      long startedAtNanos = context.nowNanos();
-      var results = new ArrayList<Result>(shares.size());
-      while (hasMore() && context.nowNanos() - startedAtNanos < TURN_NANOS) {
-        results.add(compute(shares.get(next++)));
+    void start() {
+      if (!load.admit()) {
+        turnAway();
+        return;
       }
-      spentNanos += context.nowNanos() - startedAtNanos;
-      reply(results);
+      jobs.merge(
+          read.read(), List.of(this), (a, b) -> Stream.concat(a.stream(), b.stream()).toList());
+      if (!isLarge) {
+        loops.queue(this::runSmall);
+        return;
+      }
+      for (int i = Math.min(shares.size(), loops.count()); i > 0; i--) {
+        context.env().heavy().execute(this::takeTurn);
+      }
     }
 
-    @Override
-    public void turnAway() {
-      turnedAwayCounter.accept(1);
-      cancelled = true;
+    private void runSmall() {
+      if (!hasTime(0)) {
+        return;
+      }
+      begun.set(shares.size());
+      var results = new ArrayList<Result>(shares.size());
+      long startedAtNanos = context.nowNanos();
+      loops.runBriefly(() -> shares.forEach(pinned -> results.add(compute(pinned, read.parts()))));
+      load.charge(context.nowNanos() - startedAtNanos);
+      if (end()) {
+        reply(results);
+        if (results.size() < shares.size()) {
+          var rest = shares.subList(results.size(), shares.size());
+          new Job(from, read, rest, true, deadlineNanos).start();
+        }
+      }
+    }
+
+    private void takeTurn() {
+var results = new ArrayList<Result>();
+long startedAtNanos = context.nowNanos();
+while (context.nowNanos() - startedAtNanos < TURN_NANOS && hasTime(begun.get() == 0 ? LEAST_LEFT_NANOS : 0)) {
+  int next = begun.getAndIncrement();
+  if (next >= shares.size()) { break; }
+  results.add(compute(shares.get(next), read.parts()));
+}
+if (results.isEmpty()) { return; }
+load.charge(context.nowNanos() - startedAtNanos);
+reply(results);
+if (finished.addAndGet(results.size()) == shares.size()) {
+  // Behind the reply, so that a repeat of the read meets one or the other.
+  context.loop().execute(this::end);
+} else if (begun.get() < shares.size()) {
+  context.env().heavy().execute(this::takeTurn);
+} }
+
+    /** Turns the job away if it has less time left than this. */
+    private boolean hasTime(long neededNanos) {
+      if (deadlineNanos - context.nowNanos() < neededNanos && end()) {
+        turnAway();
+      }
+      return !ended.get();
+    }
+
+    private void turnAway() {
+      onTurnedAway();
       reply(
           shares.stream()
-              .skip(next)
+              .skip(begun.get())
               .map(left -> Result.of(left.share(), Outcome.OVERLOADED))
               .toList());
     }
 
-    void runLarge() {
-      reply(hasMore() ? List.of(compute(shares.get(next++))) : List.of());
-    }
-
-    private boolean hasMore() {
-      return next < shares.size() && !cancelled && context.nowNanos() - deadlineNanos < 0;
-    }
-
     private void reply(List<Result> results) {
       if (!results.isEmpty()) {
-        context.send(from, new Results(read.read(), results, queue.longestWaitNanos()));
-      }
-      if (!hasMore()) {
-        jobs.remove(read.read(), this);
-      } else if (spentNanos < SMALL_NANOS && !Read.isLarge(read.parts())) {
-        queue.resume(this);
-      } else {
-        context.env().heavy().execute(this::runLarge);
+        context.send(from, new Results(read.read(), results, load.waitNanos()));
       }
     }
 
-    private Result compute(Pinned pinned) {
-      long startedAtNanos = context.nowNanos();
-      Buckets buckets = read.parts().get(pinned.share().part());
-      var totals = new Totals(buckets.count());
-      try {
-        pinned.version().aggregate(pinned.share().clip(), buckets, totals);
-      } catch (DamagedFileException damage) {
-        context.loop().execute(() -> pinned.onDamage().accept(damage));
-        return Result.of(pinned.share(), Outcome.ABSENT);
+    /** Says whether this call ended it. */
+    boolean end() {
+      if (ended.getAndSet(true)) {
+        return false;
       }
-      long nanos = context.nowNanos() - startedAtNanos;
-      pinned.queryNanos().addAndGet(cold ? 0 : nanos);
-      timer.accept(nanos);
-      return new Result(pinned.share().number(), Outcome.DONE, totals.pack());
+      load.release(begun.get() > 0);
+      jobs.computeIfPresent(
+          read.read(),
+          (_, all) -> all.size() == 1 ? null : all.stream().filter(job -> !equals(job)).toList());
+      return true;
     }
   }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A share of a read, and the version that answers it. Any thread may read the version. */
-record Pinned(
+public record Pinned(
     Share share,
     TileVersion version,
     AtomicLong queryNanos,

@@ -2,7 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
-import io.gridfold.env.Tuning;
+
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.TileVersion;
@@ -14,9 +14,12 @@ import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Answers reads of this node's replicas. A read waits until its tiles have reached its cut, and
@@ -49,7 +52,7 @@ public final class ReadServer {
     this.context = context;
     this.tiles = tiles;
     scans = new Scans(context, tiles);
-    aggregator = new Aggregator(context, tiles);
+    aggregator = new Aggregator(context);
     releaser = new Pacer(context.loop(), () -> waiting.size() * 2_000L, this::release);
     sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 2, this::sweep);
     tiles.onProgress(() -> {
@@ -60,7 +63,7 @@ public final class ReadServer {
   }
 
   public void onRead(NodeId from, Read read) {
-    if (!serve(from, read)) {
+    if (!serve(from, read, context.nowNanos())) {
       var one = new Waiting(from, read, context.nowNanos());
       waiting.add(one);
       waitingByRead.put(read.read(), one);
@@ -69,9 +72,46 @@ public final class ReadServer {
     }
   }
 
-  /** Whether small queries have lately waited for a core. */
+  
+
+  /** Whether small queries wait for a core. */
   public boolean isCrowded() {
-    return aggregator.queue.isInUse() && aggregator.queue.isCrowded();
+    return context.env().queryLoops().isCrowded();
+  }
+
+  public Aggregator aggregator() {
+    return aggregator;
+  }
+
+  /** The listener runs when a replica has applied cuts, or has gone. */
+  public void onProgress(Runnable listener) {
+    tiles.onProgress(listener);
+  }
+
+  /** Pins the serving replicas that have reached a cut which the view has. Those that rest are left out, until a read wakes them. */
+  public PinnedCut pinAll(long cut) {
+    var held = new Int2ObjectHashMap<PinnedCut.Held>();
+    var awaited = new HashSet<Integer>();
+    for (Replica replica : tiles.awake()) {
+      if (!(replica.follower instanceof Follower follower)
+          || !replica.tile.replicas().contains(context.self())) {
+        continue;
+      }
+      if (!follower.hasReached(cut)) {
+        if (follower.isCurrent()) {
+          awaited.add(replica.id());
+        }
+      } else if (follower.versionAt(cut) instanceof TileVersion version) {
+        held.put(
+            replica.id(),
+            new PinnedCut.Held(replica.kept, version, heatOf(replica), follower.onDamage));
+      }
+    }
+    return new PinnedCut(held, awaited);
+  }
+
+  private AtomicLong heatOf(Replica replica) {
+    return aggregator.isCold() && context.map().isLarge() ? new AtomicLong() : replica.queryNanos;
   }
 
   public void onEnd(NodeId from, long read) {
@@ -89,12 +129,12 @@ public final class ReadServer {
   }
 
   private void release() {
-    waiting.removeIf(one -> serve(one.from, one.read));
+    waiting.removeIf(one -> serve(one.from, one.read, one.sinceNanos));
   }
 
   private void sweep() {
     release();
-    waiting.removeIf(one -> context.nowNanos() - one.sinceNanos > Tuning.REQUEST_NANOS);
+    waiting.removeIf(one -> context.nowNanos() - one.sinceNanos > one.read.leftNanos());
     waitingByRead.values().retainAll(waiting);
     for (Waiting one : waiting) {
       sweeper.later();
@@ -112,7 +152,7 @@ public final class ReadServer {
   }
 
   /** Starts the read and returns true, or returns false if it must wait. */
-  private boolean serve(NodeId from, Read read) {
+  private boolean serve(NodeId from, Read read, long arrivedAtNanos) {
     if (read.cut() > context.view().cut()) {
       return false;
     }
@@ -126,6 +166,9 @@ public final class ReadServer {
     var pinned = new ArrayList<Pinned>(read.shares().size());
     var results = new ArrayList<Result>();
     for (Share share : read.shares()) {
+      if (aggregator.isComputing(read.read(), share)) {
+        continue;
+      }
       Replica replica = tiles.replica(share.tile());
       if (replica == null
           || !(replica.follower instanceof Follower follower)
@@ -133,7 +176,7 @@ public final class ReadServer {
         results.add(Result.of(share, Outcome.ABSENT));
       } else if (replica.kept.contains(share.clip())
           && follower.versionAt(read.cut()) instanceof TileVersion version) {
-        pinned.add(new Pinned(share, version, replica.queryNanos, follower.onDamage));
+        pinned.add(new Pinned(share, version, heatOf(replica), follower.onDamage));
       } else {
         results.add(Result.of(share, Outcome.OUTDATED));
       }
@@ -142,7 +185,7 @@ public final class ReadServer {
       scans.open(from, read.read(), pinned);
       pinned.forEach(one -> results.add(Result.of(one.share(), Outcome.DONE)));
     } else if (!pinned.isEmpty()) {
-      aggregator.start(from, read, pinned);
+      aggregator.start(from, read, pinned, arrivedAtNanos + read.leftNanos());
     }
     if (!results.isEmpty()) {
       context.send(from, new Results(read.read(), results));

@@ -33,13 +33,29 @@ public sealed interface TileMessage extends Message {
     }
   }
 
-  /** Asks for totals at a cut, or with no {@code parts}, opens scans at that cut. */
-  record Read(long read, long cut, List<Share> shares, List<Buckets> parts) implements TileMessage {
-    private static final int SMALL_BUCKETS = 256;
+  /**
+   * Asks for totals at a cut, or with no {@code parts}, opens scans at that cut.
+   *
+   * @param large whether it is known to take long
+   * @param leftNanos the time until its request's deadline
+   */
+  record Read(
+      long read, long cut, List<Share> shares, List<Buckets> parts, boolean large, long leftNanos)
+      implements TileMessage {
+    /** A read of more shares than this is large. */
+public static final int SMALL_SHARES = 32;
+
+private static final int SMALL_BUCKETS = 256;
+    private static final int SMALL_PARTS = 2;
 
     /** Whether a read of these parts is sure to take long. */
     public static boolean isLarge(List<Buckets> parts) {
-      return !parts.isEmpty() && parts.getFirst().count() > SMALL_BUCKETS;
+      for (Buckets part : parts) {
+        if (part.count() > SMALL_BUCKETS) {
+          return true;
+        }
+      }
+      return parts.size() > SMALL_PARTS;
     }
   }
 
@@ -52,7 +68,7 @@ public sealed interface TileMessage extends Message {
     OUTDATED,
     /** It is still catching up with the cut, and will answer when it has. */
     BEHIND,
-    /** The read waited too long for a core. */
+    /** Too many reads wait for a core there. */
     OVERLOADED
   }
 
@@ -66,10 +82,9 @@ public sealed interface TileMessage extends Message {
   /**
    * Answers some of a read's shares.
    *
-   * @param longestWaitNanos how long queries wait for a core there. A busy node answers the newest
-   *     first, so the time of one answer does not show it
+   * @param waitNanos how long another such read would wait for a core there
    */
-  record Results(long read, List<Result> results, long longestWaitNanos) implements TileMessage {
+  record Results(long read, List<Result> results, long waitNanos) implements TileMessage {
     Results(long read, List<Result> results) {
       this(read, results, 0);
     }

@@ -96,20 +96,17 @@ class OpenApiTest {
     }
     var served = new TreeSet<String>();
     HttpSettings settings = TestNode.settings(null, Tokens.NONE, 1);
-    try (var shared =
-        new Shared(
-            settings.memoryBytes(), settings.meters(), TestNode.LIMITS, new MemoryService())) {
-      for (Route route : Routes.of(settings, node.service, shared, InstantSource.system())) {
-        if (!PAGE_PATHS.contains(route.path())) {
-          String right = route.right() == null ? "" : route.right().word();
-          served.add(
-              List.of(
-                      route.method(),
-                      route.path(),
-                      right,
-                      Objects.requireNonNullElse(route.parameters(), List.of()))
-                  .toString());
-        }
+    var shared = new Shared(settings, settings.meters(), TestNode.LIMITS, new MemoryService());
+    for (Route route : Routes.of(settings, node.service, shared, InstantSource.system())) {
+      if (!PAGE_PATHS.contains(route.path())) {
+        String right = route.right() == null ? "" : route.right().word();
+        served.add(
+            List.of(
+                    route.method(),
+                    route.path(),
+                    right,
+                    Objects.requireNonNullElse(route.parameters(), List.of()))
+                .toString());
       }
     }
     assertEquals(served, described);

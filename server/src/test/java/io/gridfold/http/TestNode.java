@@ -20,6 +20,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.zip.GZIPOutputStream;
@@ -29,6 +30,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A real server on a free loopback port, over a {@link MemoryService}, and a client for it. */
 final class TestNode implements AutoCloseable {
+  private static final Executor WORKERS = task -> Thread.ofPlatform().daemon().start(task);
+
   static final Instant NOW = Instant.parse("2027-01-05T08:00:01.234Z");
   static final String SPEED = "/v1/datasets/speed";
   static final String HEADER = "sensor,time,lat,lon,value\n";
@@ -102,6 +105,8 @@ final class TestNode implements AutoCloseable {
         0,
         loops,
         NioServerSocketChannel.class,
+        WORKERS,
+        WORKERS,
         null,
         tokens,
         origins,

@@ -19,8 +19,8 @@ class PoolTest {
   void onlyThePoolsOwnThreadsAreNicer() throws Exception {
     int before = niceOn(Runnable::run);
     var meters = new PrometheusMeters();
-    var urgent = new Pool("urgent", 1, 0, meters);
-    var patient = new Pool("patient", 1, 19, meters);
+    var urgent = new Pool("urgent", 1, () -> {}, meters);
+    var patient = new Pool("patient", 1, () -> Nice.set(19), meters);
     assertEquals(19, niceOn(patient));
     assertEquals(before, niceOn(task -> patient.execute(() -> urgent.execute(task))));
     assertEquals(before, niceOn(Runnable::run));

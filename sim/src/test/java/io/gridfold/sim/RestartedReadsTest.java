@@ -22,7 +22,7 @@ class RestartedReadsTest {
     restartOnce(Scene::export);
   }
 
-  /** The first reply's shares are done, but for one that its replica calls outdated. */
+  /** The first shares are done, and then comes one that its replica calls outdated. */
   private static void restartOnce(BiConsumer<Scene, Member> read) {
     var scene = new Scene(1, Settings.tiny(), 3);
     Member node = scene.rig.anyNode();
@@ -30,13 +30,14 @@ class RestartedReadsTest {
     scene.awaitTrim();
     long restarts = scene.world.meters().count("gridfold_query_restarts_total");
     boolean[] spoiled = {false};
+    int[] seen = {0};
     scene
         .world
         .network()
         .setWrapper((_, message) -> {
           if (spoiled[0]
               || !(message instanceof TileMessage.Results reply)
-              || reply.results().size() < 2) {
+              || (seen[0] += reply.results().size()) < 2) {
             return message;
           }
           spoiled[0] = true;

@@ -9,14 +9,11 @@ import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.Fatal;
 import io.gridfold.runtime.FolderLock;
-import io.gridfold.runtime.Nice;
 import io.gridfold.runtime.PrometheusMeters;
 import io.gridfold.runtime.RealEnv;
+import io.gridfold.runtime.Scheduler;
 import io.gridfold.runtime.transport.PeerSettings;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +24,6 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long WARM_UP_HEAP_BYTES = 1L << 30;
-
-  /**
-   * On a machine of many small nodes, those that only turn requests away must yield to the few that
-   * store and search.
-   */
-  private static final int PACKED_HTTP_NICE = 6;
 
   /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
   private static final long UNSHARED_BYTES = 96 << 20;
@@ -59,11 +50,12 @@ final class NodeProcess {
 
   private void run() throws IOException, InterruptedException {
     var thresholds = Thresholds.of(heapBytes - UNSHARED_BYTES, options.thresholds);
-    HttpSettings httpSettings = httpSettings();
+    var scheduler = new Scheduler(config.cores(), meters);
+    HttpSettings httpSettings = httpSettings(scheduler);
     PeerSettings peerSettings = peerSettings();
     try (var lock = new FolderLock(options.dir)) {
       lock.claim("node " + options.name + " of cluster " + options.cluster);
-      Env env = RealEnv.start(options.dir, config.cores(), peerSettings, meters);
+      Env env = RealEnv.start(options.dir, scheduler, peerSettings, meters);
       env.disk().delete(StandIn.NAME);
       var warmUp = new StoreWarmUp(env.disk(), thresholds.store());
       var node = new Node(env, config, thresholds.tuning(), thresholds.store(), warmUp);
@@ -77,10 +69,7 @@ final class NodeProcess {
       if (secrets != null) {
         secrets.follow(http, node::setWarnings);
       }
-      if (thresholds.tuning().isSmall()) {
-        node.whenPacked(() ->
-            httpSettings.loops().forEach(loop -> loop.execute(() -> Nice.set(PACKED_HTTP_NICE))));
-      }
+
       // Small nodes come many to a machine, so only those that are given a tile warm their store.
       new RequestWarmUp(node, httpSettings, options.dir.resolve(StandIn.NAME))
           .run(heapBytes >= WARM_UP_HEAP_BYTES ? warmUp.started() : null);
@@ -102,15 +91,14 @@ final class NodeProcess {
         secrets == null ? null : secrets.peerTls());
   }
 
-  private HttpSettings httpSettings() {
+  private HttpSettings httpSettings(Scheduler scheduler) {
     return new HttpSettings(
         options.bind,
         options.port,
-        new MultiThreadIoEventLoopGroup(
-            Math.max(1, config.cores() / 2),
-            new DefaultThreadFactory("http", true),
-            EpollIoHandler.newFactory()),
+        scheduler.connections(),
         EpollServerSocketChannel.class,
+        scheduler.feed(),
+        scheduler.bodies(),
         secrets == null ? null : secrets.clientTls(),
         secrets == null ? Tokens.NONE : secrets.tokens(),
         Origins.of(options.origins),

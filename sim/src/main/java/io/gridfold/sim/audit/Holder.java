@@ -57,7 +57,8 @@ final class Holder {
                 disk,
                 env.random(),
                 env.wallClock(),
-                new SimMeters()),
+                new SimMeters(),
+                env.queryLoops()),
             settings);
   }
 

@@ -14,6 +14,7 @@ import io.gridfold.sim.check.History;
 import io.gridfold.sim.check.Markers;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.Costly;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,9 +85,11 @@ public final class Client {
     if (witness) {
       asked.add(Markers.witness(dataset.batchCount() + WITNESS_MARGIN));
     }
+    var costly =
+        new Costly<>(node.host(), asked, part -> world.searchCost().applyAsLong(node.host(), part));
     var request = request("aggregate", dataset, node, outcome);
     request.send(
-        service -> service.aggregate(dataset.name(), asked),
+        service -> service.aggregate(dataset.name(), costly),
         Answer::cut,
         answer -> {
           Totals marks = witness ? answer.totals().getLast() : null;

@@ -1,6 +1,7 @@
 package io.gridfold.sim.fault;
 
 import io.gridfold.reading.Buckets;
+import io.gridfold.sim.world.Costly;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.Read;
@@ -24,6 +25,7 @@ public final class SlowSearches {
   }
 
   private static void charge(World world, ToLongBiFunction<Host, Buckets> cost) {
+    world.setSearchCost(cost);
     world
         .network()
         .setWrapper((host, message) ->
@@ -32,7 +34,9 @@ public final class SlowSearches {
                     read.read(),
                     read.cut(),
                     read.shares(),
-                    new Costly<>(host, read.parts(), part -> cost.applyAsLong(host, part)))
+                    new Costly<>(host, read.parts(), part -> cost.applyAsLong(host, part)),
+                    read.large(),
+                    read.leftNanos())
                 : message);
   }
 }

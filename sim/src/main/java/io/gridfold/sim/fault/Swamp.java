@@ -8,6 +8,7 @@ import io.gridfold.env.Message;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.merge.Slice;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.sim.world.Costly;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.ScanPage;

@@ -2,6 +2,7 @@ package io.gridfold.sim.world;
 
 import io.gridfold.env.Env;
 import io.gridfold.env.NameTakenException;
+import io.gridfold.env.QueryLoops;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,13 @@ final class SimProcess {
     }
   }
 
+  /** Unwinds a search that was not brief. */
+  private static final class Overrun extends RuntimeException {
+    Overrun() {
+      super(null, null, false, false);
+    }
+  }
+
   final Host host;
   final World world;
   final SimLoop loop;
@@ -36,6 +44,9 @@ final class SimProcess {
   private final double clockRate;
   private boolean paused;
   private boolean inPoolTask;
+
+  private boolean inBriefSearch;
+
   private long coreFreeAtNanos;
   private long diskFreeAtNanos;
 
@@ -67,7 +78,21 @@ final class SimProcess {
         new ProcessDisk(this),
         new SplittableRandom(world.random().nextLong()),
         () -> Instant.ofEpochMilli(world.nowMillis() + host.wallSkewMillis),
-        world.meters());
+        world.meters(),
+        new SimQueryLoops(this));
+  }
+
+  /** Runs part of a search, and says whether what it was charged was brief. */
+  boolean runBriefly(Runnable part) {
+    inBriefSearch = true;
+    try {
+      part.run();
+      return true;
+    } catch (Overrun overrun) {
+      return false;
+    } finally {
+      inBriefSearch = false;
+    }
   }
 
   private Executor pool(long usualNanos) {
@@ -91,6 +116,11 @@ final class SimProcess {
   void charge(long nanos) {
     if (inPoolTask) {
       taskNanos = queueWork(nanos);
+    } else if (inBriefSearch) {
+      taskNanos = Math.min(taskNanos + nanos, QueryLoops.BRIEF_NANOS);
+      if (taskNanos == QueryLoops.BRIEF_NANOS) {
+        throw new Overrun();
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.gridfold.sim.world;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.reading.Buckets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,8 @@ public final class World {
   /** The host whose task is running. */
   @Nullable Host active;
 
+  private ToLongBiFunction<Host, Buckets> searchCost = (_, _) -> 0;
+
   long largestSkewMillis;
   boolean hadWrongClocks;
   final Set<Host> everSkewed = new HashSet<>();
@@ -95,6 +99,15 @@ public final class World {
 
   public SimNetwork network() {
     return network;
+  }
+
+  /** What a host's search of some buckets costs from now on. */
+  public void setSearchCost(ToLongBiFunction<Host, Buckets> nanos) {
+    searchCost = nanos;
+  }
+
+  public ToLongBiFunction<Host, Buckets> searchCost() {
+    return searchCost;
   }
 
   public SimMeters meters() {

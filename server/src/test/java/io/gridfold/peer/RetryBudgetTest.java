@@ -1,4 +1,4 @@
-package io.gridfold.query;
+package io.gridfold.peer;
 
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;

@@ -1,6 +1,5 @@
-package io.gridfold.sim.fault;
+package io.gridfold.sim.world;
 
-import io.gridfold.sim.world.Host;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -9,15 +8,16 @@ import java.util.function.ToLongFunction;
  * A list in a message, whose items take a pool task fake time to read. That is how production code,
  * unchanged, is charged for the work that it does on them.
  */
-final class Costly<T> extends AbstractList<T> {
+public final class Costly<T> extends AbstractList<T> {
   private final Host host;
   private final List<T> items;
   private final long[] nanos;
 
-  Costly(Host host, List<T> items, ToLongFunction<T> costNanos) {
+  /** Items that already cost another host something now cost only this one. */
+  public Costly(Host host, List<T> items, ToLongFunction<T> costNanos) {
     this.host = host;
-    this.items = items;
-    nanos = items.stream().mapToLong(costNanos).toArray();
+    this.items = items instanceof Costly<T> costly ? costly.items : items;
+    nanos = this.items.stream().mapToLong(costNanos).toArray();
   }
 
   @Override

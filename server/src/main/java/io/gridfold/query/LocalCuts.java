@@ -1,0 +1,139 @@
+package io.gridfold.query;
+
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.tile.PinnedCut;
+import io.gridfold.tile.ReadServer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the query loops fresh cuts, with this node's replicas pinned at them. All the queries that
+ * arrive before a round begins share one future, so the main loop works for each round and not for
+ * each query. Any thread may call {@link #next}; the main loop owns the rest.
+ */
+final class LocalCuts {
+  /** Replicas usually apply a cut within this, so the loops are woken once. */
+  private static final long APPLY_NANOS = 3 * Tuning.MILLIS;
+
+  /** After this the queries go to the gateway, which refuses them at their deadlines. */
+  private static final long ROUND_NANOS = Tuning.REQUEST_NANOS / 4;
+
+  /**
+   * A fresh cut.
+   *
+   * @param more gives the same cut with more replicas; null if none is worth waiting for
+   */
+  record Ready(
+      long cut, TileMap map, PinnedCut pinned, @Nullable CompletableFuture<@Nullable Ready> more) {}
+
+  private static final class Awaited {
+    CompletableFuture<@Nullable Ready> future;
+    long cut;
+    long sinceNanos;
+    long toldAtNanos;
+
+    /** Null until the round has ended. */
+    @Nullable TileMap map;
+
+    Awaited(CompletableFuture<@Nullable Ready> future, long nowNanos) {
+      this.future = future;
+      sinceNanos = nowNanos;
+    }
+  }
+
+  private final Context context;
+  private final ReadServer replicas;
+  private final LongFunction<@Nullable TileMap> maps;
+  private final Pacer sweeper;
+  private final Pacer checker;
+  private final List<Awaited> awaited = new ArrayList<>();
+
+  /** The future of a round that has not begun. It is taken away before that round asks anyone. */
+  private final AtomicReference<@Nullable CompletableFuture<@Nullable Ready>> open =
+      new AtomicReference<>();
+
+  /** {@code maps} gives the map for a cut, or null if there is none. */
+  LocalCuts(Context context, ReadServer replicas, LongFunction<@Nullable TileMap> maps) {
+    this.context = context;
+    this.replicas = replicas;
+    this.maps = maps;
+    sweeper = new Pacer(context.loop(), () -> APPLY_NANOS, this::check);
+    checker = new Pacer(context.loop(), () -> 0, this::check);
+    replicas.onProgress(() -> {
+      if (!awaited.isEmpty()) {
+        checker.soon();
+      }
+    });
+  }
+
+  /** Ends with the cut of a round that begins after this call, or with null if it has none. */
+  CompletableFuture<@Nullable Ready> next() {
+    while (true) {
+      CompletableFuture<@Nullable Ready> shared = open.get();
+      if (shared != null) {
+        return shared;
+      }
+      var made = new CompletableFuture<@Nullable Ready>();
+      if (open.compareAndSet(null, made)) {
+        context.loop().execute(() -> ask(made));
+        return made;
+      }
+    }
+  }
+
+  private void ask(CompletableFuture<@Nullable Ready> future) {
+    var one = new Awaited(future, context.nowNanos());
+    awaited.add(one);
+    sweeper.later();
+    context.freshness().fresh(() -> open.compareAndSet(future, null), cut -> onCut(one, cut));
+  }
+
+  private void onCut(Awaited one, long cut) {
+    one.cut = cut;
+    one.map = maps.apply(cut);
+    one.sinceNanos = context.nowNanos();
+    one.toldAtNanos = one.sinceNanos;
+    if (one.map == null) {
+      one.future.complete(null);
+    }
+    check();
+  }
+
+  private void check() {
+    awaited.removeIf(one -> one.future.isDone() || tell(one));
+    if (!awaited.isEmpty()) {
+      sweeper.later();
+    }
+  }
+
+  /** Hands out what there is, if it is time to. Says whether that was the last. */
+  private boolean tell(Awaited one) {
+    long now = context.nowNanos();
+    TileMap map = one.map;
+    if (map == null) {
+      if (now - one.sinceNanos > ROUND_NANOS) {
+        open.compareAndSet(one.future, null);
+        one.future.complete(null);
+      }
+      return one.future.isDone();
+    }
+    PinnedCut pinned = replicas.pinAll(one.cut);
+    if (!pinned.awaitsMore() || now - one.sinceNanos > Tuning.HEDGE_NANOS) {
+      one.future.complete(new Ready(one.cut, map, pinned, null));
+      return true;
+    }
+    if (now - one.toldAtNanos >= APPLY_NANOS) {
+      var more = new CompletableFuture<@Nullable Ready>();
+      one.future.complete(new Ready(one.cut, map, pinned, more));
+      one.future = more;
+      one.toldAtNanos = now;
+    }
+    return false;
+  }
+}

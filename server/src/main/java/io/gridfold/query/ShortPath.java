@@ -1,0 +1,174 @@
+package io.gridfold.query;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.api.Service;
+import io.gridfold.env.QueryLoops;
+import io.gridfold.ledger.Context;
+import io.gridfold.query.LocalCuts.Ready;
+import io.gridfold.reading.Buckets;
+import io.gridfold.tile.Aggregator;
+import io.gridfold.tile.LoadShedder;
+import io.gridfold.tile.Pinned;
+import io.gridfold.tile.ReadServer;
+import io.gridfold.tile.TileMessage.Outcome;
+import io.gridfold.tile.TileMessage.Read;
+import io.gridfold.tile.TileMessage.Result;
+import io.gridfold.tile.TileMessage.Share;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where every aggregate enters. One that is small, and whose tiles are all here, is planned and
+ * searched on the query loop that read it. Any other goes on to the {@link QueryGateway}, as does
+ * one that meets any trouble. Any thread may call.
+ */
+public final class ShortPath {
+  private record Query(AggregateQuestion question, long deadlineNanos) {}
+
+  /** One loop's queries that wait for the same cut. That loop owns it. */
+  private record Waiting(CompletableFuture<@Nullable Ready> cut, List<Query> queries) {
+    @SuppressWarnings("ReferenceEquality")
+    boolean isFor(CompletableFuture<@Nullable Ready> other) {
+      return cut == other;
+    }
+  }
+
+  private final Context context;
+  private final QueryLoops loops;
+  private final QueryGateway gateway;
+  private final Aggregator aggregator;
+  private final LoadShedder load;
+  private final LocalCuts cuts;
+  private final LongConsumer answeredCounter;
+
+  /** By loop, the queries whose round may not have begun. */
+  private final @Nullable Waiting[] newest;
+
+  public ShortPath(Context context, ReadServer replicas, QueryGateway gateway) {
+    this.context = context;
+    this.gateway = gateway;
+    loops = context.env().queryLoops();
+    aggregator = replicas.aggregator();
+    load = aggregator.load(false);
+    cuts = new LocalCuts(context, replicas, gateway::mapAt);
+    newest = new Waiting[loops.count()];
+    answeredCounter =
+        context.counter(
+            "gridfold_queries_local_total", "Queries answered by the thread that read them.");
+  }
+
+  public CompletableFuture<Service.Answer> aggregate(
+      String dataset, List<Buckets> parts, long deadlineNanos) {
+    boolean large = Read.isLarge(parts);
+    if (aggregator.load(large).isFullEverywhere()) {
+      aggregator.onTurnedAway();
+      return CompletableFuture.failedFuture(QueryGateway.tooManyQueries());
+    }
+    var done = new CompletableFuture<Service.Answer>();
+    var query = new Query(new AggregateQuestion(dataset, parts, done), deadlineNanos);
+    if (!large && load.admit()) {
+      loops.enter(loop -> await(loop, cuts.next(), query));
+    } else {
+      passOn(query, QueryGateway.NO_CUT, large);
+    }
+    return done;
+  }
+
+  private void await(int loop, CompletableFuture<@Nullable Ready> cut, Query query) {
+    if (newest[loop] instanceof Waiting waiting && waiting.isFor(cut)) {
+      waiting.queries.add(query);
+      return;
+    }
+    var waiting = new Waiting(cut, new ArrayList<>());
+    waiting.queries.add(query);
+    newest[loop] = waiting;
+    whenReady(loop, waiting);
+  }
+
+  private void whenReady(int loop, Waiting waiting) {
+    var _ =
+        waiting.cut.thenAccept(
+            ready -> loops.loop(loop).execute(() -> onReady(loop, waiting, ready)));
+  }
+
+  private void onReady(int loop, Waiting waiting, @Nullable Ready ready) {
+    if (newest[loop] instanceof Waiting last && last.isFor(waiting.cut)) {
+      newest[loop] = null;
+    }
+    var early = new ArrayList<Query>(0);
+    for (Query query : waiting.queries) {
+      if (ready == null) {
+        load.release(false);
+        passOn(query, QueryGateway.NO_CUT, false);
+      } else if (!start(query, ready)) {
+        early.add(query);
+      }
+    }
+    if (!early.isEmpty() && ready != null && ready.more() != null) {
+      whenReady(loop, new Waiting(ready.more(), early));
+    }
+  }
+
+  /** Returns false if the query must wait for more replicas to reach its cut. */
+  private boolean start(Query query, Ready ready) {
+    List<Share> shares;
+    try {
+      shares = query.question.plan(ready.cut(), ready.map());
+    } catch (Refusal refusal) {
+      load.release(false);
+      query.question.future().completeExceptionally(refusal);
+      return true;
+    }
+    var pins = new ArrayList<Pinned>(shares.size());
+    for (Share share : shares) {
+      if (shares.size() <= Read.SMALL_SHARES && ready.pinned().pin(share) instanceof Pinned pinned) {
+        pins.add(pinned);
+      } else if (ready.more() != null && ready.pinned().awaits(share)) {
+        return false;
+      } else {
+        load.release(false);
+        passOn(query, ready.cut(), false);
+        return true;
+      }
+    }
+    loops.queue(() -> search(query, ready.cut(), pins));
+    return true;
+  }
+
+  private void search(Query query, long cut, List<Pinned> pins) {
+    AggregateQuestion question = query.question;
+    if (question.future().isDone()) {
+      load.release(false);
+      return;
+    }
+    long startedAtNanos = context.nowNanos();
+    int[] answered = {0};
+    boolean brief =
+        loops.runBriefly(() -> {
+          for (Pinned pinned : pins) {
+            Result result = aggregator.compute(pinned, question.parts());
+            if (result.outcome() == Outcome.DONE) {
+              question.onShare(pinned.share(), context.self(), result.totals());
+              answered[0]++;
+            }
+          }
+        });
+
+    if (answered[0] == pins.size()) {
+      answeredCounter.accept(1);
+      question.finish(0);
+    } else {
+      passOn(query, cut, !brief);
+    }
+    // This counts the reply too, which has been printed and sent by now.
+    load.charge(context.nowNanos() - startedAtNanos);
+    load.release(true);
+  }
+
+  private void passOn(Query query, long cut, boolean large) {
+    context.loop().execute(() -> gateway.admit(query.question, query.deadlineNanos, cut, large));
+  }
+}

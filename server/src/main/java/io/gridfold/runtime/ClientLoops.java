@@ -1,0 +1,186 @@
+package io.gridfold.runtime;
+
+import static io.gridfold.env.Tuning.MILLIS;
+
+import io.gridfold.env.QueryLoops;
+import io.gridfold.env.Turn;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real {@link QueryLoops}. Each serves its ready sockets, then searches for a short turn, and
+ * so on. One that has no search of its own takes another's, so a few busy connections use all the
+ * cores. Any thread may call.
+ */
+final class ClientLoops implements QueryLoops {
+  private static final long TURN_NANOS = 200_000;
+
+  /** A search that has waited this long makes the node crowded, for as long again. */
+  private static final long CROWDED_NANOS = 2 * MILLIS;
+
+  /** Unwinds a search that has had its time. */
+  private static final class Overrun extends RuntimeException {
+    Overrun() {
+      super(null, null, false, false);
+    }
+  }
+
+  private record Search(Runnable work, long queuedAtNanos) {}
+
+  final EventLoopGroup group;
+  private final List<ClientLoop> loops = new ArrayList<>();
+
+  @SuppressWarnings("ThreadLocalUsage") // Tests make several in one process.
+  private final ThreadLocal<@Nullable ClientLoop> own = new ThreadLocal<>();
+
+  private final AtomicInteger turn = new AtomicInteger();
+  private volatile long crowdedUntilNanos = System.nanoTime();
+
+  ClientLoops(int count, int nice) {
+    var threads = new DefaultThreadFactory("http", true);
+    group =
+        new MultiThreadIoEventLoopGroup(count, threads, EpollIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(Executor starter, IoHandlerFactory io, Object... unused) {
+            return new ClientLoop(this, starter, io);
+          }
+        };
+    group.forEach(loop -> loops.add((ClientLoop) loop));
+    for (ClientLoop loop : loops) {
+      loop.execute(() -> {
+        Nice.set(nice);
+        own.set(loop);
+        Turn.follow(loop::checkTime);
+      });
+    }
+  }
+
+  @Override
+  public int count() {
+    return loops.size();
+  }
+
+  @Override
+  public void enter(IntConsumer task) {
+    if (own.get() instanceof ClientLoop loop) {
+      task.accept(loops.indexOf(loop));
+    } else {
+      int index = nextInTurn();
+      loop(index).execute(() -> task.accept(index));
+    }
+  }
+
+  @Override
+  public Executor loop(int index) {
+    return task -> loops.get(index).execute(Fatal.guard(task));
+  }
+
+  @Override
+  public void queue(Runnable work) {
+    var search = new Search(work, System.nanoTime());
+    if (own.get() instanceof ClientLoop loop) {
+      loop.searches.add(search);
+    } else {
+      ClientLoop loop = loops.get(nextInTurn());
+      loop.searches.add(search);
+      loop.execute(() -> {});
+    }
+  }
+
+  private int nextInTurn() {
+    return Math.floorMod(turn.getAndIncrement(), loops.size());
+  }
+
+  @Override
+  public boolean runBriefly(Runnable part) {
+    ClientLoop loop = Objects.requireNonNull(own.get());
+    loop.searching = true;
+    try {
+      part.run();
+      return true;
+    } catch (Overrun overrun) {
+      return false;
+    } finally {
+      loop.searching = false;
+    }
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return System.nanoTime() - crowdedUntilNanos < 0;
+  }
+
+  /** Its own thread owns the plain fields. */
+  private final class ClientLoop extends SingleThreadIoEventLoop {
+    final Queue<Search> searches = new ConcurrentLinkedQueue<>();
+    boolean searching;
+    private long checkedAtNanos;
+    private long spentNanos;
+
+    ClientLoop(IoEventLoopGroup parent, Executor starter, IoHandlerFactory io) {
+      super(parent, starter, io);
+    }
+
+    @Override
+    protected int runIo() {
+      long now = System.nanoTime();
+      long untilNanos = now + TURN_NANOS;
+      while (now - untilNanos < 0 && take() instanceof Search search) {
+        if (now - search.queuedAtNanos > CROWDED_NANOS) {
+          crowdedUntilNanos = now + CROWDED_NANOS;
+        }
+        checkedAtNanos = now;
+        spentNanos = 0;
+        Fatal.guard(search.work).run();
+        now = System.nanoTime();
+      }
+      return super.runIo();
+    }
+
+    private @Nullable Search take() {
+      Search search = searches.poll();
+      for (int i = 0; search == null && i < loops.size(); i++) {
+        search = loops.get(i).searches.poll();
+      }
+      return search;
+    }
+
+    /** While this holds, the loop looks at its sockets without sleeping. */
+    @Override
+    protected boolean hasTasks() {
+      for (ClientLoop loop : loops) {
+        if (!loop.searches.isEmpty()) {
+          return true;
+        }
+      }
+      return super.hasTasks();
+    }
+
+    /** One long gap may be a collection, or time without a core. Several are reads of the disk. */
+    void checkTime() {
+      if (searching) {
+        long now = System.nanoTime();
+        spentNanos += Math.min(now - checkedAtNanos, BRIEF_NANOS / 3);
+        checkedAtNanos = now;
+        if (spentNanos > BRIEF_NANOS) {
+          throw new Overrun();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.gridfold.runtime;
+
+import static io.gridfold.env.Tuning.SECONDS;
+
+import io.gridfold.env.Meters;
+import io.gridfold.env.QueryLoops;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Divides a node's cores among four classes of work. Its threads run until the process ends, and
+ * any thread may call it.
+ *
+ * <p>The feed never gives way: it parses, slices and applies. The other three take what it leaves.
+ * While small queries wait for a core, large queries and background work are held to their weights
+ * beside them. Otherwise they run freely. They have threads of their own, since they block on the
+ * disk.
+ */
+public final class Scheduler {
+  private static final double SMALL_WEIGHT = 8;
+  private static final double LARGE_WEIGHT = 4;
+
+  /**
+   * Background work starts at a weight of 1, and gains 1 each time its oldest task ages by this.
+   */
+  private static final double AGEING_NANOS = 3.0 * SECONDS;
+
+  /**
+   * All but the feed run at this priority. Weights order only one process's work, and this also
+   * puts the feed before the queries of other nodes on the same cores.
+   */
+  private static final int NICE = 5;
+
+  final Pool feed;
+  final Pool large;
+  final Pool background;
+  final Pool io;
+  private final Pool bodies;
+  private final ClientLoops loops;
+
+  public Scheduler(int cores, Meters meters) {
+    loops = new ClientLoops(cores, NICE);
+    int threads = Math.max(2, cores);
+
+    var largeShare = new CoreShare(loops::isCrowded, () -> coresFor(LARGE_WEIGHT));
+    var backgroundShare = new CoreShare(loops::isCrowded, () -> coresFor(backgroundWeight()));
+    feed = new Pool("foreground", cores, () -> {}, meters);
+    io = new Pool("io", Math.max(4, cores), () -> {}, meters);
+    large = new Pool("heavy", threads, () -> largeShare.join(NICE), meters);
+    bodies = new Pool("bodies", Math.ceilDiv(cores, 2), () -> largeShare.join(NICE), meters);
+    background = new Pool("background", threads, () -> backgroundShare.join(NICE), meters);
+  }
+
+  private double backgroundWeight() {
+    return Math.min(SMALL_WEIGHT, 1 + (double) background.oldestNanos() / AGEING_NANOS);
+  }
+
+  private double coresFor(double weight) {
+    return loops.count() * weight / (SMALL_WEIGHT + weight);
+  }
+
+  /** The loops for clients' connections. */
+  public EventLoopGroup connections() {
+    return loops.group;
+  }
+
+  /** For parsing and printing that is too long for a loop, but that a feed may wait for. */
+  public Executor feed() {
+    return feed;
+  }
+
+  /** For the largest bodies and replies. They count as large queries, but queue apart from them. */
+  public Executor bodies() {
+    return bodies;
+  }
+
+  QueryLoops queryLoops() {
+    return loops;
+  }
+
+  void sample() {
+    List.of(feed, large, bodies, background, io).forEach(Pool::sample);
+  }
+}

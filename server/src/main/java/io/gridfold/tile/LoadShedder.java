@@ -1,0 +1,140 @@
+package io.gridfold.tile;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/**
+ * Says whether a node takes one more query of a class. It goes by the wait that the queries in hand
+ * make: their number times their mean cost, over the cores.
+ *
+ * <p>A burst is taken whole, and costs only time. A wait that stays over the target, or grows
+ * faster than the clock, is overload. Then whatever would exceed the target is refused, until an
+ * interval passes without a refusal. Any thread may call, and a race costs one sample.
+ */
+public final class LoadShedder {
+  private static final long INTERVAL_NANOS = 100 * MILLIS;
+
+  /** A long wait that outlasts so many arrivals is no burst. */
+  private static final int BURST_QUERIES = 12_000;
+
+  /**
+   * @param few so many are always taken, since refusing them after a stall would gain little
+   * @param most no more are ever taken, for their memory
+   * @param targetNanos the wait under overload
+   * @param burstNanos the longest wait in a burst
+   * @param samples about how many queries the mean cost covers
+   */
+  record Limits(int few, int most, long targetNanos, long burstNanos, int samples) {
+    static Limits small(int cores, long memoryBytes) {
+      int most = Math.clamp(memoryBytes / 16 / 8_192, 256, 1_024 * Math.max(4, cores));
+      return new Limits(128, most, 10 * MILLIS, 2 * SECONDS, 256);
+    }
+
+    static Limits large(int cores) {
+      return new Limits(4 * cores, 4_096, SECONDS, 2 * SECONDS, 32);
+    }
+  }
+
+  private final LongSupplier clock;
+  private final int cores;
+  private final Limits limits;
+  private final AtomicInteger inHand = new AtomicInteger();
+  private volatile long meanCostNanos;
+
+  /** The arrivals since the wait was last short. */
+  private final AtomicInteger lateArrivals = new AtomicInteger();
+
+  private volatile long judgedWaitNanos;
+
+  private volatile long judgedAtNanos;
+  private volatile long refusedAtNanos;
+  private volatile long othersFullAtNanos;
+
+  LoadShedder(LongSupplier clock, int cores, Limits limits) {
+    this.clock = clock;
+    this.cores = cores;
+    this.limits = limits;
+    refusedAtNanos = clock.getAsLong() - INTERVAL_NANOS;
+    othersFullAtNanos = refusedAtNanos;
+  }
+
+  /** Takes a query, unless the node is full. {@link #release} must follow. */
+  public boolean admit() {
+    if (isFull()) {
+      return false;
+    }
+    inHand.incrementAndGet();
+    return true;
+  }
+
+  /** Counts time that was spent on a query. */
+  public void charge(long nanos) {
+    long mean = meanCostNanos;
+    meanCostNanos = mean + Math.min(nanos, limits.targetNanos) / limits.samples;
+  }
+
+  /** Ends a query. One that was not searched says nothing of the cost. */
+  public void release(boolean searched) {
+    inHand.decrementAndGet();
+    if (searched) {
+      long mean = meanCostNanos;
+      meanCostNanos = mean - mean / limits.samples;
+    }
+  }
+
+  /** How long a new query would wait for a core. */
+  public long waitNanos() {
+    return inHand.get() * meanCostNanos / cores;
+  }
+
+  /** Notes that the replicas have refused such a query. */
+  public void onReplicaFull() {
+    othersFullAtNanos = clock.getAsLong();
+  }
+
+  /** Whether this node is full, and passing the query on has just proved useless. */
+  public boolean isFullEverywhere() {
+    return clock.getAsLong() - othersFullAtNanos < INTERVAL_NANOS && isFull();
+  }
+
+  private boolean isFull() {
+    int count = inHand.get();
+    long waitNanos = waitNanos();
+    if (count < limits.few || (waitNanos <= limits.targetNanos && count < limits.most)) {
+      if (lateArrivals.get() != 0) {
+        lateArrivals.set(0);
+      }
+      return false;
+    }
+    long now = clock.getAsLong();
+    boolean full =
+        now - refusedAtNanos < INTERVAL_NANOS
+            || count >= limits.most
+            || waitNanos > limits.burstNanos
+            || isLasting(waitNanos, now);
+    if (full) {
+      refusedAtNanos = now;
+    }
+    return full;
+  }
+
+  private boolean isLasting(long waitNanos, long now) {
+    int arrivals = lateArrivals.incrementAndGet();
+    if (arrivals == 1) {
+      // The first interval lets a burst arrive.
+      judgedAtNanos = now;
+      judgedWaitNanos = limits.burstNanos;
+    } else if (now - judgedAtNanos >= INTERVAL_NANOS) {
+      boolean steep = waitNanos - judgedWaitNanos > now - judgedAtNanos;
+      judgedAtNanos = now;
+      judgedWaitNanos = waitNanos;
+      if (steep) {
+        return true;
+      }
+    }
+    return arrivals > BURST_QUERIES;
+  }
+}

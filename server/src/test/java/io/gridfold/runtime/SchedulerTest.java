@@ -1,0 +1,89 @@
+package io.gridfold.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.Meters;
+import io.gridfold.env.Turn;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SchedulerTest {
+  private final ClientLoops loops = new ClientLoops(2, 0);
+
+  @AfterEach
+  void stop() {
+    var _ = loops.group.shutdownGracefully();
+  }
+
+  @Test
+  void aSearchRunsOnTheLoopThatQueuedIt() {
+    var alone = new ClientLoops(1, 0);
+    var same = new CompletableFuture<Boolean>();
+    alone.enter(_ -> {
+      Thread reader = Thread.currentThread();
+      alone.queue(() -> same.complete(reader.equals(Thread.currentThread())));
+    });
+    assertTrue(same.join());
+    var _ = alone.group.shutdownGracefully();
+  }
+
+  @Test
+  void aSearchThatNeverEndsIsBrokenOffAndNothingElseIs() {
+    var brief = new CompletableFuture<Boolean>();
+    loops.queue(() -> {
+      boolean ended =
+          loops.runBriefly(() -> {
+            while (!brief.isDone()) {
+              Turn.giveWay();
+            }
+          });
+      Turn.giveWay();
+      brief.complete(ended);
+    });
+    assertFalse(brief.join());
+  }
+
+  @Test
+  void aFreeLoopTakesTheSearchesOfABusyOne() {
+    var searcher = new CompletableFuture<Thread>();
+    var owner = new CompletableFuture<Thread>();
+    loops
+        .loop(0)
+        .execute(() -> {
+          loops.queue(() -> searcher.complete(Thread.currentThread()));
+          loops.loop(1).execute(() -> {});
+          searcher.join();
+          owner.complete(Thread.currentThread());
+        });
+    assertNotEquals(owner.join(), searcher.join());
+  }
+
+  @Test
+  void longWorkPausesPastItsShareUntilQueriesStopWaiting() throws InterruptedException {
+    var crowded = new AtomicBoolean(true);
+    var share = new CoreShare(crowded::get, () -> 1e-9);
+    var pool = new Pool("long", 1, () -> share.join(0), Meters.NONE);
+    var worker = new CompletableFuture<Thread>();
+    var done = new CompletableFuture<String>();
+    pool.execute(() -> {
+      worker.complete(Thread.currentThread());
+      while (crowded.get()) {
+        Turn.giveWay();
+      }
+      done.complete("resumed");
+    });
+    while (worker.join().getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    assertTrue(pool.oldestNanos() > 0);
+    crowded.set(false);
+    assertEquals("resumed", done.join());
+  }
+}

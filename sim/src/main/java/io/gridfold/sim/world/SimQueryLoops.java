@@ -1,0 +1,76 @@
+package io.gridfold.sim.world;
+
+import io.gridfold.env.QueryLoops;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+
+/**
+ * Two query loops, each with a core of its own for what its searches are charged. The world owns
+ * it.
+ */
+final class SimQueryLoops implements QueryLoops {
+  private static final long USUAL_WAIT_NANOS = 100_000;
+  private static final double OVERRUN_CHANCE = 0.02;
+
+  private final SimProcess process;
+  private final List<SimLoop> loops;
+  private final ArrayDeque<Runnable> searches = new ArrayDeque<>();
+  private int busy;
+
+  SimQueryLoops(SimProcess process) {
+    this.process = process;
+    loops = List.of(new SimLoop(process), new SimLoop(process));
+  }
+
+  @Override
+  public int count() {
+    return loops.size();
+  }
+
+  @Override
+  public void enter(IntConsumer task) {
+    int index = process.world.random().nextInt(loops.size());
+    loops.get(index).execute(() -> task.accept(index));
+  }
+
+  @Override
+  public Executor loop(int index) {
+    return loops.get(index);
+  }
+
+  @Override
+  public void queue(Runnable search) {
+    searches.add(search);
+    if (busy < loops.size()) {
+      busy++;
+      searchAfter(process.delayNanos(USUAL_WAIT_NANOS, process.host.stallNanos / 10));
+    }
+  }
+
+  private void searchAfter(long delayNanos) {
+    process.submit(
+        delayNanos,
+        () -> {
+          if (searches.isEmpty()) {
+            busy--;
+            return;
+          }
+          process.run(searches.remove());
+          long tookNanos = process.taskNanos;
+          process.taskNanos = 0;
+          searchAfter(tookNanos);
+        });
+  }
+
+  @Override
+  public boolean runBriefly(Runnable part) {
+    return !process.world.chance(OVERRUN_CHANCE) && process.runBriefly(part);
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return searches.size() > 2 * loops.size();
+  }
+}
