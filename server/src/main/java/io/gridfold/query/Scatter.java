@@ -66,7 +66,7 @@ final class Scatter {
   }
 
   final long id;
-final boolean large;
+  final boolean large;
   private final Context context;
   private final Peers peers;
   private final ReplicaChooser chooser;
@@ -88,7 +88,8 @@ final boolean large;
     id = peers.newId();
     request.question.plan(cut, map).forEach(share -> shares.add(new Pending(share)));
     unanswered = shares.size();
-large = request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
+    large =
+        request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
     peers.onFirstTries(shares.size());
     ask(shares);
   }
@@ -202,9 +203,7 @@ large = request.large || (unanswered > Read.SMALL_SHARES && !request.question.pa
   }
 
   private @Nullable NodeId another(Pending pending, Set<NodeId> chosen) {
-    return pending.outdated
-        ? null
-        : chooser.choose(pending.share, pending.asked, chosen, large);
+    return pending.outdated ? null : chooser.choose(pending.share, pending.asked, chosen, large);
   }
 
   private boolean isSmall() {

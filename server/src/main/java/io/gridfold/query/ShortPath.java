@@ -124,7 +124,8 @@ public final class ShortPath {
     }
     var pins = new ArrayList<Pinned>(shares.size());
     for (Share share : shares) {
-      if (shares.size() <= Read.SMALL_SHARES && ready.pinned().pin(share) instanceof Pinned pinned) {
+      if (shares.size() <= Read.SMALL_SHARES
+          && ready.pinned().pin(share) instanceof Pinned pinned) {
         pins.add(pinned);
       } else if (ready.more() != null && ready.pinned().awaits(share)) {
         return false;

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 
 /**
  * Computes totals off the main loop. A small read runs on a query loop. One that is large, or turns
- * out to be, runs on all the threads for large queries, and takes turns with others between its shares.
- * Any thread may call.
+ * out to be, runs on all the threads for large queries, and takes turns with others between its
+ * shares. Any thread may call.
  */
 public final class Aggregator {
   /** A process's first searches are slow, which says nothing of how hot their tiles are. */
@@ -36,7 +36,7 @@ public final class Aggregator {
 
   private static final long TURN_NANOS = 2 * Tuning.MILLIS;
 
-private final Context context;
+  private final Context context;
   private final QueryLoops loops;
   private final LoadShedder small;
   private final LoadShedder large;
@@ -168,22 +168,28 @@ private final Context context;
     }
 
     private void takeTurn() {
-var results = new ArrayList<Result>();
-long startedAtNanos = context.nowNanos();
-while (context.nowNanos() - startedAtNanos < TURN_NANOS && hasTime(begun.get() == 0 ? LEAST_LEFT_NANOS : 0)) {
-  int next = begun.getAndIncrement();
-  if (next >= shares.size()) { break; }
-  results.add(compute(shares.get(next), read.parts()));
-}
-if (results.isEmpty()) { return; }
-load.charge(context.nowNanos() - startedAtNanos);
-reply(results);
-if (finished.addAndGet(results.size()) == shares.size()) {
-  // Behind the reply, so that a repeat of the read meets one or the other.
-  context.loop().execute(this::end);
-} else if (begun.get() < shares.size()) {
-  context.env().heavy().execute(this::takeTurn);
-} }
+      var results = new ArrayList<Result>();
+      long startedAtNanos = context.nowNanos();
+      while (context.nowNanos() - startedAtNanos < TURN_NANOS
+          && hasTime(begun.get() == 0 ? LEAST_LEFT_NANOS : 0)) {
+        int next = begun.getAndIncrement();
+        if (next >= shares.size()) {
+          break;
+        }
+        results.add(compute(shares.get(next), read.parts()));
+      }
+      if (results.isEmpty()) {
+        return;
+      }
+      load.charge(context.nowNanos() - startedAtNanos);
+      reply(results);
+      if (finished.addAndGet(results.size()) == shares.size()) {
+        // Behind the reply, so that a repeat of the read meets one or the other.
+        context.loop().execute(this::end);
+      } else if (begun.get() < shares.size()) {
+        context.env().heavy().execute(this::takeTurn);
+      }
+    }
 
     /** Turns the job away if it has less time left than this. */
     private boolean hasTime(long neededNanos) {

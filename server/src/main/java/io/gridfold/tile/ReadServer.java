@@ -2,7 +2,6 @@ package io.gridfold.tile;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
-
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.TileVersion;
@@ -72,8 +71,6 @@ public final class ReadServer {
     }
   }
 
-  
-
   /** Whether small queries wait for a core. */
   public boolean isCrowded() {
     return context.env().queryLoops().isCrowded();
@@ -88,7 +85,10 @@ public final class ReadServer {
     tiles.onProgress(listener);
   }
 
-  /** Pins the serving replicas that have reached a cut which the view has. Those that rest are left out, until a read wakes them. */
+  /**
+   * Pins the serving replicas that have reached a cut which the view has. Those that rest are left
+   * out, until a read wakes them.
+   */
   public PinnedCut pinAll(long cut) {
     var held = new Int2ObjectHashMap<PinnedCut.Held>();
     var awaited = new HashSet<Integer>();

@@ -43,9 +43,9 @@ public sealed interface TileMessage extends Message {
       long read, long cut, List<Share> shares, List<Buckets> parts, boolean large, long leftNanos)
       implements TileMessage {
     /** A read of more shares than this is large. */
-public static final int SMALL_SHARES = 32;
+    public static final int SMALL_SHARES = 32;
 
-private static final int SMALL_BUCKETS = 256;
+    private static final int SMALL_BUCKETS = 256;
     private static final int SMALL_PARTS = 2;
 
     /** Whether a read of these parts is sure to take long. */

@@ -207,7 +207,9 @@ public final class Tiles {
    * replicas come to rest, so the leader has been told how each ended.
    */
   public Loads reportLoads(boolean whole) {
-    Loads report = loads.report(whole, whole ? all() : awake());
+    // A report that leaves out nothing says so, and the leader need not ask after a lost one.
+    boolean noneRests = awake.size() == replicas.size();
+    Loads report = loads.report(whole || noneRests, whole ? all() : awake());
     awake.removeIf(this::mayRest);
     awakeGauge.accept(awake.size());
     return report;
