@@ -60,3 +60,20 @@ both.
 With several nodes to a machine, all of X's tiles move to the other two machines, and after ten minutes its nodes are forgotten.
 The dead voter used to stay, and that alone kept the map on three machines. Without it the cluster would pass for one of
 two machines, which may acknowledge on two nodes of one. So the last node of a third machine is now never forgotten.
+
+## Runs
+
+All were at dc321f8 or fefc465, on one busy machine.
+
+| what | result |
+| --- | --- |
+| the steps drill: 2,076 trials on pairs, and 4,608 others | none failed. Losing the first machine paused writes for 445 ms at most |
+| 20,000 storms that keep dropping a voter and taking it back, with 98,729 damaged disks | none failed |
+| 2,100 seeds of the simulation, most with `drop-voter` at 1 s or less | none failed |
+| eight planted bugs | all caught |
+| `chaos --seed 1 --faults late-restart,early-restart`, five and six times | passed, with 20,147 exact answers. The pair was ready 3.6 to 5.5 s after each late restart. Nobody answered after an early one |
+| `chaos --seed 2 --faults late-restart` with the default timers, 30,000 readings and 300 queries a second; four empty disks and an old one | passed, with 67,144 exact answers. The status showed the pair within 25 s of the loss, and both were ready 8 to 15 s after the restart |
+| `bench --drill second-restart`: 400,000 readings and 2,000 queries a second, one node gone for a minute | the third node missed no query. The restarted one missed 516, and writes failed for 12.2 s. No answer was wrong |
+
+The test of readiness first kept only appends from the returning voter. A snapshot could then bring it level, so it voted and
+was rightly ready. A planted bug that shifted the timing showed that, and the test now allows no snapshot.

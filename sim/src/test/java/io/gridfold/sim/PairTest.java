@@ -81,7 +81,8 @@ final class PairTest {
   /** Otherwise a rolling restart would go on to the next node, and stop the cluster. */
   @Test
   void aDroppedVoterIsNotReadyUntilItVotesAgain() {
-    start(Scene.oneTile());
+    // With no snapshot, only appends can bring it level.
+    start(Scene.oneTile().with("snapshotEvery", 10_000));
     leave();
     health.awaitPair(scene.world.nowNanos());
     scene.swallow((to, message) -> to.equals(absent.host()) && message instanceof RaftAppend);
