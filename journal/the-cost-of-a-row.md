@@ -62,5 +62,5 @@ for each 5 million rows, up to 50 million, in 1 GiB, from one run each:
 | locators | random | 21.2, 10.2, 9.7, 10.6, 12.8, 13.7, 14.3, 12.4, 10.5, 10.8 |
 | locators | by time | 15.2, 9.1, 7.0, 8.1, 7.0, 7.5, 7.5, 7.0, 7.4, 6.5 |
 
-So the design is linear. It is in the history as edc6074, but not in the product: it decides what is a repeat, and the full suite and the fault
-runs have not seen it. Nothing else addresses that growth.
+So the design is linear. It is not in the product, since it decides what is a repeat and has had only unit
+tests. Nothing else addresses that growth.

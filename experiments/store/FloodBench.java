@@ -16,7 +16,7 @@ public final class FloodBench {
     var disk = new FileDisk(Path.of(args[0]));
     for (String feed : List.of("in order", "any order", "one point", "one point, instant and value", "1% dated 1970")) {
       var tasks = new ArrayDeque<Runnable>();
-      var store = new NodeStores(disk, tasks::add, new Counters(), StoreSettings.standard(384 << 20)).create("tile", _ -> {});
+      var store = new NodeStores(disk, tasks::add, new Counters(), StoreSettings.standard(384 << 20, 9L << 30)).create("tile", _ -> {});
       System.out.print(feed);
       for (int pass = 0; pass < 2; pass++) {
         var random = new SplittableRandom(1);

@@ -72,16 +72,17 @@ public final class StoreBench {
   static final AtomicLongArray QUERY_NANOS = new AtomicLongArray((int) (LIVE / 5) * QUERIES_PER_STEP);
 
   public static void main(String[] args) throws Exception {
-    StoreSettings base = StoreSettings.standard(Long.getLong("cacheBytes", 384 << 20));
+    StoreSettings base = StoreSettings.standard(Long.getLong("cacheBytes", 384 << 20), Long.getLong("hotBytes", 9L << 30));
     var settings =
         new StoreSettings(
             Integer.getInteger("leafRows", base.leafRows()),
             Integer.getInteger("tailRows", base.tailRows()),
-            Integer.getInteger("mergeRuns", base.mergeRuns()),
+            Integer.getInteger("binRows", base.binRows()),
             Integer.getInteger("slabRows", base.slabRows()),
             Integer.getInteger("segmentRows", base.segmentRows()),
             Long.getLong("recentMillis", base.recentMillis()),
-            base.cacheBytes());
+            base.cacheBytes(),
+            base.hotBytes());
     var disk = new FileDisk(Path.of(args[0]));
     if (Boolean.getBoolean("warmUp")) {
       Stores.warmUp(disk, "warm-up", settings);

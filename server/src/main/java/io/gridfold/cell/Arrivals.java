@@ -79,6 +79,10 @@ public final class Arrivals {
     earlyUntilMillis = Long.MIN_VALUE;
   }
 
+  public boolean beginBefore(long timeMillis) {
+    return bounds.fromMillis() < timeMillis;
+  }
+
   Rows rows() {
     return rows;
   }

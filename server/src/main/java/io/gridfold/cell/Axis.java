@@ -1,20 +1,20 @@
 package io.gridfold.cell;
 
 /** The intervals along one axis of a search, cut down to its clip. One thread uses it. */
-final class Axis {
+public final class Axis {
   private final long[] edges;
 
   /** The interval last found, which is usually the next one too. */
   private int last;
 
-  Axis(long[] unclipped, long from, long until) {
+  public Axis(long[] unclipped, long from, long until) {
     edges = new long[unclipped.length];
     for (int i = 0; i < edges.length; i++) {
       edges[i] = Math.min(Math.max(unclipped[i], from), until);
     }
   }
 
-  static Axis of(int[] unclipped, long from, long until) {
+  public static Axis of(int[] unclipped, long from, long until) {
     long[] widened = new long[unclipped.length];
     for (int i = 0; i < widened.length; i++) {
       widened[i] = unclipped[i];
@@ -22,17 +22,17 @@ final class Axis {
     return new Axis(widened, from, until);
   }
 
-  int intervals() {
+  public int intervals() {
     return edges.length - 1;
   }
 
   /** Where an interval starts, and the one before it ends. */
-  long edge(int interval) {
+  public long edge(int interval) {
     return edges[interval];
   }
 
   /** The interval that holds a number: -1 before the first, {@link #intervals} after the last. */
-  int interval(long number) {
+  public int interval(long number) {
     // It works on the signs of differences, since branches here would often be mispredicted.
     if (edges.length == 2) {
       return 1 + (int) ((number - edges[0]) >> 63) + (int) ((number - edges[1]) >> 63);

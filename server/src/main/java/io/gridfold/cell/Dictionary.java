@@ -89,6 +89,20 @@ record Dictionary(Image image, int size, int directoryOffset) {
     return renamed;
   }
 
+  /** Each sensor's hash, by its code. */
+  int[] hashes() {
+    int[] hashes = new int[size];
+    var reader = new Reader();
+    for (int code = 0; code < size; code++) {
+      if (code % PAGE_SENSORS == 0) {
+        reader.seek(this, code);
+      }
+      reader.index = code % PAGE_SENSORS;
+      hashes[code] = reader.hash();
+    }
+    return hashes;
+  }
+
   /** Holds one sensor's text at a time. One thread uses it at a time. */
   static final class Reader {
     private final long[] block = Image.buffer(MAX_PAGE_WORDS);

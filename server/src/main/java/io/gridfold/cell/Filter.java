@@ -1,7 +1,5 @@
 package io.gridfold.cell;
 
-import java.util.List;
-
 /**
  * A Bloom filter of readings, with all of a reading's bits in one word. It spares the search for
  * about 99 in 100 readings that it does not hold. That of a run never changes. Words are first read
@@ -17,16 +15,6 @@ public final class Filter {
 
   Filter(int rows) {
     words = new long[Math.ceilDiv(rows, ROWS_PER_WORD)];
-  }
-
-  /** Reads the whole run. */
-  public static Filter of(Run run) {
-    var draft = new Draft(new Sensors(false));
-    draft.begin(List.of(run), run.bounds());
-    draft.fill(run.rows());
-    var filter = new Filter(run.rows());
-    filter.add(draft, 0);
-    return filter;
   }
 
   /** Adds a draft's rows from one on. */

@@ -107,14 +107,8 @@ record Image(String name, MemorySegment bytes, int words, long address) {
 
   /** Builds an image in memory. One thread uses it at a time. */
   static final class Writer {
-    private final boolean kept;
     private long[] words = {};
     private int size;
-
-    /** An image that will be {@code kept} gives back the room that it did not need. */
-    Writer(boolean kept) {
-      this.kept = kept;
-    }
 
     /** Starts a new image, in place of the last. */
     void begin(int expectedWords) {
@@ -144,9 +138,6 @@ record Image(String name, MemorySegment bytes, int words, long address) {
     }
 
     Image finish() {
-      if (kept && size < words.length - words.length / 4) {
-        words = Arrays.copyOf(words, size);
-      }
       return new Image("a run in memory", MemorySegment.ofArray(words).asSlice(0, 8L * size));
     }
   }

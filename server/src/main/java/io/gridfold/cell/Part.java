@@ -26,6 +26,14 @@ public sealed interface Part permits Run, Tail {
   /** The smallest box that holds the rows. */
   Box bounds();
 
+  /** Takes readings without their sensors. */
+  interface Visitor {
+    void visit(int lonE7, int latE7, long timeMillis, long valueE6);
+  }
+
+  /** Hands on the rows in a box, in no order. */
+  void forEach(Box box, Visitor visitor);
+
   /** The rows in a box, in small batches, some of which may be empty. */
   Iterator<Rows> scan(Box box);
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,8 @@ public final class Run implements Part {
   /** Set once, before the run is shared. With none, 0, the run's totals are not remembered. */
   private long firstSlabNumber;
 
-  /** An estimate: a change of the filter may cross the count of the tile's writer. */
-  private volatile int unfilteredProbes;
+  /** What looking for repeats has cost since the filter last changed, in looks at a filter. */
+  private final AtomicLong lookUps = new AtomicLong();
 
   /** Where a run's bytes are. */
   public interface Source {
@@ -223,24 +224,25 @@ public final class Run implements Part {
   /** Gives or takes the filter, which only saves time. */
   public void setFilter(@Nullable Filter newFilter) {
     filter = newFilter;
-    // Otherwise a filter that is dropped for room would be wanted again at once, for ever.
-    unfilteredProbes = 0;
+    lookUps.set(0);
   }
 
-  /** Whether searching for repeats without a filter has cost about as much as building one. */
-  public boolean wantsFilter() {
-    return filter == null && unfilteredProbes > rows / 16;
+  /** Whether looking for repeats has cost about as much as giving it a {@link Locator} would. */
+  public boolean wantsLocator() {
+    return lookUps.get() > 4L * rows;
   }
 
   @Override
   public void markHeld(Arrivals arrivals) {
     int count = arrivals.chooseWithin(bounds);
     Filter known = filter;
+    if (count == 0) {
+      return;
+    }
+    // A search of the cells costs as much as many looks at a filter.
+    lookUps.addAndGet(known == null ? 32L * count : count);
     if (known != null) {
       count = known.keepLikely(arrivals.hashes(), arrivals.chosen(), count);
-    }
-    if (known == null) {
-      unfilteredProbes = Math.min(rows, unfilteredProbes + count);
     }
     if (count > 0) {
       new Probe(this, arrivals).mark(count);
@@ -260,6 +262,22 @@ public final class Run implements Part {
         .takeWhile(Objects::nonNull)
         .map(leaf -> rowsIn(Objects.requireNonNull(leaf), box, sensor))
         .iterator();
+  }
+
+  @Override
+  public void forEach(Box box, Visitor visitor) {
+    var leaves = new Leaves(this, box, Selection.ALL);
+    for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
+      long[] lons = leaf.decode(Leaf.LON);
+      long[] values = leaf.decode(Leaf.VALUE);
+      long[] lats = leaf.decode(Leaf.LAT);
+      long[] times = leaf.decode(Leaf.TIME);
+      for (int row = 0; row < leaf.rows(); row++) {
+        if (box.contains((int) lons[row], (int) lats[row], times[row])) {
+          visitor.visit((int) lons[row], (int) lats[row], times[row], values[row]);
+        }
+      }
+    }
   }
 
   private Rows rowsIn(Leaf leaf, Box box, Dictionary.Reader sensor) {

@@ -59,7 +59,7 @@ public final class Search {
       if (question.box.overlaps(part.bounds())) {
         switch (part) {
           case Run run -> search.addSlabs(run);
-          case Tail tail -> TailScan.add(tail.contents(), question);
+          case Tail tail -> TailScan.add(tail.contents(), 0, question);
         }
       }
     }

@@ -1,12 +1,14 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Totals;
 import java.util.Iterator;
 import java.util.stream.IntStream;
 
-/** Rows that are not yet in cells: a {@link RowSet} at one moment. Any thread may read it. */
+/** Rows that are not yet in a segment: a {@link RowSet} at one moment. Any thread may read it. */
 public final class Tail implements Part {
   private static final int BATCH_ROWS = 1024;
 
@@ -46,7 +48,7 @@ public final class Tail implements Part {
     return 28L * rows.timeMillis().length + rows.sensorBytes().length + indexBytes;
   }
 
-  Rows contents() {
+  public Rows contents() {
     return rows;
   }
 
@@ -55,6 +57,23 @@ public final class Tail implements Part {
     return IntStream.range(0, box.overlaps(bounds) ? Math.ceilDiv(rows(), BATCH_ROWS) : 0)
         .mapToObj(batch -> rowsIn(box, batch * BATCH_ROWS))
         .iterator();
+  }
+
+  @Override
+  public void forEach(Box box, Visitor visitor) {
+    for (int row = box.overlaps(bounds) ? 0 : rows(); row < rows(); row++) {
+      if (box.contains(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row])) {
+        visitor.visit(
+            rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
+      }
+    }
+  }
+
+  /** Adds the readings from one row on that lie in both the clip and the buckets. */
+  public void aggregate(int firstRow, Box clip, Buckets buckets, Totals totals) {
+    if (clip.overlaps(bounds)) {
+      TailScan.add(rows, firstRow, new Question(clip, buckets, totals));
+    }
   }
 
   private Rows rowsIn(Box box, int from) {

@@ -13,10 +13,10 @@ final class TailScan {
 
   private TailScan() {}
 
-  static void add(Rows rows, Question question) {
+  static void add(Rows rows, int firstRow, Question question) {
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
-    for (int from = 0; from < rows.size(); from += found.length) {
+    for (int from = firstRow; from < rows.size(); from += found.length) {
       Turn.giveWay();
       int count =
           findInPlace(
@@ -40,7 +40,7 @@ final class TailScan {
             (place, row) -> addRow(rows, row, place, question));
       }
     }
-    question.totals.addWork(0, rows.size(), rows.size());
+    question.totals.addWork(0, rows.size() - firstRow, rows.size() - firstRow);
   }
 
   private static void addRow(Rows rows, int row, int place, Question question) {

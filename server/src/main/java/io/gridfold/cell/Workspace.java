@@ -6,16 +6,7 @@ package io.gridfold.cell;
  * uses it at a time.
  */
 public final class Workspace {
-  public final boolean lasting;
-  final Draft draft;
-  final Splitter splitter;
-  final Image.Writer out;
-
-  /** A {@code lasting} run is for a file, and so worth listing each sensor only once. */
-  public Workspace(boolean lasting) {
-    this.lasting = lasting;
-    draft = new Draft(new Sensors(lasting));
-    splitter = new Splitter(draft);
-    out = new Image.Writer(!lasting);
-  }
+  final Draft draft = new Draft(new Sensors(true));
+  final Splitter splitter = new Splitter(draft);
+  final Image.Writer out = new Image.Writer();
 }

@@ -4,10 +4,10 @@ import io.gridfold.cell.Arrivals;
 import io.gridfold.cell.Filter;
 import io.gridfold.cell.Part;
 import io.gridfold.cell.RowSet;
-import io.gridfold.cell.Run;
 import io.gridfold.cell.Sieve;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.hot.HotVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Contents {
   /**
-   * A checkpoint that has been asked for. It holds the segments and, at first, the runs and these
-   * parts. Once it is {@code settled} it holds only the segments and these parts, and nothing else
-   * may merge them.
+   * A checkpoint that has been asked for, which holds the segments and these tails. It is {@code
+   * settled} once their rows have all been folded.
    *
    * @param offeredRows the {@link Sieve}'s count at the mark, up to which it forgets after the seal
    */
@@ -44,6 +43,7 @@ final class Contents {
   private static final int WORTH_A_BATCH = 128;
 
   final int batchRows;
+  final Locators locators = new Locators();
 
   private final NodeStores node;
   private final Sieve sieve = new Sieve();
@@ -51,7 +51,6 @@ final class Contents {
   private volatile Box retained = Box.ALL;
   private long cut;
   private boolean adding;
-  private boolean closeWanted;
   private @Nullable RowSet open;
   private int expectedRows;
   private @Nullable CompletableFuture<Checkpoint> wanted;
@@ -66,7 +65,7 @@ final class Contents {
         Integer.highestOneBit(
             Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16));
     segments.forEach(segment -> node.partials.enroll(segment.run()));
-    version = new Version(node.partials, segments, List.of(), List.of(), null);
+    version = new Version(node.partials, segments, List.of(), null, null, 0);
   }
 
   Version version() {
@@ -95,19 +94,20 @@ final class Contents {
       for (Arrivals batch : batches) {
         DamagedFileException.whileMapped(() -> {
           batch.markHeldIn(parts.subList(0, inMemory), before.filters);
-          parts.subList(inMemory, parts.size()).forEach(part -> part.markHeld(batch));
+          locators.markHeld(before.version.segments(), batch);
           return batch;
         });
       }
       var closed = new ArrayList<Tail>();
+      int newRows = 0;
       // Each batch is let go once it is copied, or a large add would hold its rows three times.
       while (!batches.isEmpty()) {
-        append(batches.removeFirst(), closed);
+        newRows += append(batches.removeFirst(), closed);
       }
       Tail tail = open == null || open.size() == 0 ? null : open.tail();
       synchronized (this) {
         cut = newCut;
-        version = version.withTails(closed, tail);
+        version = version.withTails(closed, tail, newRows);
         return version;
       }
     } finally {
@@ -151,7 +151,8 @@ final class Contents {
     return batches;
   }
 
-  private void append(Arrivals batch, List<Tail> closed) {
+  /** Returns how many of the rows were new. */
+  private int append(Arrivals batch, List<Tail> closed) {
     closed.forEach(tail -> tail.markHeld(batch));
     RowSet rows = open != null ? open : new RowSet(Math.max(expectedRows, batch.size()));
     int before = rows.size();
@@ -164,6 +165,7 @@ final class Contents {
       open = null;
       expectedRows = tailRows + Math.min(tailRows, 2 * batch.size());
     }
+    return rows.size() - before;
   }
 
   /** Asks for a mark now, or at the end of the add that is under way. */
@@ -172,28 +174,19 @@ final class Contents {
       throw new IllegalStateException("a checkpoint is already under way");
     }
     wanted = result;
-    requestClose();
-  }
-
-  /** Closes the open tail now, or at the end of the add that is under way. */
-  synchronized void requestClose() {
-    closeWanted = true;
     serveRequests();
   }
 
   private void serveRequests() {
-    if (adding || !closeWanted) {
+    if (adding || wanted == null) {
       return;
     }
     Tail tail = version.open();
-    version = version.withTails(tail == null ? List.of() : List.of(tail), null);
+    version = version.withTails(tail == null ? List.of() : List.of(tail), null, 0);
     open = null;
     expectedRows = tail == null ? 0 : tail.rows() + tail.rows() / 4;
-    closeWanted = false;
-    if (wanted != null) {
-      mark = new Mark(cut, version.closed(), sieve.offered(), false, wanted);
-      wanted = null;
-    }
+    mark = new Mark(cut, version.closed(), sieve.offered(), false, wanted);
+    wanted = null;
   }
 
   /** The newest version and the mark, as of one moment. */
@@ -203,11 +196,9 @@ final class Contents {
     return new Snapshot(version, mark);
   }
 
-  /** Fixes the parts that the mark holds. Only the folding job calls it, between its merges. */
-  synchronized void settle(Mark unsettled) {
-    var parts = new ArrayList<Part>(version.runs());
-    version.closed().stream().filter(unsettled.parts()::contains).forEach(parts::add);
-    mark = new Mark(unsettled.cut(), parts, unsettled.offeredRows(), true, unsettled.result());
+  /** Only the folding job calls it. */
+  synchronized void settle(Mark folded) {
+    mark = new Mark(folded.cut(), folded.parts(), folded.offeredRows(), true, folded.result());
   }
 
   /** Ends a mark whose rows are all in segments now. */
@@ -220,13 +211,13 @@ final class Contents {
     mark = null;
   }
 
-  /** Puts a run, or nothing, in place of parts in memory. */
-  synchronized void folded(List<? extends Part> gone, @Nullable Run run) {
-    version = version.rearranged(version.segments(), gone, run == null ? List.of() : List.of(run));
+  /** Takes an index that has been given so many more rows. Only the folding job calls it. */
+  synchronized void folded(@Nullable HotVersion hot, int rows) {
+    version = version.withHot(hot, rows);
   }
 
   /** Takes new segments, in place of the old ones and of some parts in memory. */
   synchronized void sealed(List<? extends Part> gone, List<Segment> segments) {
-    version = version.rearranged(segments, gone, List.of());
+    version = version.withSegments(segments, gone);
   }
 }

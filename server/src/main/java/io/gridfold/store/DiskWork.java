@@ -1,6 +1,5 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Filter;
 import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
@@ -126,6 +125,7 @@ final class DiskWork {
     if (!(scrubs.poll() instanceof Scrubbing asked)) {
       return false;
     }
+    contents.locators.onScrub();
     try {
       node.scrubbedBytes.accept(
           asked.scrub.step(folder, sealer.durable(), version.segments(), asked.bytes));
@@ -157,15 +157,19 @@ final class DiskWork {
       }
       trimmedTo = kept;
     }
-    List<Run> runs = node.policy.segmentsToMerge(version.segments());
+    if (contents.locators.tend(version.segments(), folder, node.filters)) {
+      return true;
+    }
+    List<Run> runs = node.policy.segmentsToMerge(version.segments(), node::isOld);
     if (!runs.isEmpty()) {
       return compact(runs, kept);
     }
+    boolean growing = all.stream().anyMatch(run -> node.policy.waits(run, node::isOld));
     for (Run run : workable) {
-      if (run.wantsFilter() && node.filters.fits(run)) {
-        return node.withRoomFor(List.of(run), job, () -> giveFilter(run));
-      }
-      if (run.suitsShortWindows() && node.isOld(run)) {
+      // While later segments are turning old, one with room for them is rewritten with them.
+      if (run.suitsShortWindows()
+          && node.isOld(run)
+          && !(growing && 2 * run.weight() <= node.settings.segmentRows())) {
         return compact(List.of(run), kept);
       }
     }
@@ -175,11 +179,6 @@ final class DiskWork {
   /** Whether enough of a segment lies outside a box to pay for rewriting it. */
   private static boolean worthTrimming(Run run, Box kept) {
     return 4L * run.rowsIn(kept) <= 3L * run.rows();
-  }
-
-  private void giveFilter(Run run) {
-    run.setFilter(Filter.of(run));
-    node.filters.admit(run);
   }
 
   private boolean compact(List<Run> runs, Box kept) {

@@ -18,11 +18,6 @@ final class Filters {
     this.budgetBytes = budgetBytes;
   }
 
-  /** Whether a run's filter would fit beside a few others of its size. */
-  boolean fits(Run run) {
-    return 4L * run.rows() <= budgetBytes;
-  }
-
   /** Counts the filter that a run has just been given. */
   synchronized void admit(Run run) {
     Filter filter = run.filter();

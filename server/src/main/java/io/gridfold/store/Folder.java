@@ -1,5 +1,7 @@
 package io.gridfold.store;
 
+import io.gridfold.cell.Locator;
+import io.gridfold.cell.LocatorWriter;
 import io.gridfold.cell.Run;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,6 +193,11 @@ final class Folder {
     // Reads its end back, and spares the first query the wait.
     DamagedFileException.whileMapped(segment.run()::bytes);
     return segment;
+  }
+
+  /** Its files have names only while they are written. A crash leaves them for the sweep. */
+  Locator writeLocator(LongSupplier keys, LongSupplier moreKeys, long rows, int runs) {
+    return LocatorWriter.write(disk, pathOf("locator"), keys, moreKeys, rows, runs);
   }
 
   private Segment open(Manifest.Entry file) {

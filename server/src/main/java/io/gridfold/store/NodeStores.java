@@ -10,6 +10,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Meters;
+import io.gridfold.hot.HotMemory;
 import io.gridfold.reading.Box;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ final class NodeStores implements Stores {
   final MergePolicy policy;
   final Filters filters;
   final Partials partials;
+  final HotMemory hotMemory;
 
   final LongConsumer repeatedRows;
   final LongConsumer seals;
@@ -68,6 +70,12 @@ final class NodeStores implements Stores {
     builtRows =
         meters.counter("gridfold_store_built_rows_total", "Rows put in cells, or put again");
     cellSplits = meters.counter("gridfold_cell_splits_total", "Cells split in two");
+    hotMemory =
+        new HotMemory(
+            settings.hotBytes(),
+            settings.hotHeapBytes(),
+            meters.gauge("gridfold_hot_bytes", "Memory held by the hot indexes"),
+            cellSplits);
     seals = meters.counter("gridfold_seals_total", "Checkpoints that wrote segments");
     compactions = meters.counter("gridfold_compactions_total", "Merges and trims of segments");
     regroupings =
@@ -116,11 +124,6 @@ final class NodeStores implements Stores {
     }
   }
 
-  /** Builds a run in memory of the parts' rows in a box; null if there are none. */
-  @Nullable Run merge(List<? extends Part> parts, Box kept) {
-    return merge(parts, kept, new Workspace(false));
-  }
-
   /** Builds a segment of the parts' rows in a box; null if there are none. */
   @Nullable Segment mergeInto(Folder folder, List<? extends Part> parts, Box kept) {
     return workspaces.<@Nullable Segment>lend(
@@ -129,11 +132,7 @@ final class NodeStores implements Stores {
 
   private @Nullable Run merge(List<? extends Part> parts, Box kept, Workspace space) {
     boolean old = parts.stream().allMatch(this::isOld);
-    var shape =
-        new Shape(
-            settings.leafRows(),
-            old ? Integer.MAX_VALUE : settings.slabRows(),
-            space.lasting && !old);
+    var shape = new Shape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), !old);
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(
             () -> RunBuilder.merge(parts, kept, shape, space));

@@ -1,8 +1,5 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Part;
-import io.gridfold.cell.Run;
-import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
@@ -12,8 +9,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tile's store. Callers add rows and leave requests. One background job folds in memory and
- * another works on the files, so that a long compaction never holds new rows in their tails.
+ * A tile's store. Callers add rows and leave requests. One background job folds them into the hot
+ * index and another works on the files, so that a long compaction never holds new rows up.
  */
 final class Store implements TileStore {
   private final NodeStores node;
@@ -30,7 +27,7 @@ final class Store implements TileStore {
     this.node = node;
     contents = new Contents(node, manifest == null ? 0 : manifest.cut(), segments);
     files = new DiskWork(node, contents, folder, manifest, onDamage);
-    folding = new Job(node.background, this::fold);
+    folding = new Folding(node, contents, files, onDamage).job;
   }
 
   @Override
@@ -39,7 +36,8 @@ final class Store implements TileStore {
       return contents.add(cut, rows);
     } finally {
       Contents.Snapshot now = contents.snapshot();
-      if (now.mark() != null || !now.version().closed().isEmpty()) {
+      if ((now.mark() != null && !now.mark().settled())
+          || now.version().unfoldedRows() >= node.settings.tailRows()) {
         folding.run();
       }
     }
@@ -57,10 +55,7 @@ final class Store implements TileStore {
 
   @Override
   public void foldTail() {
-    if (node.mayFold(folding)) {
-      contents.requestClose();
-      folding.run();
-    }
+    folding.run();
   }
 
   @Override
@@ -95,48 +90,8 @@ final class Store implements TileStore {
 
   @Override
   public CompletableFuture<Void> close() {
-    return files.close();
-  }
-
-  /** One step of the folding job. It never merges rows from both sides of a mark. */
-  private boolean fold() {
-    Contents.Snapshot now = contents.snapshot();
-    Contents.Mark mark = now.mark();
-    List<? extends Part> marked = mark == null ? List.of() : mark.parts();
-    boolean allowed = !files.isClosing() && node.mayFold(folding);
-    if (mark != null && !mark.settled()) {
-      // The last tail is folded first, so that it does not wait for the disk.
-      List<Tail> last = now.version().closed().stream().filter(marked::contains).toList();
-      if (allowed && last.size() == 1) {
-        merge(last);
-      }
-      contents.settle(mark);
-      files.job.run();
-      return true;
-    }
-    if (!allowed) {
-      return false;
-    }
-    List<Tail> tails = without(now.version().closed(), marked);
-    List<Run> runs = node.policy.runsToMerge(without(now.version().runs(), marked));
-    if (!runs.isEmpty() && node.withRoomFor(runs, folding, () -> merge(runs))) {
-      return true;
-    }
-    if (!tails.isEmpty()) {
-      merge(node.policy.tailsToFold(tails));
-    }
-    return !tails.isEmpty();
-  }
-
-  private void merge(List<? extends Part> parts) {
-    Run run = node.merge(parts, contents.retained());
-    if (run != null) {
-      node.partials.enroll(run);
-    }
-    contents.folded(parts, run);
-  }
-
-  private static <T> List<T> without(List<T> parts, List<? extends Part> marked) {
-    return Version.replaced(parts, marked, List.of());
+    CompletableFuture<Void> closed = files.close();
+    folding.run();
+    return closed;
   }
 }

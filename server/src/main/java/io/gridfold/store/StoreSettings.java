@@ -1,42 +1,65 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Shape;
+import io.gridfold.hot.HotShape;
 
 /**
  * The sizes that shape a node's stores. None affects what an answer is.
  *
  * @param leafRows a leaf cell with more rows than this splits
- * @param tailRows a tail with this many rows is folded into cells
- * @param mergeRuns how many runs of a size are merged in memory into one
+ * @param tailRows a tail with this many rows is closed, and folded at once
+ * @param binRows about how many rows a bin of the hot index holds
  * @param slabRows about how many rows, close in time, share one tree
  * @param segmentRows the most rows that are merged into one run
  * @param recentMillis a segment this far behind the node's newest rows becomes a single slab
  * @param cacheBytes memory for what can be recomputed, shared by all tiles
+ * @param hotBytes memory for the tiles' hot indexes
  */
 public record StoreSettings(
     int leafRows,
     int tailRows,
-    int mergeRuns,
+    int binRows,
     int slabRows,
     int segmentRows,
     long recentMillis,
-    long cacheBytes) {
+    long cacheBytes,
+    long hotBytes) {
   private static final int MAX_SEGMENT_ROWS = 1 << 24;
+
+  /** So much memory for each row of a bin holds about 30 slabs. */
+  private static final int HOT_BYTES_A_BIN_ROW = 1 << 16;
+
+  /** The hot index serves windows of a quarter of an hour, and series of them. */
+  private static final long HOT_MILLIS = 25 * 60_000;
+
   private static final int CACHE_BYTES_A_ROW = 80;
 
   public StoreSettings {
     var _ = new Shape(leafRows, slabRows, false);
     require("segment-rows", segmentRows, 16, MAX_SEGMENT_ROWS);
     require("tail-rows", tailRows, 1, MAX_SEGMENT_ROWS);
-    require("merge-runs", mergeRuns, 3, 1024);
+    require("bin-rows", binRows, 2, HotShape.MOST_BIN_ROWS);
+    require("hot-bytes", hotBytes, 0, Long.MAX_VALUE);
     require("cache-bytes", cacheBytes, 0, Long.MAX_VALUE);
   }
 
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
-  public static StoreSettings standard(long cacheBytes) {
+  public static StoreSettings standard(long cacheBytes, long hotBytes) {
     int segmentRows = Math.clamp(cacheBytes / CACHE_BYTES_A_ROW, 1 << 18, 1 << 22);
+    int binRows =
+        Integer.highestOneBit(
+            Math.clamp(hotBytes / HOT_BYTES_A_BIN_ROW, 1 << 10, HotShape.MOST_BIN_ROWS));
     return new StoreSettings(
-        1024, segmentRows / 64, 16, 1 << 20, segmentRows, 3_600_000, cacheBytes);
+        1024, segmentRows / 64, binRows, 1 << 20, segmentRows, 3_600_000, cacheBytes, hotBytes);
+  }
+
+  HotShape hotShape() {
+    return HotShape.of(binRows, Math.min(recentMillis, HOT_MILLIS));
+  }
+
+  /** The heap for the indexes' heads, bounds and saved boxes. */
+  long hotHeapBytes() {
+    return Math.max(1 << 20, cacheBytes * 3 / 2);
   }
 
   /**
@@ -49,7 +72,7 @@ public record StoreSettings(
 
   /** So small that a few dozen rows make cells split, seal and compact. */
   public static StoreSettings tiny() {
-    return new StoreSettings(4, 8, 3, 16, 96, 2_000, 4096);
+    return new StoreSettings(4, 8, 4, 16, 96, 2_000, 4096, 1 << 20);
   }
 
   private static void require(String name, long value, long least, long most) {

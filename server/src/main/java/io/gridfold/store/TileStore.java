@@ -15,7 +15,7 @@ public interface TileStore {
    * A store's size.
    *
    * @param memoryBytes memory that a checkpoint would free
-   * @param unfoldedRows rows that are not yet in cells
+   * @param unfoldedRows rows that the hot index has not been given yet
    */
   record Size(long rows, long sealedRows, long sealedBytes, long memoryBytes, long unfoldedRows) {}
 
@@ -32,7 +32,7 @@ public interface TileStore {
   /** The newest version: the same readings as the last one added, perhaps better arranged. */
   TileVersion current();
 
-  /** Folds the present tail into cells in the background, however short. Not while paused. */
+  /** Gives the newest rows to the hot index in the background, however few. Not while paused. */
   void foldTail();
 
   /**

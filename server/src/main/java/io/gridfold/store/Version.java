@@ -2,35 +2,41 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Part;
 import io.gridfold.cell.Partials;
-import io.gridfold.cell.Run;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.hot.Columns;
+import io.gridfold.hot.HeldRows;
+import io.gridfold.hot.HotVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tile's readings, as parts that share none. Rows move from the open tail to the closed ones, to
- * runs in memory, to segments.
+ * A tile's readings, as parts that share none: segments, closed tails and the open one. The hot
+ * index holds the recent ones once more, and answers for their times.
+ *
+ * @param unfoldedRows so many of the tails' last rows have not been given to the hot index
  */
 record Version(
     Partials partials,
     List<Segment> segments,
-    List<Run> runs,
     List<Tail> closed,
-    @Nullable Tail open)
-    implements TileVersion {
+    @Nullable Tail open,
+    @Nullable HotVersion hot,
+    int unfoldedRows)
+    implements TileVersion, HeldRows {
 
   /** The parts, oldest first, without the open tail. */
   List<Part> settledParts() {
-    var parts = new ArrayList<Part>(segments.size() + runs.size() + closed.size() + 1);
+    var parts = new ArrayList<Part>(segments.size() + closed.size() + 1);
     segments.forEach(segment -> parts.add(segment.run()));
-    parts.addAll(runs);
     parts.addAll(closed);
     return parts;
   }
@@ -43,10 +49,42 @@ record Version(
     return parts;
   }
 
+  /** Hands on each tail with unfolded rows, oldest first, and the first such row in it. */
+  void forEachUnfolded(ObjIntConsumer<Tail> action) {
+    int first = closed.size();
+    int rows = open == null ? 0 : open.rows();
+    while (rows < unfoldedRows) {
+      rows += closed.get(--first).rows();
+    }
+    int skipped = rows - unfoldedRows;
+    for (int i = first; i < closed.size(); i++, skipped = 0) {
+      action.accept(closed.get(i), skipped);
+    }
+    if (open != null && skipped < open.rows()) {
+      action.accept(open, skipped);
+    }
+  }
+
   @Override
   public void aggregate(Box clip, Buckets buckets, Totals totals) {
+    Box box = clip.intersect(buckets.bounds());
+    Box covered =
+        hot == null || buckets.selection() != null ? null : hot.aggregate(box, buckets, totals);
+    if (covered == null || covered.isEmpty()) {
+      search(box, buckets, totals, partials);
+      return;
+    }
+    forEachUnfolded((tail, first) -> tail.aggregate(first, covered, buckets, totals));
+    search(box.during(box.fromMillis(), covered.fromMillis()), buckets, totals, partials);
+    search(box.during(covered.untilMillis(), box.untilMillis()), buckets, totals, partials);
+  }
+
+  private void search(Box clip, Buckets buckets, Totals totals, @Nullable Partials known) {
+    if (clip.isEmpty()) {
+      return;
+    }
     DamagedFileException.whileMapped(() -> {
-      Search.aggregate(parts(), clip, buckets, totals, partials);
+      Search.aggregate(parts(), clip, buckets, totals, known);
       return totals;
     });
   }
@@ -56,51 +94,55 @@ record Version(
     return new PartsCursor(parts(), box, selection);
   }
 
+  @Override
+  public long count(long fromMillis, long untilMillis) {
+    var totals = new Totals(1);
+    search(Box.ALL.during(fromMillis, untilMillis), Buckets.of(Box.ALL), totals, null);
+    return totals.count(0);
+  }
+
+  @Override
+  public void read(long fromMillis, long untilMillis, Columns out) {
+    DamagedFileException.whileMapped(() -> {
+      parts().forEach(part -> part.forEach(Box.ALL.during(fromMillis, untilMillis), out::add));
+      return out;
+    });
+  }
+
   TileStore.Size size() {
     long sealedRows = 0;
     long sealedBytes = 0;
-    long foldedRows = 0;
-    long unfoldedRows = open == null ? 0 : open.rows();
+    long unsealedRows = open == null ? 0 : open.rows();
     long memoryBytes = open == null ? 0 : open.memoryBytes();
     for (Segment segment : segments) {
       sealedRows += segment.run().rows();
       sealedBytes += segment.file().bytes();
     }
-    for (Run run : runs) {
-      foldedRows += run.rows();
-      memoryBytes += run.bytes().byteSize();
-    }
     for (Tail tail : closed) {
-      unfoldedRows += tail.rows();
+      unsealedRows += tail.rows();
       memoryBytes += tail.memoryBytes();
     }
-    long rows = sealedRows + foldedRows + unfoldedRows;
-    return new TileStore.Size(rows, sealedRows, sealedBytes, memoryBytes, unfoldedRows);
+    return new TileStore.Size(
+        sealedRows + unsealedRows, sealedRows, sealedBytes, memoryBytes, unfoldedRows);
   }
 
-  Version withTails(List<Tail> newlyClosed, @Nullable Tail newOpen) {
-    return new Version(partials, segments, runs, replaced(closed, List.of(), newlyClosed), newOpen);
+  /** The tails have so many rows more than before. */
+  Version withTails(List<Tail> newlyClosed, @Nullable Tail newOpen, int newRows) {
+    List<Tail> all =
+        newlyClosed.isEmpty()
+            ? closed
+            : Stream.concat(closed.stream(), newlyClosed.stream()).toList();
+    return new Version(partials, segments, all, newOpen, hot, unfoldedRows + newRows);
   }
 
-  /** The same readings, with these segments, and with some runs in place of parts in memory. */
-  Version rearranged(List<Segment> newSegments, List<? extends Part> gone, List<Run> added) {
-    return new Version(
-        partials,
-        newSegments,
-        replaced(runs, gone, added),
-        replaced(closed, gone, List.of()),
-        open);
+  /** The same readings, with an index that has been given so many more of them. */
+  Version withHot(@Nullable HotVersion newHot, int foldedRows) {
+    return new Version(partials, segments, closed, open, newHot, unfoldedRows - foldedRows);
   }
 
-  /** Puts the added items where the first of those that go was, or else last. */
-  static <T> List<T> replaced(List<T> items, List<?> gone, List<T> added) {
-    if (gone.isEmpty() && added.isEmpty()) {
-      return items;
-    }
-    var result = new ArrayList<>(items);
-    int at = gone.isEmpty() ? -1 : items.indexOf(gone.getFirst());
-    result.addAll(at < 0 ? items.size() : at, added);
-    result.removeAll(gone);
-    return List.copyOf(result);
+  /** The same readings, with these segments in place of the old ones and of some folded tails. */
+  Version withSegments(List<Segment> newSegments, List<? extends Part> gone) {
+    List<Tail> left = closed.stream().filter(tail -> !gone.contains(tail)).toList();
+    return new Version(partials, newSegments, left, open, hot, unfoldedRows);
   }
 }

@@ -32,7 +32,7 @@ final class WarmUp {
   private final TileStore store;
 
   private WarmUp(Disk disk, String folder, int leafRows) {
-    var small = new StoreSettings(leafRows, 2048, 6, 1 << 15, 1 << 17, Long.MAX_VALUE / 2, 1 << 22);
+    var small = new StoreSettings(leafRows, 2048, 2048, 1 << 15, 1 << 17, 30_000, 1 << 22, 1 << 24);
     store = new NodeStores(disk, tasks::add, Meters.NONE, small).create(folder, _ -> {});
   }
 
@@ -54,9 +54,10 @@ final class WarmUp {
     Rows rows = rows(now, step % 40 < 4 ? 1 + step % 7 : 500);
     store.add(step, List.of(rows));
     store.add(step, List.of(rows(now, 3), step % 16 == 0 ? rows : rows(now, 1)));
-    if (step % 40 < 4) {
+    if (step % 40 < 4 || step % 3 == 0) {
       store.foldTail();
-    } else if (step % 60 == 19) {
+    }
+    if (step % 60 == 19) {
       var _ = store.checkpoint();
     }
     while (!tasks.isEmpty()) {

@@ -27,7 +27,7 @@ final class Workspaces {
         return space;
       }
     }
-    return new Workspace(true);
+    return new Workspace();
   }
 
   private synchronized void keep(Workspace space) {

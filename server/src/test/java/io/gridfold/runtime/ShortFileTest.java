@@ -31,7 +31,8 @@ class ShortFileTest {
   @Test
   void everyReadOfAFileThatWasCutShortIsDamage(@TempDir Path dir) throws Throwable {
     Env env = new ScratchEnv(dir).env();
-    TileStore store = Stores.of(env, StoreSettings.standard(256 << 20)).create("tile", _ -> {});
+    TileStore store =
+        Stores.of(env, StoreSettings.standard(256 << 20, 256 << 20)).create("tile", _ -> {});
     store.add(1, List.of(rows(20_000)));
     store.checkpoint().join();
     List<Rows> repeats = List.of(rows(10));

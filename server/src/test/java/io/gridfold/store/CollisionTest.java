@@ -30,7 +30,7 @@ class CollisionTest {
   void readingsWithEqualHashesCountOnceEach(Field field) {
     var rig =
         new Rig(
-            new StoreSettings(1024, 1 << 20, 16, 1 << 20, 1 << 24, 0, 1 << 26),
+            new StoreSettings(1024, 1 << 20, 16, 1 << 20, 1 << 24, 0, 1 << 26, 1 << 24),
             Feed.Kind.TRAFFIC,
             1);
     List<Reading> all =

@@ -39,7 +39,7 @@ class ConcurrencyTest {
             var _ =
                 CompletableFuture.runAsync(task, pool).whenComplete((_, e) -> note(e, failures));
           };
-      var settings = new StoreSettings(8, 16, 3, 256, 1024, 1000, 1 << 16);
+      var settings = new StoreSettings(8, 16, 3, 256, 1024, 1000, 1 << 16, 1 << 24);
       var stores = new NodeStores(new MemoryDisk(), background, new Counters(), settings);
       TileStore store = stores.create("tile", failures::add);
       var newest = new AtomicReference<>(new Published(store.current(), 0));

@@ -17,4 +17,9 @@ final class Counters implements Meters {
   public LongConsumer counter(String name, String help) {
     return amount -> sums.merge(name, amount, Long::sum);
   }
+
+  @Override
+  public LongConsumer gauge(String name, String help) {
+    return value -> sums.put(name, value);
+  }
 }

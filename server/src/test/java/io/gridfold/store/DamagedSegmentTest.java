@@ -22,7 +22,7 @@ class DamagedSegmentTest {
   private static final String PATH = "tile/1.segment";
 
   private final Rig rig =
-      new Rig(new StoreSettings(8, 512, 3, 512, 512, 2_000, 1 << 20), Feed.Kind.TRAFFIC, 1);
+      new Rig(new StoreSettings(8, 512, 3, 512, 512, 2_000, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
   private final List<Reading> saved = new ArrayList<>();
   private final List<Loss> losses = new ArrayList<>();
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Segments in real files, which searches prefetch by address. Those on the heap have none. */
 class MappedFilesTest {
   private static final StoreSettings SETTINGS =
-      new StoreSettings(70, 500, 3, 3000, 16_000, 1000, 0);
+      new StoreSettings(70, 500, 3, 3000, 16_000, 1000, 0, 1 << 24);
 
   @TempDir Path dir;
 

@@ -5,8 +5,10 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,6 +24,7 @@ final class MemoryDisk implements Disk {
 
   private final TreeMap<String, File> files = new TreeMap<>();
   private final TreeMap<String, File> durable = new TreeMap<>();
+  private final List<Map.Entry<String, byte[]>> mapped = new ArrayList<>();
   long roomBytes = Long.MAX_VALUE;
   long callsUntilPowerLoss = Long.MAX_VALUE;
 
@@ -46,6 +49,14 @@ final class MemoryDisk implements Disk {
     durable.clear();
     durable.putAll(files);
     callsUntilPowerLoss = Long.MAX_VALUE;
+  }
+
+  /** The bytes of every file that was ever mapped under a path that starts so. */
+  synchronized List<byte[]> mapped(String prefix) {
+    return mapped.stream()
+        .filter(file -> file.getKey().startsWith(prefix))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   synchronized byte[] bytes(String path) {
@@ -90,7 +101,8 @@ final class MemoryDisk implements Disk {
   }
 
   @Override
-  public MemorySegment map(String path) {
+  public synchronized MemorySegment map(String path) {
+    mapped.add(Map.entry(path, bytes(path)));
     return MemorySegment.ofArray(bytes(path)).asReadOnly();
   }
 

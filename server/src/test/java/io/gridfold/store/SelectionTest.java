@@ -19,7 +19,7 @@ import net.jqwik.api.ShrinkingMode;
 /** A store answers for regions and ranges of values as brute force does, mostly from summaries. */
 class SelectionTest {
   private static final StoreSettings MEDIUM =
-      new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 20);
+      new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 20, 1 << 22);
   private static final int SIDE = 200;
   private static final Selection MOVING = new Selection(List.of(), 3, Long.MAX_VALUE);
 
@@ -69,7 +69,7 @@ class SelectionTest {
   private static Rig lattice() {
     var rig =
         new Rig(
-            new StoreSettings(100, 1 << 16, 3, 1 << 16, 1 << 16, 1000, 1 << 24),
+            new StoreSettings(100, 1 << 16, 3, 1 << 16, 1 << 16, 1000, 1 << 24, 0),
             Feed.Kind.TRAFFIC,
             1);
     rig.add(

@@ -17,7 +17,7 @@ import net.jqwik.api.Property;
 class StoreTest {
   private static final Box EAST = new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER);
   private static final StoreSettings MEDIUM =
-      new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 14);
+      new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 14, 0);
 
   @Property(tries = 200)
   void tiny(@ForAll Feed.Kind kind, @ForAll long seed) {
@@ -31,7 +31,7 @@ class StoreTest {
 
   @Property
   void big(@ForAll Feed.Kind kind) {
-    var rig = new Rig(StoreSettings.standard(1 << 26), kind, 1);
+    var rig = new Rig(StoreSettings.standard(1 << 26, 1 << 26), kind, 1);
     rig.add(50_000);
     rig.grow(10, 2_000);
     rig.checkpoint();
@@ -109,7 +109,7 @@ class StoreTest {
 
   @Example
   void oldSegmentsAreCompactedIntoThickSlabs() {
-    var rig = new Rig(new StoreSettings(16, 16, 3, 500, 9000, 60_000, 0), Feed.Kind.TRAFFIC, 1);
+    var rig = new Rig(new StoreSettings(16, 16, 3, 500, 9000, 60_000, 0, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(10_000);
     rig.checkpoint();
     // An edge along the first split would cross few leaves in any slab.
@@ -134,14 +134,15 @@ class StoreTest {
   @Example
   void warmingUpWritesSegmentsAndLeavesNothingBehind() {
     var disk = new MemoryDisk();
-    Stores.warmUp(disk, "warm", StoreSettings.standard(0));
+    Stores.warmUp(disk, "warm", StoreSettings.standard(0, 0));
     assertTrue(Long.MAX_VALUE - disk.roomBytes > 1 << 20);
     assertEquals(List.of(), disk.list("warm"));
   }
 
   @Example
   void aQuietTileKeepsFewFiles() {
-    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
+    var rig =
+        new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0, 0), Feed.Kind.TRAFFIC, 1);
     for (int i = 0; i < 500; i++) {
       rig.add(5);
       rig.checkpoint();
@@ -152,7 +153,8 @@ class StoreTest {
 
   @Example
   void aWindowsEndScansOnePieceOfEachTimeline() {
-    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
+    var rig =
+        new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(40_000);
     rig.checkpoint();
     long middle = rig.held.stream().mapToLong(Reading::time).sorted().toArray()[20_000];
@@ -171,7 +173,9 @@ class StoreTest {
     for (int slabRows : new int[] {1 << 20, 3000}) {
       var rig =
           new Rig(
-              new StoreSettings(16, 512, 3, slabRows, 1 << 20, 1L << 40, 0), Feed.Kind.TRAFFIC, 1);
+              new StoreSettings(16, 512, 3, slabRows, 1 << 20, 1L << 40, 0, 0),
+              Feed.Kind.TRAFFIC,
+              1);
       long now = 1_800_000_000_000L;
       rig.add(
           IntStream.range(0, 10_000)
@@ -197,7 +201,8 @@ class StoreTest {
 
   @Example
   void coveredCellsAreNotScanned() {
-    var rig = new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0), Feed.Kind.TRAFFIC, 1);
+    var rig =
+        new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(40_000);
     rig.checkpoint();
     Totals totals = ask(rig, EAST);

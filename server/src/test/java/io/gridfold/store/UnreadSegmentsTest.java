@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** A store opens from its manifest, and maps a segment only when it reads it: two at most here. */
 class UnreadSegmentsTest {
   private final Rig rig =
-      new Rig(new StoreSettings(4, 8, 3, 96, 96, 1L << 40, 0), Feed.Kind.TRAFFIC, 1);
+      new Rig(new StoreSettings(4, 8, 3, 96, 96, 1L << 40, 0, 0), Feed.Kind.TRAFFIC, 1);
 
   @BeforeEach
   void sealAndRestart() {

@@ -31,9 +31,12 @@ class SlowExportsTest {
   private static final long BROKEN_OFF = -1;
 
   private final World world = new World(1);
-  private final Rig rig =
-      Rig.start(
-          world, Settings.standard(HEAP_BYTES).with("checkpointNanos", 3_600 * SECONDS), 1, 1);
+
+  /** Short tails make the unsealed memory grow in small steps. */
+  private final Settings settings =
+      Settings.standard(HEAP_BYTES).with("checkpointNanos", 3_600 * SECONDS).with("tailRows", 250);
+
+  private final Rig rig = Rig.start(world, settings, 1, 1);
   private final Member node = rig.anyNode();
 
   @Test

@@ -116,6 +116,6 @@ record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
     }
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp((machineBytes >> 20) / 2 / nodes, 512, 4096) + "m";
+    return Math.clamp((machineBytes >> 20) / 2 / nodes, 512, 13 * 1024) + "m";
   }
 }

@@ -22,7 +22,7 @@ final class LocalOptions {
       names = "--memory",
       paramLabel = "SIZE",
       description =
-          "For each node, as in 512m. Default: they share half the machine's, 4g at most.")
+          "For each node, as in 512m. Default: they share half the machine's, 13g at most.")
   @Nullable String memory;
 
   @Option(

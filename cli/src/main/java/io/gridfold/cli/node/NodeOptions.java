@@ -73,7 +73,8 @@ final class NodeOptions {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      description = "For the whole process, as in 512m. Default: half the machine's, 4g at most.")
+      description =
+          "For the whole process, as in 512m. Default: most of the machine's, 13g at most.")
   @Nullable String memoryReadByLauncher;
 
   @Option(names = "--cores", paramLabel = "LIST", description = "Pins it to cores, as in 0-3.")

@@ -29,6 +29,11 @@ final class NodeProcess {
   private static final long UNSHARED_BYTES = 96 << 20;
 
   private final long heapBytes = Runtime.getRuntime().maxMemory();
+
+  /** The launcher divides the memory. Requests are sized by the heap and what it gave the index. */
+  private final long hotBytes = Long.getLong("gridfold.hotMib", heapBytes >> 23) << 20;
+
+  private final long workingBytes = Long.getLong("gridfold.workingMib", heapBytes >> 20) << 20;
   private final PrometheusMeters meters = new PrometheusMeters();
   private final NodeOptions options;
   private final NodeConfig config;
@@ -49,7 +54,7 @@ final class NodeProcess {
   }
 
   private void run() throws IOException, InterruptedException {
-    var thresholds = Thresholds.of(heapBytes - UNSHARED_BYTES, options.thresholds);
+    var thresholds = Thresholds.of(heapBytes - UNSHARED_BYTES, hotBytes, options.thresholds);
     var scheduler = new Scheduler(config.cores(), meters);
     HttpSettings httpSettings = httpSettings(scheduler);
     PeerSettings peerSettings = peerSettings();
@@ -104,7 +109,7 @@ final class NodeProcess {
         Origins.of(options.origins),
         meters,
         meters::text,
-        heapBytes / 4,
+        workingBytes / 4,
         options.baseMap);
   }
 

@@ -34,7 +34,7 @@ final class StandIn {
     var config =
         new NodeConfig(
             self, "", "", "", null, "", 1, new Contacts(Map.of(self, ""), List.of()), List.of());
-    var thresholds = Thresholds.of(MEMORY_BYTES, THRESHOLDS);
+    var thresholds = Thresholds.of(MEMORY_BYTES, MEMORY_BYTES / 8, THRESHOLDS);
     var node = new Node(env, config, thresholds.tuning(), thresholds.store());
     node.start();
     var _ = node.service().bootstrap();

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * {@link StoreSettings} in kebab case. A duration's key drops its unit, which the value gives.
  */
 public record Thresholds(Tuning tuning, StoreSettings store) {
-  public static Thresholds of(long heapBytes, Map<String, String> changes) {
+  public static Thresholds of(long heapBytes, long hotBytes, Map<String, String> changes) {
     for (String key : changes.keySet()) {
       if (!keys().contains(key)) {
         throw new IllegalArgumentException(
@@ -23,7 +23,7 @@ public record Thresholds(Tuning tuning, StoreSettings store) {
     }
     return new Thresholds(
         change(Tuning.standard(heapBytes), changes),
-        change(StoreSettings.standard(heapBytes / 8), changes));
+        change(StoreSettings.standard(heapBytes / 8, hotBytes), changes));
   }
 
   static List<String> keys() {

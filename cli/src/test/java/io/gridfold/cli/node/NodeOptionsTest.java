@@ -130,7 +130,7 @@ class NodeOptionsTest {
   @Test
   void thresholdsTakeUnits() {
     var changes = Map.of("give-up", "10s", "buffer-bytes", "2GiB", "leaf-rows", "1_024");
-    var thresholds = Thresholds.of(1 << 30, changes);
+    var thresholds = Thresholds.of(1 << 30, 1 << 27, changes);
     assertEquals(10 * Tuning.SECONDS, thresholds.tuning().giveUpNanos());
     assertEquals(2L << 30, thresholds.tuning().bufferBytes());
     assertEquals(1024, thresholds.store().leafRows());
@@ -145,6 +145,6 @@ class NodeOptionsTest {
     "giveup, 10s, no threshold 'giveup'"
   })
   void aWrongThresholdIsNamed(String key, String value, String reason) {
-    assertRefused(reason, () -> Thresholds.of(1 << 30, Map.of(key, value)));
+    assertRefused(reason, () -> Thresholds.of(1 << 30, 1 << 27, Map.of(key, value)));
   }
 }

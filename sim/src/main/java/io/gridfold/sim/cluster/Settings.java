@@ -17,7 +17,8 @@ public record Settings(Tuning tuning, StoreSettings store) {
 
   /** What a node with this much heap has in production. */
   public static Settings standard(long memoryBytes) {
-    return new Settings(Tuning.standard(memoryBytes), StoreSettings.standard(memoryBytes / 8));
+    return new Settings(
+        Tuning.standard(memoryBytes), StoreSettings.standard(memoryBytes / 8, memoryBytes / 10));
   }
 
   /** The tiny settings, varied by the world's seed. */

@@ -1,0 +1,118 @@
+package io.gridfold.hot;
+
+/**
+ * A slab's rows by time. Each bin is a block that never changes, and has 16 steps. It holds:
+ *
+ * <ol>
+ *   <li>a {@link Table} of the leaves, from the slab's beginning to the bin's end;
+ *   <li>a table of the cells up to each step's beginning, and up to the bin's end;
+ *   <li>each cell's first row at those 17 times;
+ *   <li>the rows' words, in order of cell and time: the low 10 bits of the time, and the leaf;
+ *   <li>the rows' numbers.
+ * </ol>
+ *
+ * <p>One thread adds bins, and any may read those of its version.
+ */
+final class Bins {
+  static final int STEP_BITS = 4;
+  static final int STEPS = 1 << STEP_BITS;
+
+  /** A word orders the rows of one step. */
+  static final int MOST_BIN_BITS = STEP_BITS + Short.SIZE - Slab.CELL_BITS;
+
+  /** A step lasts 2 to this power of milliseconds. */
+  final int stepBits;
+
+  final int entryBytes;
+
+  private final int cells;
+  private final int numberBytes;
+  private final long stepsOffset;
+  private final long startsOffset;
+  private final long wordsOffset;
+
+  /** Each bin's block, after one with only a table of zeros. */
+  private final long[] blocks;
+
+  private final long[] numbers;
+
+  Bins(int mostBins, int binBits, int cells, ValueCode code) {
+    this.cells = cells;
+    stepBits = binBits - STEP_BITS;
+    entryBytes = Table.entryBytes(code);
+    numberBytes = code.bytes();
+    stepsOffset = Memory.wholeLines((long) entryBytes * (Slab.CELL_LEAVES * cells + 1));
+    startsOffset = stepsOffset + Memory.wholeLines((STEPS + 1L) * entryBytes * (cells + 1));
+    wordsOffset = startsOffset + Memory.wholeLines((STEPS + 1L) * Integer.BYTES * cells);
+    blocks = new long[mostBins + 1];
+    numbers = new long[mostBins];
+  }
+
+  /** Makes room for the next bin. Numbers are written as longs, so the last needs a few bytes. */
+  void allocate(int bin, int rows, Blocks owner) {
+    if (bin == 0) {
+      blocks[0] = owner.allocate(stepsOffset).address();
+      Memory.ALL.asSlice(blocks[0], stepsOffset).fill((byte) 0);
+    }
+    long numbersOffset = wordsOffset + Memory.wholeLines((long) Short.BYTES * rows);
+    blocks[bin + 1] =
+        owner.allocate(numbersOffset + (long) numberBytes * rows + Long.BYTES).address();
+    numbers[bin] = blocks[bin + 1] + numbersOffset;
+  }
+
+  /** The entry for the leaves before one, in the bins before one. */
+  long leafEntry(int bin, int leaf) {
+    return blocks[bin] + (long) entryBytes * leaf;
+  }
+
+  /** How many rows a leaf has before a bin. */
+  int rank(int bin, int leaf) {
+    long entry = leafEntry(bin, leaf);
+    return Table.count(entry + entryBytes) - Table.count(entry);
+  }
+
+  /** The entry for the cells before one, up to a step of a bin. */
+  long cellEntry(int bin, int step, int cell) {
+    return blocks[bin + 1] + stepsOffset + (long) entryBytes * (step * (cells + 1) + cell);
+  }
+
+  /** Where a cell's first row at or after a step is noted. */
+  long startAt(int bin, int step, int cell) {
+    return blocks[bin + 1] + startsOffset + (long) Integer.BYTES * (step * cells + cell);
+  }
+
+  int start(int bin, int step, int cell) {
+    return Memory.getInt(startAt(bin, step, cell));
+  }
+
+  long words(int bin) {
+    return blocks[bin + 1] + wordsOffset;
+  }
+
+  long numbers(int bin) {
+    return numbers[bin];
+  }
+
+  /** The word of a row so long after its bin began. */
+  static short word(int millis, int leaf) {
+    return (short) ((millis << Slab.CELL_BITS | (leaf & (Slab.CELL_LEAVES - 1))) + Short.MIN_VALUE);
+  }
+
+  /** The step after the last that has rows before a time in a bin. */
+  int stepFrom(int millis) {
+    return (millis + (1 << stepBits) - 1) >> stepBits;
+  }
+
+  /** A cell's first row at or after a time in a bin, which may be the bin's end. */
+  int rowAt(int bin, int millis, int cell) {
+    int row = start(bin, millis >> stepBits, cell);
+    int left = start(bin, stepFrom(millis), cell) - row;
+    long words = words(bin);
+    int least = word(millis, 0);
+    for (; left > 0; left >>= 1) {
+      int half = (left + 1) >> 1;
+      row += half & ((Memory.getShort(words + 2L * (row + half - 1)) - least) >> 31);
+    }
+    return row;
+  }
+}

@@ -1,0 +1,84 @@
+package io.gridfold.hot;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's memory for hot indexes, outside the heap. The smallest hole that fits is used, so the
+ * untouched end goes last. Any thread may call it.
+ */
+final class BlockPool {
+  /** No hole is large enough. */
+  static final class FullException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** A pool this small overwrites what is freed, so that tests see a reader that comes too late. */
+  private static final long OVERWRITING_BYTES = 64 << 20;
+
+  /** A vector may reach this far past the rows that it is loaded for. */
+  private static final int SPARE_BYTES = 2 * Memory.LINE_BYTES;
+
+  final long capacityBytes;
+
+  private final TreeMap<Long, Block> holes = new TreeMap<>();
+  private final TreeSet<Block> bySize =
+      new TreeSet<>(Comparator.comparingLong(Block::bytes).thenComparingLong(Block::address));
+
+  /** Keeps the memory mapped. */
+  private @Nullable MemorySegment reserved;
+
+  BlockPool(long capacityBytes) {
+    this.capacityBytes = capacityBytes & -Memory.LINE_BYTES;
+  }
+
+  /** The block holds whatever it last did. */
+  synchronized Block allocate(long leastBytes) {
+    if (reserved == null) {
+      reserved = HugePages.reserve(capacityBytes + SPARE_BYTES);
+      addHole(new Block(reserved.address(), Math.max(0, reserved.byteSize() - SPARE_BYTES)));
+    }
+    long bytes = Memory.wholeLines(Math.max(1, leastBytes));
+    Block hole = bySize.ceiling(new Block(0, bytes));
+    if (hole == null) {
+      throw new FullException();
+    }
+    removeHole(hole);
+    addHole(new Block(hole.address() + bytes, hole.bytes() - bytes));
+    return new Block(hole.address(), bytes);
+  }
+
+  synchronized void free(Block block) {
+    if (capacityBytes <= OVERWRITING_BYTES) {
+      Memory.ALL.asSlice(block.address(), block.bytes()).fill((byte) 1);
+    }
+    long from = block.address();
+    long until = block.end();
+    if (holes.get(until) instanceof Block after) {
+      removeHole(after);
+      until = after.end();
+    }
+    Map.Entry<Long, Block> before = holes.lowerEntry(from);
+    if (before != null && before.getValue().end() == from) {
+      removeHole(before.getValue());
+      from = before.getValue().address();
+    }
+    addHole(new Block(from, until - from));
+  }
+
+  private void addHole(Block hole) {
+    if (hole.bytes() > 0) {
+      holes.put(hole.address(), hole);
+      bySize.add(hole);
+    }
+  }
+
+  private void removeHole(Block hole) {
+    holes.remove(hole.address());
+    bySize.remove(hole);
+  }
+}

@@ -1,0 +1,156 @@
+package io.gridfold.hot;
+
+import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The smallest rectangles around the rows of some cells, leaves or parts, in groups that are
+ * compared with a place at once. One thread widens them while any may read. So a search may see
+ * wider ones than its version had, which costs time and never a row.
+ */
+final class Bounds {
+  /** Flags for an entry that sticks out of a place. */
+  static final int CROSSES_LON = 1;
+
+  static final int CROSSES_LAT = 2;
+  static final int CROSSES_BOTH = 3;
+
+  private static final int FAN_OUT = 16;
+
+  /** For each entry of a group, a bit: it overlaps the place; it sticks out along each axis. */
+  static final class Masks {
+    long met;
+    long lon;
+    long lat;
+  }
+
+  private final int width;
+
+  /** For each group, a column each of its wests, easts, souths and norths. */
+  private final int[] sides;
+
+  /** An entry for each group. */
+  private final @Nullable Bounds coarser;
+
+  private Bounds(int entries, int width, @Nullable Bounds coarser) {
+    this.width = width;
+    this.coarser = coarser;
+    sides = new int[4 * width * Math.ceilDiv(entries, width)];
+    for (int at = 0; at < sides.length; at += 2 * width) {
+      Arrays.fill(sides, at, at + width, Integer.MAX_VALUE);
+      Arrays.fill(sides, at + width, at + 2 * width, Integer.MIN_VALUE);
+    }
+  }
+
+  /** Bounds in which {@link #find} may search. */
+  static Bounds tree(int entries) {
+    return new Bounds(
+        entries, FAN_OUT, entries > FAN_OUT ? tree(Math.ceilDiv(entries, FAN_OUT)) : null);
+  }
+
+  /** Bounds with a group for each cell. */
+  static Bounds ofLeaves(int leaves) {
+    return new Bounds(leaves, Slab.CELL_LEAVES, null);
+  }
+
+  long bytes() {
+    return (long) Integer.BYTES * sides.length;
+  }
+
+  private int at(int entry) {
+    return 4 * (entry & -width) + (entry & (width - 1));
+  }
+
+  Place of(int entry) {
+    int at = at(entry);
+    return new Place(sides[at], sides[at + width], sides[at + 2 * width], sides[at + 3 * width]);
+  }
+
+  void cover(int entry, int west, int east, int south, int north) {
+    int at = at(entry);
+    if (west >= sides[at]
+        && east <= sides[at + width]
+        && south >= sides[at + 2 * width]
+        && north <= sides[at + 3 * width]) {
+      return;
+    }
+    sides[at] = Math.min(sides[at], west);
+    sides[at + width] = Math.max(sides[at + width], east);
+    sides[at + 2 * width] = Math.min(sides[at + 2 * width], south);
+    sides[at + 3 * width] = Math.max(sides[at + 3 * width], north);
+    if (coarser != null) {
+      coarser.cover(entry / width, west, east, south, north);
+    }
+  }
+
+  /**
+   * Lists the entries that overlap a place, in order, and returns their number. Each is listed as
+   * four times its number plus its flags.
+   */
+  int find(Place place, int[] found, Masks masks) {
+    return find(place, found, 0, masks);
+  }
+
+  /** The groups that are met wait further up in the list. */
+  private int find(Place place, int[] found, int first, Masks masks) {
+    int groupsAt = first + sides.length / 4;
+    found[groupsAt] = CROSSES_BOTH;
+    int groups = coarser == null ? 1 : coarser.find(place, found, groupsAt, masks);
+    int seen = 0;
+    for (int i = groupsAt; i < groupsAt + groups; i++) {
+      seen += touch(found[i] >> 2, CROSSES_BOTH);
+    }
+    found[first] = seen;
+    int next = first;
+    for (int i = groupsAt; i < groupsAt + groups; i++) {
+      int group = found[i] >> 2;
+      compare(group, place, CROSSES_BOTH, masks);
+      for (long rest = masks.met; rest != 0; rest &= rest - 1) {
+        int lane = Long.numberOfTrailingZeros(rest);
+        long flags = (masks.lon >>> lane & 1) | (masks.lat >>> lane & 1) << 1;
+        found[next++] = (group * width + lane) << 2 | (int) flags;
+      }
+    }
+    return next - first;
+  }
+
+  /** Brings in the lines that {@link #compare} will read, and returns a number to keep. */
+  int touch(int group, int axes) {
+    int from = 4 * width * group + ((axes & CROSSES_LON) != 0 ? 0 : 2 * width);
+    int until = 4 * width * group + ((axes & CROSSES_LAT) != 0 ? 4 : 2) * width;
+    int seen = sides[until - 1];
+    for (int at = from; at < until; at += Memory.LINE_BYTES / Integer.BYTES) {
+      seen += sides[at];
+    }
+    return seen;
+  }
+
+  /** Compares a group with a place along one axis or both. */
+  void compare(int group, Place place, int axes, Masks masks) {
+    masks.met = -1;
+    int at = 4 * width * group;
+    masks.lon = (axes & CROSSES_LON) == 0 ? 0 : along(at, place.west(), place.east(), masks);
+    masks.lat =
+        (axes & CROSSES_LAT) == 0 ? 0 : along(at + 2 * width, place.south(), place.north(), masks);
+  }
+
+  /** Narrows those that are met, and returns those that stick out. */
+  private long along(int at, int least, int most, Masks masks) {
+    long met = 0;
+    long out = 0;
+    for (int lane = 0; lane < width; lane += Memory.INTS.length()) {
+      IntVector lows = IntVector.fromArray(Memory.INTS, sides, at + lane);
+      IntVector highs = IntVector.fromArray(Memory.INTS, sides, at + width + lane);
+      met |=
+          lows.compare(VectorOperators.LE, most)
+                  .and(highs.compare(VectorOperators.GE, least))
+                  .toLong()
+              << lane;
+      out |= lows.lt(least).or(highs.compare(VectorOperators.GT, most)).toLong() << lane;
+    }
+    masks.met &= met;
+    return out;
+  }
+}

@@ -1,0 +1,198 @@
+package io.gridfold.hot;
+
+import io.gridfold.reading.Box;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a tile's rows in a range of time, each in exactly one place: rebuilt slabs, the slabs of
+ * rows on time, those of late rows, or the strays that came too late for both. The range's
+ * beginning moves back only by a rebuild, and never once anything has been dropped, since the late
+ * rows that remain would then come twice. One thread uses it at a time.
+ */
+final class Coverage {
+  private static final int LATE_ONE_IN = 25;
+  private static final int STRAY_ONE_IN = 200;
+
+  private final HotShape shape;
+  private final HotMemory memory;
+  private final Readers readers;
+  private final Demand demand;
+  private final Slabs onTime;
+  private final Slabs late;
+
+  /** Their head never closes. */
+  private final Slabs strays;
+
+  /** Oldest first: the rebuilt slabs, and then the three above. */
+  private final List<Slabs> all = new ArrayList<>();
+
+  private final long begunAt;
+  private final long untilMillis;
+  private long fromMillis;
+  private boolean mayRebuild;
+  private @Nullable Rebuild rebuild;
+  private long rowsSinceOnTime;
+
+  Coverage(
+      HotShape shape, HotMemory memory, long fromMillis, long untilMillis, boolean mayRebuild) {
+    this.untilMillis = untilMillis;
+    this.shape = shape;
+    this.memory = memory;
+    this.fromMillis = fromMillis;
+    this.mayRebuild = mayRebuild;
+    readers = new Readers(memory.pool);
+    demand = new Demand(shape);
+    onTime = new Slabs(shape, memory, readers, LATE_ONE_IN);
+    late = new Slabs(shape.forLateRows(), memory, readers, STRAY_ONE_IN);
+    strays = new Slabs(HotShape.of(2, 0), memory, readers, 2);
+    all.addAll(List.of(onTime, late, strays));
+    begunAt = memory.tick();
+  }
+
+  HotVersion version() {
+    var slabs = new ArrayList<Slab.View>();
+    var heads = new ArrayList<Head.View>();
+    for (Slabs each : all) {
+      each.writers.forEach(writer -> slabs.add(writer.view()));
+      if (each.head().rows() > 0) {
+        heads.add(each.head().view());
+      }
+    }
+    return new HotVersion(fromMillis, untilMillis, slabs, heads, readers, demand);
+  }
+
+  HotMemory.Use use() {
+    var counted = new ArrayList<>(all);
+    if (rebuild != null) {
+      counted.add(rebuild.slabs);
+    }
+    return new HotMemory.Use(
+        counted.stream().mapToLong(Slabs::poolBytes).sum(),
+        counted.stream().mapToLong(Slabs::heapBytes).sum(),
+        all.getFirst().equals(onTime) && oldest() instanceof SlabWriter slab
+            ? slab.usedAt
+            : begunAt);
+  }
+
+  /** Whether it has lost touch with the feed, whose times have jumped or are in no order. */
+  boolean isLost() {
+    return rowsSinceOnTime > shape.mostHeadRows() || onTime.head().rows() > shape.mostHeadRows();
+  }
+
+  /** Whether a backfill into its range has made it slower than the segments would be. */
+  boolean isSwamped() {
+    return late.head().rows() + strays.head().rows() > shape.mostHeadRows() / 2;
+  }
+
+  /** Takes new rows, and uses their buffers up. */
+  void add(Columns rows, BuildScratch scratch) {
+    int offered = rows.size;
+    // A rebuild sees the rows as they were when it began, so later ones in its range are kept here.
+    rows.choose(rows, rebuild == null ? fromMillis : rebuild.fromMillis, untilMillis);
+    int covered = rows.size;
+    onTime.take(rows, scratch);
+    rowsSinceOnTime = rows.size < covered ? 0 : rowsSinceOnTime + offered;
+    late.take(rows, scratch);
+    strays.take(rows, scratch);
+  }
+
+  /** Closes a bin if one is due, and says whether there was anything to do. */
+  boolean closeBin(BuildScratch scratch) {
+    boolean any = onTime.close(onTime.recent.settledMillis(), scratch);
+    any |= late.close(late.recent.settledMillis(), scratch);
+    if (oldest() instanceof SlabWriter slab
+        && slab.untilMillis() < onTime.closedUntilMillis() - shape.spanMillis()) {
+      return dropOldest(scratch);
+    }
+    return any;
+  }
+
+  /** Says whether it had a slab to drop. */
+  boolean dropOldest(BuildScratch scratch) {
+    SlabWriter slab = oldest();
+    if (slab == null) {
+      return false;
+    }
+    dropBefore(slab.untilMillis(), scratch);
+    return true;
+  }
+
+  /** Lets go of all its memory. Its versions answer for no time from now on. */
+  void end(BuildScratch scratch) {
+    dropBefore(Box.FOREVER, scratch);
+  }
+
+  private void dropBefore(long millis, BuildScratch scratch) {
+    stopRebuilding(scratch);
+    fromMillis = Math.max(fromMillis, millis);
+    readers.dropUntil(fromMillis);
+    all.forEach(slabs -> slabs.dropBefore(fromMillis, scratch));
+    while (all.getFirst().writers.isEmpty() && !all.getFirst().equals(onTime)) {
+      all.removeFirst();
+    }
+  }
+
+  private @Nullable SlabWriter oldest() {
+    List<SlabWriter> writers = all.getFirst().writers;
+    return writers.isEmpty() ? null : writers.getFirst();
+  }
+
+  /**
+   * Takes a step back toward a time that queries ask for, and says whether there was one. The held
+   * rows must be exactly those that it has been offered, or that were there before it.
+   */
+  boolean rebuild(HeldRows held, BuildScratch scratch) {
+    if (rebuild == null) {
+      return beginRebuild(held);
+    }
+    switch (rebuild.step(scratch)) {
+      case RUNNING -> {}
+      case TOO_DENSE -> stopRebuilding(scratch);
+      case DONE -> {
+        if (!rebuild.slabs.writers.isEmpty()) {
+          all.addFirst(rebuild.slabs);
+        }
+        fromMillis = rebuild.fromMillis;
+        rebuild = null;
+        memory.endRebuild();
+      }
+    }
+    return true;
+  }
+
+  private boolean beginRebuild(HeldRows held) {
+    long earliest = Math.max(0, onTime.closedUntilMillis() - shape.spanMillis());
+    if (!mayRebuild
+        || onTime.writers.isEmpty()
+        || Math.max(demand.fromMillis(), earliest) >= fromMillis
+        || !memory.mayRebuild()) {
+      return false;
+    }
+    long binMillis = 1L << onTime.writers.getLast().slab.binBits;
+    long slabMillis = shape.slabBins() * binMillis;
+    // Times with no rows are passed in ever longer strides.
+    long until = fromMillis;
+    for (long stride = slabMillis; until > earliest && held.count(until - stride, until) == 0; ) {
+      until = Math.max(earliest, until - stride);
+      stride = Math.min(2 * stride, until - earliest);
+    }
+    if (!memory.beginRebuild()) {
+      return false;
+    }
+    var slabs = new Slabs(shape, memory, readers, 2);
+    rebuild =
+        new Rebuild(shape, slabs, held, Math.max(earliest, until - slabMillis), until, binMillis);
+    return true;
+  }
+
+  private void stopRebuilding(BuildScratch scratch) {
+    mayRebuild = false;
+    if (rebuild != null) {
+      rebuild.slabs.dropBefore(Box.FOREVER, scratch);
+      rebuild = null;
+      memory.endRebuild();
+    }
+  }
+}

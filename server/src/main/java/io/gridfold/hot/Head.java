@@ -1,0 +1,200 @@
+package io.gridfold.hot;
+
+import io.gridfold.reading.Box;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows whose bins are still open, on the heap. They are divided into parts, the nodes at one
+ * depth of some {@link Splits}. Each part has a summary, and a range of the columns that is only
+ * appended to, so a version needs only a copy of the summaries. One thread uses it at a time.
+ */
+final class Head {
+  /** The words of a part's summary. Its sum wraps, and its values' high halves make that exact. */
+  static final int START = 0;
+
+  static final int COUNT = 1;
+  static final int SUM = 2;
+  static final int HIGH_HALVES = 3;
+  static final int MIN = 4;
+  static final int MAX = 5;
+  static final int FIRST_MILLIS = 6;
+  static final int LAST_MILLIS = 7;
+  static final int WORDS = 8;
+
+  /** A vector may reach this far past a part's rows. */
+  private static final int SPARE_ROWS = 16;
+
+  /** The head at one moment. Any thread may read it. */
+  record View(Bounds bounds, long[] parts, Columns columns, long firstMillis, long lastMillis) {}
+
+  final Splits splits;
+  final int depth;
+
+  private final Bounds bounds;
+  private final long[] parts;
+  private final int[] rooms;
+
+  /** Its size is where the free room begins. Views share it, so a larger one replaces it. */
+  private Columns columns = new Columns();
+
+  private int rows;
+  private long firstMillis = Box.FOREVER;
+  private long lastMillis = -1;
+  private @Nullable View view;
+
+  Head(Splits splits, int depth) {
+    this.splits = splits;
+    this.depth = depth;
+    bounds = Bounds.tree(1 << depth);
+    parts = new long[WORDS << depth];
+    rooms = new int[1 << depth];
+    for (int at = 0; at < parts.length; at += WORDS) {
+      parts[at + MIN] = Long.MAX_VALUE;
+      parts[at + MAX] = Long.MIN_VALUE;
+      parts[at + FIRST_MILLIS] = Box.FOREVER;
+    }
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  long firstMillis() {
+    return firstMillis;
+  }
+
+  long bytes() {
+    return 24L * columns.lons.length + 2L * Long.BYTES * parts.length;
+  }
+
+  View view() {
+    if (view == null) {
+      view = new View(bounds, parts.clone(), columns, firstMillis, lastMillis);
+    }
+    return view;
+  }
+
+  /** Lists the rows in a range of time in order of part, with the node of each. */
+  Columns read(long fromMillis, long untilMillis, Columns out) {
+    out.size = 0;
+    for (int part = 0; part < rooms.length; part++) {
+      int start = (int) parts[WORDS * part + START];
+      int before = out.size;
+      out.append(
+          columns, start, start + (int) parts[WORDS * part + COUNT], fromMillis, untilMillis);
+      Arrays.fill(out.nodes, before, out.size, rooms.length + part);
+    }
+    return out;
+  }
+
+  /** A head with the rows from a time on, in which each part has room to grow as it did here. */
+  Head from(long fromMillis, BuildScratch scratch) {
+    var next = new Head(splits, depth);
+    next.reserve(rows + rows / 4 + 12 * rooms.length);
+    for (int part = 0; part < rooms.length; part++) {
+      int count = (int) parts[WORDS * part + COUNT];
+      next.move(part, count + count / 8 + 8);
+    }
+    next.addRouted(read(fromMillis, Box.FOREVER, scratch.second), scratch);
+    return next;
+  }
+
+  void add(Columns added, BuildScratch scratch) {
+    splits.route(added, depth);
+    addRouted(added, scratch);
+  }
+
+  private void addRouted(Columns added, BuildScratch scratch) {
+    if (added.size == 0) {
+      return;
+    }
+    int[] ends = scratch.sort.byKey(added.nodes, 0, added.size, 0, depth);
+    if (columns.size == 0) {
+      reserve(2 * added.size + 8 * rooms.length);
+    }
+    long seen = 0;
+    for (int part = 0, from = 0; part < rooms.length; from = ends[part++]) {
+      int needed = (int) parts[WORDS * part + COUNT] + ends[part] - from;
+      if (needed > rooms[part]) {
+        move(part, needed + needed / 2 + 4);
+      }
+      // A store that misses the cache holds up the next, so the lines are loaded first.
+      int last = (int) parts[WORDS * part + START] + needed;
+      int next = last - (ends[part] - from);
+      seen += columns.lons[next] + columns.lats[next] + columns.times[next] + columns.values[next];
+      seen += columns.lons[last] + columns.lats[last] + columns.times[last] + columns.values[last];
+    }
+    scratch.lines.seen += seen;
+    for (int part = 0, from = 0; part < rooms.length; from = ends[part++]) {
+      if (ends[part] > from) {
+        append(part, added, scratch.sort.order, from, ends[part]);
+      }
+    }
+    rows += added.size;
+    view = null;
+  }
+
+  private void append(int part, Columns added, int[] order, int from, int until) {
+    int at = WORDS * part;
+    int row = (int) (parts[at + START] + parts[at + COUNT]);
+    int west = Integer.MAX_VALUE;
+    int east = Integer.MIN_VALUE;
+    int south = Integer.MAX_VALUE;
+    int north = Integer.MIN_VALUE;
+    for (int i = from; i < until; i++, row++) {
+      int lon = added.lons[order[i]];
+      int lat = added.lats[order[i]];
+      long time = added.times[order[i]];
+      long value = added.values[order[i]];
+      columns.lons[row] = lon;
+      columns.lats[row] = lat;
+      columns.times[row] = time;
+      columns.values[row] = value;
+      west = Math.min(west, lon);
+      east = Math.max(east, lon);
+      south = Math.min(south, lat);
+      north = Math.max(north, lat);
+      parts[at + SUM] += value;
+      parts[at + HIGH_HALVES] += value >> 32;
+      parts[at + MIN] = Math.min(parts[at + MIN], value);
+      parts[at + MAX] = Math.max(parts[at + MAX], value);
+      parts[at + FIRST_MILLIS] = Math.min(parts[at + FIRST_MILLIS], time);
+      parts[at + LAST_MILLIS] = Math.max(parts[at + LAST_MILLIS], time);
+    }
+    parts[at + COUNT] += until - from;
+    firstMillis = Math.min(firstMillis, parts[at + FIRST_MILLIS]);
+    lastMillis = Math.max(lastMillis, parts[at + LAST_MILLIS]);
+    bounds.cover(part, west, east, south, north);
+  }
+
+  /** Gives a part a new range. Earlier views go on reading the old one. */
+  private void move(int part, int room) {
+    if (columns.size + room + SPARE_ROWS > columns.lons.length) {
+      reserve(columns.size + columns.size / 2 + room);
+    }
+    int count = (int) parts[WORDS * part + COUNT];
+    copy(columns, (int) parts[WORDS * part + START], columns, columns.size, count);
+    parts[WORDS * part + START] = columns.size;
+    rooms[part] = room;
+    columns.size += room;
+  }
+
+  private void reserve(int room) {
+    var larger = new Columns();
+    larger.lons = new int[room + SPARE_ROWS];
+    larger.lats = new int[room + SPARE_ROWS];
+    larger.times = new long[room + SPARE_ROWS];
+    larger.values = new long[room + SPARE_ROWS];
+    larger.size = columns.size;
+    copy(columns, 0, larger, 0, columns.size);
+    columns = larger;
+  }
+
+  private static void copy(Columns from, int first, Columns to, int at, int count) {
+    System.arraycopy(from.lons, first, to.lons, at, count);
+    System.arraycopy(from.lats, first, to.lats, at, count);
+    System.arraycopy(from.times, first, to.times, at, count);
+    System.arraycopy(from.values, first, to.values, at, count);
+  }
+}

@@ -1,0 +1,186 @@
+package io.gridfold.hot;
+
+import java.util.stream.LongStream;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Adds a head's rows to a question. A part within one bucket gives its summary, and the others are
+ * scanned. One thread uses it at a time.
+ */
+final class HeadSearch {
+  private static final VectorSpecies<Long> LONGS = Memory.INTS.withLanes(long.class);
+  private static final VectorSpecies<Integer> INTS = VectorSpecies.of(int.class, Memory.HALF);
+  private static final long[] LANE_NUMBERS = LongStream.range(0, LONGS.length()).toArray();
+  private static final int CROSSES_TIME = 4;
+
+  /** A part whose times meet more spans than this is read row by row. */
+  private static final int MOST_SPANS = 4;
+
+  private static final int SCANS_AT_ONCE = 32;
+
+  private final SearchScratch scratch;
+  private final int[] found = new int[2 << HotShape.MOST_HEAD_DEPTH];
+  private final Bounds.Masks masks = new Bounds.Masks();
+
+  /** Each waiting scan's part, as where its summary is, its span, and the edges that cross it. */
+  private final int[] parts = new int[SCANS_AT_ONCE + MOST_SPANS];
+
+  private final int[] spans = new int[parts.length];
+  private final int[] edges = new int[parts.length];
+  private int size;
+
+  HeadSearch(SearchScratch scratch) {
+    this.scratch = scratch;
+  }
+
+  void add(Head.View head, HotQuestion question) {
+    if (!question.begins(question.firstSpan(head.firstMillis()), head.lastMillis() + 1)) {
+      return;
+    }
+    long[] summaries = head.parts();
+    int count = head.bounds().find(question.place, found, masks);
+    long seen = 0;
+    for (int i = 0; i < count; i++) {
+      seen += summaries[Head.WORDS * (found[i] >> 2)];
+      seen += summaries[Head.WORDS * (found[i] >> 2) + Head.WORDS - 1];
+    }
+    scratch.lines.seen += seen;
+    size = 0;
+    for (int i = 0; i < count; i++) {
+      if (summaries[Head.WORDS * (found[i] >> 2) + Head.COUNT] > 0) {
+        addPart(head, found[i] >> 2, found[i] & Bounds.CROSSES_BOTH, question);
+      }
+      if (size >= SCANS_AT_ONCE) {
+        run(head, question);
+      }
+    }
+    run(head, question);
+  }
+
+  private void addPart(Head.View head, int part, int axes, HotQuestion question) {
+    long[] summary = head.parts();
+    int at = Head.WORDS * part;
+    int first = question.times.interval(summary[at + Head.FIRST_MILLIS]);
+    int last = question.times.interval(summary[at + Head.LAST_MILLIS]);
+    int spanCount = question.times.intervals();
+    if (last < 0 || first == spanCount) {
+      return;
+    }
+    boolean grid = question.squares() > 1;
+    int square = grid ? question.squareAround(head.bounds().of(part)) : -axes;
+    if (first == last && square >= 0) {
+      ValueCode.PLAIN.addTo(
+          question.totals,
+          first * question.squares() + square,
+          summary[at + Head.COUNT],
+          summary[at + Head.SUM],
+          summary[at + Head.HIGH_HALVES],
+          summary[at + Head.MIN],
+          summary[at + Head.MAX]);
+      scratch.summaries++;
+      return;
+    }
+    scratch.scans.rows += summary[at + Head.COUNT];
+    if (grid || last - first >= MOST_SPANS) {
+      Columns rows = head.columns();
+      int start = (int) summary[at + Head.START];
+      for (int row = start; row < start + summary[at + Head.COUNT]; row++) {
+        question.add(rows.lons[row], rows.lats[row], rows.times[row], rows.values[row]);
+      }
+      return;
+    }
+    for (int span = Math.max(0, first); span <= Math.min(last, spanCount - 1); span++) {
+      parts[size] = at;
+      spans[size] = span;
+      edges[size++] = axes | (first == last ? 0 : CROSSES_TIME);
+    }
+  }
+
+  private void run(Head.View head, HotQuestion question) {
+    Columns rows = head.columns();
+    long seen = 0;
+    for (int i = 0; i < size; i++) {
+      int from = (int) head.parts()[parts[i] + Head.START];
+      int until = from + (int) head.parts()[parts[i] + Head.COUNT];
+      int[] firsts = (edges[i] & Bounds.CROSSES_LON) != 0 ? rows.lons : rows.lats;
+      int[] seconds = (edges[i] & Bounds.CROSSES_LAT) != 0 ? rows.lats : firsts;
+      long[] times = (edges[i] & CROSSES_TIME) != 0 ? rows.times : rows.values;
+      for (int row = from; row < until + 7; row += 8) {
+        seen += firsts[row] + seconds[row] + times[row] + rows.values[row];
+      }
+    }
+    scratch.lines.seen += seen;
+    for (int from = 0, until; from < size; from = until) {
+      for (until = from + 1; until < size && spans[until] == spans[from]; ) {
+        until++;
+      }
+      scan(head, from, until, question);
+    }
+    size = 0;
+  }
+
+  /** An edge that does not cross a part compares a column that is at hand with no limits. */
+  private void scan(Head.View head, int firstScan, int endScan, HotQuestion question) {
+    Columns rows = head.columns();
+    Place place = question.place;
+    int span = spans[firstScan];
+    LongVector sums = LongVector.zero(LONGS);
+    LongVector highs = sums;
+    LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    LongVector lanes = LongVector.fromArray(LONGS, LANE_NUMBERS, 0);
+    long count = 0;
+    for (int i = firstScan; i < endScan; i++) {
+      int from = (int) head.parts()[parts[i] + Head.START];
+      int until = from + (int) head.parts()[parts[i] + Head.COUNT];
+      boolean byLon = (edges[i] & Bounds.CROSSES_LON) != 0;
+      boolean byLat = (edges[i] & Bounds.CROSSES_LAT) != 0;
+      boolean byTime = (edges[i] & CROSSES_TIME) != 0;
+      int[] firsts = byLon ? rows.lons : rows.lats;
+      int[] seconds = byLat ? rows.lats : firsts;
+      long[] times = byTime ? rows.times : rows.values;
+      long west = byLon ? place.west() : Integer.MIN_VALUE;
+      long east = byLon ? place.east() : Integer.MAX_VALUE;
+      long south = byLat ? place.south() : Integer.MIN_VALUE;
+      long north = byLat ? place.north() : Integer.MAX_VALUE;
+      long earliest = byTime ? question.times.edge(span) : Long.MIN_VALUE;
+      long end = byTime ? question.times.edge(span + 1) : Long.MAX_VALUE;
+      for (int row = from; row < until; row += LONGS.length()) {
+        var first =
+            (LongVector)
+                IntVector.fromArray(INTS, firsts, row).convertShape(VectorOperators.I2L, LONGS, 0);
+        var second =
+            (LongVector)
+                IntVector.fromArray(INTS, seconds, row).convertShape(VectorOperators.I2L, LONGS, 0);
+        LongVector time = LongVector.fromArray(LONGS, times, row);
+        LongVector value = LongVector.fromArray(LONGS, rows.values, row);
+        VectorMask<Long> in =
+            lanes
+                .lt(until - row)
+                .and(first.compare(VectorOperators.GE, west))
+                .and(first.compare(VectorOperators.LE, east))
+                .and(second.compare(VectorOperators.GE, south))
+                .and(second.compare(VectorOperators.LE, north))
+                .and(time.compare(VectorOperators.GE, earliest))
+                .and(time.lt(end));
+        sums = sums.add(value, in);
+        highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
+        mins = mins.lanewise(VectorOperators.MIN, value, in);
+        maxes = maxes.lanewise(VectorOperators.MAX, value, in);
+        count += in.trueCount();
+      }
+    }
+    ValueCode.PLAIN.addTo(
+        question.totals,
+        span,
+        count,
+        sums.reduceLanes(VectorOperators.ADD),
+        highs.reduceLanes(VectorOperators.ADD),
+        mins.reduceLanes(VectorOperators.MIN),
+        maxes.reduceLanes(VectorOperators.MAX));
+  }
+}

@@ -1,0 +1,8 @@
+package io.gridfold.hot;
+
+/** All the rows that a tile held at one moment, from which an index can be filled. */
+public interface HeldRows {
+  long count(long fromMillis, long untilMillis);
+
+  void read(long fromMillis, long untilMillis, Columns out);
+}

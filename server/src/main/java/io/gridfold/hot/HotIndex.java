@@ -1,0 +1,142 @@
+package io.gridfold.hot;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tile's hot index. It begins once the tile is busy with rows that come roughly in order of
+ * time, and ends if they stop doing so or the node needs its memory. Answers then only take longer.
+ * One thread uses it at a time.
+ */
+public final class HotIndex {
+  private static final int SAMPLED_TIMES = 15;
+  private static final long LONGEST_REACH_MILLIS = 1L << 34;
+  private static final long SHORTEST_REACH_MILLIS = 1L << 18;
+
+  final Runnable wake;
+
+  private final HotShape shape;
+  private final HotMemory memory;
+  private @Nullable Coverage coverage;
+  private long typicalMillis;
+
+  /** So many more rows pass before it tries to begin, so that trying costs little for each. */
+  private long waitRows;
+
+  private boolean swamped;
+
+  /** {@code wake} is called from any thread, when {@link #step} should be. */
+  public HotIndex(HotShape shape, HotMemory memory, Runnable wake) {
+    this.shape = shape;
+    this.memory = memory;
+    this.wake = wake;
+  }
+
+  /** All the rows that it has been given, from some time on, or null if it keeps none. */
+  public @Nullable HotVersion version() {
+    return coverage == null ? null : coverage.version();
+  }
+
+  /** Takes the tile's next rows, which are new to it. */
+  public void add(Rows rows, int from, int until) {
+    if (coverage == null) {
+      long[] times = new long[SAMPLED_TIMES];
+      Arrays.setAll(
+          times, i -> rows.timeMillis()[from + (int) ((long) i * (until - from) / times.length)]);
+      Arrays.sort(times);
+      typicalMillis = times[times.length / 2];
+      waitRows -= until - from;
+      return;
+    }
+    try {
+      add(coverage, rows, from, until);
+    } catch (BlockPool.FullException e) {
+      end();
+    }
+  }
+
+  /** Bins close on the way, so that a bulk load's rows do not pile up in the head. */
+  private void add(Coverage covered, Rows rows, int from, int until) {
+    BuildScratch scratch = BuildScratch.get(shape);
+    int stride = Math.max(shape.binRows() / 8, Math.min(shape.binRows(), 1_024));
+    for (int next = from; next < until; next += stride) {
+      covered.add(scratch.first.set(rows, next, Math.min(until, next + stride)), scratch);
+      while (covered.closeBin(scratch)) {
+        report();
+        if (memory.mustShrink(this)) {
+          covered.dropOldest(scratch);
+        }
+      }
+      if (covered.isLost() || covered.isSwamped()) {
+        swamped = covered.isSwamped();
+        end();
+        return;
+      }
+    }
+    report();
+  }
+
+  /**
+   * Begins, shrinks or reaches further back, and says whether there was anything to do. The held
+   * rows must be exactly those that the tile had at its start, and those that were added since.
+   *
+   * @param unsealedRows how many of them a search must scan where there is no index
+   */
+  public boolean step(HeldRows held, long unsealedRows) {
+    if (coverage == null) {
+      return unsealedRows >= shape.leastRows() && waitRows < 0 && memory.mayBegin() && begin(held);
+    }
+    BuildScratch scratch = BuildScratch.get(shape);
+    try {
+      if (memory.mustShrink(this)) {
+        if (!coverage.dropOldest(scratch)) {
+          end();
+        }
+      } else if (!coverage.rebuild(held, scratch)) {
+        return false;
+      }
+    } catch (BlockPool.FullException e) {
+      end();
+    }
+    report();
+    return true;
+  }
+
+  /** Lets go of its memory. */
+  public void end() {
+    if (coverage != null) {
+      coverage.end(BuildScratch.get(shape));
+    }
+    coverage = null;
+    waitRows = shape.mostHeadRows() / 16;
+    report();
+  }
+
+  private boolean begin(HeldRows held) {
+    waitRows = shape.mostHeadRows() / 16;
+    // It stops short of times that are full already, such as those of a misdated backfill.
+    long untilMillis = Box.FOREVER;
+    for (long reach = LONGEST_REACH_MILLIS;
+        held.count(typicalMillis, untilMillis) > shape.mostHeadRows() / 8;
+        reach /= 4) {
+      if (reach < SHORTEST_REACH_MILLIS) {
+        return false;
+      }
+      untilMillis = typicalMillis + reach;
+    }
+    var rows = new Columns();
+    held.read(typicalMillis, untilMillis, rows);
+    // After a backfill has swamped it, reaching back would only meet that again.
+    var begun = new Coverage(shape, memory, typicalMillis, untilMillis, !swamped);
+    begun.add(rows, BuildScratch.get(shape));
+    coverage = begun;
+    report();
+    return true;
+  }
+
+  private void report() {
+    memory.report(this, coverage == null ? HotMemory.Use.NONE : coverage.use());
+  }
+}

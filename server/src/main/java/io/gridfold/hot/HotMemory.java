@@ -1,0 +1,98 @@
+package io.gridfold.hot;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/**
+ * The memory of a node's hot indexes. Once the pool is nearly full, or their share of the heap is,
+ * the index with the least recently written slab is asked to drop that. Any thread may call it.
+ */
+public final class HotMemory {
+  /** What an index takes, and when its oldest slab was last added to. */
+  record Use(long poolBytes, long heapBytes, long oldestUsedAt) {
+    static final Use NONE = new Use(0, 0, 0);
+  }
+
+  final BlockPool pool;
+
+  private final long mostHeapBytes;
+  private final LongConsumer bytesGauge;
+  private final LongConsumer splitsCounter;
+  private final Map<HotIndex, Use> uses = new LinkedHashMap<>();
+  private long poolBytes;
+  private long heapBytes;
+  private long clock;
+  private boolean rebuilding;
+
+  public HotMemory(
+      long mostPoolBytes, long mostHeapBytes, LongConsumer bytesGauge, LongConsumer splitsCounter) {
+    this.mostHeapBytes = mostHeapBytes;
+    this.bytesGauge = bytesGauge;
+    this.splitsCounter = splitsCounter;
+    pool = new BlockPool(mostPoolBytes);
+  }
+
+  /** Counts the bins that the node's indexes have closed. */
+  synchronized long tick() {
+    return ++clock;
+  }
+
+  void onSplits(int splits) {
+    splitsCounter.accept(splits);
+  }
+
+  /** An index that uses nothing is forgotten. */
+  synchronized void report(HotIndex index, Use use) {
+    Use before = uses.getOrDefault(index, Use.NONE);
+    if (use.equals(Use.NONE)) {
+      uses.remove(index);
+    } else {
+      uses.put(index, use);
+    }
+    poolBytes += use.poolBytes - before.poolBytes;
+    heapBytes += use.heapBytes - before.heapBytes;
+    bytesGauge.accept(poolBytes);
+    if (isOver() && !oldest().equals(index)) {
+      oldest().wake.run();
+    }
+  }
+
+  synchronized boolean mustShrink(HotIndex index) {
+    return isOver() && oldest().equals(index);
+  }
+
+  /** The rest of the pool is for holes, and for what is added before a slab has been dropped. */
+  private boolean isOver() {
+    return poolBytes > pool.capacityBytes / 10 * 9 || heapBytes > mostHeapBytes;
+  }
+
+  synchronized boolean mayBegin() {
+    return pool.capacityBytes > 0 && heapBytes <= mostHeapBytes / 4 * 3;
+  }
+
+  /**
+   * One rebuild runs at a time, so that they leave the node its cores, and only into spare room.
+   */
+  synchronized boolean mayRebuild() {
+    return !rebuilding && poolBytes <= pool.capacityBytes / 5 * 4 && mayBegin();
+  }
+
+  synchronized boolean beginRebuild() {
+    boolean may = mayRebuild();
+    rebuilding |= may;
+    return may;
+  }
+
+  synchronized void endRebuild() {
+    rebuilding = false;
+  }
+
+  private HotIndex oldest() {
+    return uses.entrySet().stream()
+        .min(Comparator.comparingLong(entry -> entry.getValue().oldestUsedAt))
+        .orElseThrow()
+        .getKey();
+  }
+}

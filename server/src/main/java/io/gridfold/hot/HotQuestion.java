@@ -1,0 +1,71 @@
+package io.gridfold.hot;
+
+import io.gridfold.cell.Axis;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
+
+/**
+ * Buckets cut down to a box, and their totals. A span has a square for each. One thread uses it.
+ */
+final class HotQuestion {
+  final Place place;
+  final Axis lons;
+  final Axis lats;
+  final Axis times;
+  final Totals totals;
+
+  /** The box must lie within the buckets, and not be empty. */
+  HotQuestion(Box box, Buckets buckets, Totals totals) {
+    this.totals = totals;
+    place = Place.of(box);
+    lons = Axis.of(buckets.lonEdgesE7(), box.lonFromE7(), box.lonUntilE7());
+    lats = Axis.of(buckets.latEdgesE7(), box.latFromE7(), box.latUntilE7());
+    times = new Axis(buckets.timeEdgesMillis(), box.fromMillis(), box.untilMillis());
+  }
+
+  /** The first span that ends after a time, or one past the last. */
+  int firstSpan(long millis) {
+    return times.interval(Math.max(millis, times.edge(0)));
+  }
+
+  /** Whether there is such a span, and it begins before a time. */
+  boolean begins(int span, long beforeMillis) {
+    return span < times.intervals()
+        && times.edge(span) < Math.min(beforeMillis, times.edge(times.intervals()));
+  }
+
+  int squares() {
+    return lons.intervals() * lats.intervals();
+  }
+
+  Place square(int column, int row) {
+    return new Place(
+        (int) lons.edge(column),
+        (int) lons.edge(column + 1) - 1,
+        (int) lats.edge(row),
+        (int) lats.edge(row + 1) - 1);
+  }
+
+  /** The square of a point, or -1. */
+  int squareOf(int lonE7, int latE7) {
+    return place.contains(lonE7, latE7)
+        ? lats.interval(latE7) * lons.intervals() + lons.interval(lonE7)
+        : -1;
+  }
+
+  /** The square that holds all of some bounds, or -1. */
+  int squareAround(Place bounds) {
+    int square = squareOf(bounds.west(), bounds.south());
+    return square == squareOf(bounds.east(), bounds.north()) ? square : -1;
+  }
+
+  /** Adds one reading, if it is in the box. */
+  void add(int lonE7, int latE7, long timeMillis, long valueE6) {
+    int square = squareOf(lonE7, latE7);
+    int span = times.interval(timeMillis);
+    if (square >= 0 && span >= 0 && span < times.intervals()) {
+      totals.add(span * squares() + square, valueE6);
+    }
+  }
+}

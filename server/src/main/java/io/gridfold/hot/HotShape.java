@@ -1,0 +1,59 @@
+package io.gridfold.hot;
+
+/**
+ * The sizes of a hot index. None affects an answer.
+ *
+ * @param binRows about how many rows a bin of time holds; the other sizes follow from it
+ * @param savedBoxes for how many boxes a slab may remember totals
+ * @param spanMillis how far back from its newest rows it reaches
+ */
+public record HotShape(int binRows, int savedBoxes, long spanMillis) {
+  public static final int MOST_BIN_ROWS = 1 << 17;
+
+  static final int MOST_SLAB_BINS = 128;
+  static final int MOST_DEPTH = 14;
+  static final int MOST_HEAD_DEPTH = 11;
+
+  /** A part of a head holds one to two times this. */
+  static final int PART_ROWS = 64;
+
+  /** Bins of fewer rows are for tests, and get more cells and fewer bins than they would need. */
+  private static final int TINY_ROWS = 64;
+
+  public static HotShape of(int binRows, long spanMillis) {
+    return new HotShape(binRows, Math.max(4, binRows / 128), spanMillis);
+  }
+
+  /** Late rows are few, and get bins so much smaller. */
+  HotShape forLateRows() {
+    return new HotShape(Math.max(2, binRows / 16), savedBoxes, spanMillis);
+  }
+
+  /** The depth at which a leaf gets about eight rows of a bin. */
+  int depth(int rowsOfBin) {
+    int least = binRows < TINY_ROWS ? Slab.CELL_BITS + 1 : Slab.CELL_BITS;
+    return Math.clamp(bits(Math.min(rowsOfBin, binRows) * 3 / 16), least, MOST_DEPTH);
+  }
+
+  static int headDepth(int rows) {
+    return Math.min(bits(rows / PART_ROWS), MOST_HEAD_DEPTH);
+  }
+
+  int slabBins() {
+    return binRows < TINY_ROWS ? 20 : MOST_SLAB_BINS;
+  }
+
+  /** A tile with fewer rows in its tails is searched quickly enough without an index. */
+  int leastRows() {
+    return Math.min(binRows, 8_192);
+  }
+
+  /** A feed whose unclosed rows come to more than this is in no useful order. */
+  int mostHeadRows() {
+    return Math.min(64 * Math.max(binRows, TINY_ROWS / 4), 16 * MOST_BIN_ROWS);
+  }
+
+  private static int bits(int number) {
+    return 31 - Integer.numberOfLeadingZeros(Math.max(1, number));
+  }
+}

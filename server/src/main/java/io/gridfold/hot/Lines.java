@@ -1,0 +1,55 @@
+package io.gridfold.hot;
+
+import java.lang.foreign.ValueLayout;
+
+/**
+ * Brings cache lines in together. A miss that waits by itself costs as much as twenty that overlap,
+ * and loads overlap in a tight loop. One thread uses it at a time.
+ */
+final class Lines {
+  private static final int MOST_RUNS = 1_024;
+
+  /** Where each run's first line begins, and where its bytes end. */
+  private final long[] runs = new long[2 * MOST_RUNS];
+
+  private int size;
+  private long bytes;
+
+  /** Takes what was read, so that the compiler keeps the reads. */
+  long seen;
+
+  /** About how many lines wait. */
+  long size() {
+    return bytes / Memory.LINE_BYTES + size / 2;
+  }
+
+  void clear() {
+    size = 0;
+    bytes = 0;
+  }
+
+  void want(long address) {
+    want(address, address + 1);
+  }
+
+  void want(long from, long until) {
+    if (size == runs.length) {
+      fetch();
+    }
+    runs[size++] = from & -Memory.LINE_BYTES;
+    runs[size++] = until;
+    bytes += until - from;
+  }
+
+  void fetch() {
+    long sum = 0;
+    for (int run = 0; run < size; run += 2) {
+      long until = runs[run + 1];
+      for (long at = runs[run]; at < until; at += Memory.LINE_BYTES) {
+        sum += Memory.ALL.get(ValueLayout.JAVA_BYTE, at);
+      }
+    }
+    seen += sum;
+    clear();
+  }
+}

@@ -1,0 +1,72 @@
+package io.gridfold.hot;
+
+/**
+ * The rows of up to 128 consecutive bins of time, under one set of {@link Splits} whose leaves form
+ * cells of 64. Each row is held twice. The {@link Stripes} have it by leaf, so that a leaf on a
+ * box's edge is one run of memory. The {@link Bins} have it by time, so that the inside of a box at
+ * a window's end is too, and their running totals add up all the rest.
+ *
+ * <p>A box with m rows costs about 4 sqrt(m / leaf's rows) leaves. A row takes about 9 bytes and
+ * its number twice. {@link SlabWriter} fills it, and any thread may search a {@link View}.
+ */
+final class Slab {
+  static final int CELL_BITS = 6;
+  static final int CELL_LEAVES = 1 << CELL_BITS;
+
+  /** The slab when it had so many bins. */
+  record View(Slab slab, int bins) {
+    long untilMillis() {
+      return slab.fromMillis + ((long) bins << slab.binBits);
+    }
+
+    /** The nearest time that it holds, in milliseconds since it began. */
+    int offset(long millis) {
+      return (int) (Math.clamp(millis, slab.fromMillis, untilMillis()) - slab.fromMillis);
+    }
+
+    /** The bin of such a time. The last one also has its own end. */
+    int binOf(int millis) {
+      return Math.min(bins - 1, millis >> slab.binBits);
+    }
+  }
+
+  final long fromMillis;
+  final int binBits;
+  final int cells;
+  final Splits splits;
+  final ValueCode code;
+  final Bounds cellBounds;
+  final Bounds leafBounds;
+  final Bins bins;
+  final Stripes stripes;
+  final Extremes extremes;
+  final SavedBoxes saved;
+
+  Slab(HotShape shape, long fromMillis, int binBits, Splits splits, ValueCode code) {
+    this.fromMillis = fromMillis;
+    this.binBits = binBits;
+    this.splits = splits;
+    this.code = code;
+    cells = splits.leaves() / CELL_LEAVES;
+    cellBounds = Bounds.tree(cells);
+    leafBounds = Bounds.ofLeaves(splits.leaves());
+    bins = new Bins(shape.slabBins(), binBits, cells, code);
+    stripes = new Stripes(splits, code);
+    extremes = new Extremes(cells);
+    saved = new SavedBoxes(shape.savedBoxes(), shape.slabBins(), code);
+  }
+
+  /** The first bin that begins at or after a time in the slab. */
+  int binFrom(int millis) {
+    return (millis + (1 << binBits) - 1) >> binBits;
+  }
+
+  /** How long after its bin began a time in the slab is. */
+  int inBin(int millis) {
+    return millis & ((1 << binBits) - 1);
+  }
+
+  long heapBytes() {
+    return 2 * splits.bytes() + leafBounds.bytes() + saved.bytes();
+  }
+}

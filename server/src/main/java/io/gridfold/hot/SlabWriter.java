@@ -1,0 +1,96 @@
+package io.gridfold.hot;
+
+/** Adds bins to a {@link Slab}, for as long as it suits the feed. One thread uses it at a time. */
+final class SlabWriter {
+  /** A slab ends once a bin is this many times as full, or as crowded, as it was drawn for. */
+  private static final int DRIFT = 4;
+
+  /** It gets this many bins before it ends for that, so that a jumpy feed makes few slabs. */
+  private static final int LEAST_BINS = 3;
+
+  /** Fewer rows than this say nothing of a feed. */
+  private static final int NOISE_ROWS = 16;
+
+  /** With one more bin, its counts and sums still fit. */
+  private static final int MOST_ROWS = 1 << 25;
+
+  final Slab slab;
+  final Blocks blocks;
+
+  /** When it was last added to, on the clock of {@link HotMemory}. */
+  long usedAt;
+
+  private final int mostBins;
+  private final int usualRows;
+  private int bins;
+  private int rows;
+
+  SlabWriter(Slab slab, Readers readers, int mostBins, int usualRows) {
+    this.slab = slab;
+    this.mostBins = mostBins;
+    this.usualRows = usualRows;
+    blocks = new Blocks(readers);
+  }
+
+  Slab.View view() {
+    return new Slab.View(slab, bins);
+  }
+
+  boolean isFull() {
+    return bins == mostBins || rows > MOST_ROWS;
+  }
+
+  long untilMillis() {
+    return view().untilMillis();
+  }
+
+  long nextUntilMillis() {
+    return untilMillis() + (1L << slab.binBits);
+  }
+
+  /** The greatest of its values, or on the other side the least. */
+  long extremeE6(int side) {
+    long best = Long.MIN_VALUE;
+    for (int cell = 0; cell < slab.cells; cell++) {
+      best = Math.max(best, slab.extremes.ofCell(cell, side));
+    }
+    return slab.code.decode(side == Tally.GREATEST ? best : ~best);
+  }
+
+  /**
+   * Adds the next bin's rows, unless they need a new slab. Either way it uses them up. They must be
+   * routed to their leaves, and in order of cell.
+   */
+  boolean add(Columns added, BuildScratch scratch) {
+    int[] cellRows = new int[slab.cells];
+    for (int row = 0; row < added.size; row++) {
+      cellRows[(added.nodes[row] >> Slab.CELL_BITS) - slab.cells]++;
+    }
+    if (!slab.code.encode(added.values, added.size)
+        || (bins > 0 && added.size > DRIFT * DRIFT * (usualRows + NOISE_ROWS))
+        || (bins >= LEAST_BINS && hasDrifted(added.size, cellRows))) {
+      return false;
+    }
+    new BinWriter(slab, blocks, bins, mostBins, added, scratch).write(cellRows);
+    rows += added.size;
+    bins++;
+    return true;
+  }
+
+  private boolean hasDrifted(int added, int[] cellRows) {
+    return added > DRIFT * (usualRows + NOISE_ROWS)
+        || (long) DRIFT * DRIFT * rows < (long) usualRows * bins
+        || (added > DRIFT * slab.cells && Splits.crowding(cellRows) > DRIFT * slab.splits.crowding);
+  }
+
+  /** Gives back the room that its leaves kept for more bins. */
+  void finish() {
+    int[] ranks = new int[Slab.CELL_LEAVES];
+    for (int cell = 0; cell < slab.cells; cell++) {
+      for (int i = 0; i < ranks.length; i++) {
+        ranks[i] = slab.bins.rank(bins, Slab.CELL_LEAVES * cell + i);
+      }
+      slab.stripes.move(cell, ranks, ranks, blocks);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.gridfold.hot;
+
+import java.util.Arrays;
+
+/**
+ * A k-d tree over the world that is drawn in advance, from a sample of places, so that a row is
+ * routed once and never moves. The root is node 1, and node n has the children 2n and 2n + 1. The
+ * leaves are also numbered from 0, so any subtree is a range of them. Immutable.
+ */
+final class Splits {
+  static final Splits NONE = new Splits(new long[0], 0);
+
+  /** Along an axis on which a leaf is no longer than this, its coordinates take 16 bits. */
+  private static final int NARROW_E7 = 1 << Short.SIZE;
+
+  private static final int ROUTED_AT_ONCE = 512;
+
+  final int depth;
+
+  /** The chance that two of the sampled places share a cell. */
+  final double crowding;
+
+  /** For each inner node: twice the least coordinate of its second child, plus the axis. */
+  private final long[] nodes;
+
+  /** For each leaf, the place that its coordinates count from. Those from 0 take 32 bits. */
+  private final long[] origins;
+
+  /** Rearranges the sample, whose places are made by {@link #place}. */
+  Splits(long[] sample, int depth) {
+    this.depth = depth;
+    nodes = new long[1 << depth];
+    origins = new long[1 << depth];
+    int[] cellRows = new int[Math.ceilDiv(leaves(), Slab.CELL_LEAVES)];
+    long[] world = {Integer.MIN_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, Integer.MAX_VALUE};
+    divide(sample, 0, sample.length, 1, world, cellRows);
+    crowding = crowding(cellRows);
+  }
+
+  static long place(long lonE7, long latE7) {
+    return lonE7 << 32 | (latE7 & 0xFFFFFFFFL);
+  }
+
+  /** The chance that two rows share a cell, given how many each cell has. */
+  static double crowding(int[] cellRows) {
+    double rows = 0;
+    double pairs = 0;
+    for (int count : cellRows) {
+      rows += count;
+      pairs += count * (count - 1.0);
+    }
+    return rows < 2 ? 1 : pairs / (rows * (rows - 1));
+  }
+
+  int leaves() {
+    return 1 << depth;
+  }
+
+  long origin(int leaf) {
+    return origins[leaf];
+  }
+
+  long bytes() {
+    return 2L * Long.BYTES * leaves();
+  }
+
+  /** Takes rows from the root down to a depth. */
+  void route(Columns rows, int toDepth) {
+    Arrays.fill(rows.nodes, 0, rows.size, 1);
+    descend(rows, toDepth);
+  }
+
+  /** Takes many rows down a level at a time, so that no row waits for its own last step. */
+  void descend(Columns rows, int levels) {
+    int[] lons = rows.lons;
+    int[] lats = rows.lats;
+    int[] at = rows.nodes;
+    for (int from = 0; from < rows.size; from += ROUTED_AT_ONCE) {
+      int until = Math.min(rows.size, from + ROUTED_AT_ONCE);
+      for (int level = 0; level < levels; level++) {
+        for (int row = from; row < until; row++) {
+          long node = nodes[at[row]];
+          int coordinate = lons[row] ^ ((lons[row] ^ lats[row]) & -((int) node & 1));
+          at[row] = 2 * at[row] + 1 + (int) ((coordinate - (node >> 1)) >> 63);
+        }
+      }
+    }
+  }
+
+  /** The region is the node's least and greatest longitude, and then latitude. */
+  private void divide(long[] sample, int from, int until, int node, long[] region, int[] cellRows) {
+    if (node >= leaves()) {
+      int leaf = node - leaves();
+      cellRows[leaf / Slab.CELL_LEAVES] += until - from;
+      origins[leaf] = place(middle(region[0], region[1]), middle(region[2], region[3]));
+      return;
+    }
+    nodes[node] = SplitChoice.of(sample, from, until, region);
+    int axis = (int) (nodes[node] & 1);
+    long line = nodes[node] >> 1;
+    int middle = SplitChoice.partition(sample, from, until, axis, line);
+    long least = region[2 * axis];
+    long most = region[2 * axis + 1];
+    region[2 * axis + 1] = Math.min(most, line - 1);
+    divide(sample, from, middle, 2 * node, region, cellRows);
+    region[2 * axis + 1] = most;
+    region[2 * axis] = Math.max(least, line);
+    divide(sample, middle, until, 2 * node + 1, region, cellRows);
+    region[2 * axis] = least;
+  }
+
+  private static long middle(long least, long most) {
+    return most - least >= NARROW_E7 ? 0 : (least + most + 1) >> 1;
+  }
+}

@@ -1,0 +1,114 @@
+package io.gridfold.hot;
+
+import io.gridfold.reading.Totals;
+
+/**
+ * Totals of a slab's numbers, before they are turned into values. An extreme is kept for each of
+ * two sides: the greatest number, and the greatest complement, so that one rule seeks both. One
+ * thread uses it at a time.
+ */
+final class Tally {
+  static final int GREATEST = 0;
+  static final int LEAST = 1;
+  static final int SIDES = 2;
+
+  private static final int COUNT = 0;
+  private static final int SUM = 1;
+  private static final int HIGH_HALVES = 2;
+  private static final int BEST = 3;
+  private static final int WORDS = 5;
+
+  private long[] words = {};
+
+  void makeRoom(int buckets) {
+    if (words.length < WORDS * buckets) {
+      words = new long[WORDS * buckets];
+    }
+  }
+
+  void clear(int bucket) {
+    int at = WORDS * bucket;
+    words[at + COUNT] = 0;
+    words[at + SUM] = 0;
+    words[at + HIGH_HALVES] = 0;
+    words[at + BEST + GREATEST] = Long.MIN_VALUE;
+    words[at + BEST + LEAST] = Long.MIN_VALUE;
+  }
+
+  long count(int bucket) {
+    return words[WORDS * bucket + COUNT];
+  }
+
+  long sum(int bucket) {
+    return words[WORDS * bucket + SUM];
+  }
+
+  long highHalves(int bucket) {
+    return words[WORDS * bucket + HIGH_HALVES];
+  }
+
+  long best(int bucket, int side) {
+    return words[WORDS * bucket + BEST + side];
+  }
+
+  void addSums(int bucket, long count, long sum, long highHalves) {
+    int at = WORDS * bucket;
+    words[at + COUNT] += count;
+    words[at + SUM] += sum;
+    words[at + HIGH_HALVES] += highHalves;
+  }
+
+  void addSums(int bucket, int sign, int other) {
+    addSums(bucket, sign * count(other), sign * sum(other), sign * highHalves(other));
+  }
+
+  void offer(int bucket, int side, long best) {
+    int at = WORDS * bucket + BEST + side;
+    words[at] = Math.max(words[at], best);
+  }
+
+  void offerRange(int bucket, long min, long max) {
+    offer(bucket, GREATEST, max);
+    offer(bucket, LEAST, ~min);
+  }
+
+  void offerBoth(int bucket, int other) {
+    offer(bucket, GREATEST, best(other, GREATEST));
+    offer(bucket, LEAST, best(other, LEAST));
+  }
+
+  void addRow(int bucket, long number) {
+    addSums(bucket, 1, number, number >> 32);
+    offerRange(bucket, number, number);
+  }
+
+  /** Adds few narrow numbers, given their sum in 32 bits and that of their high 16 bits. */
+  void addHalves(int bucket, int count, int wrappedSum, int highs, int min, int max) {
+    if (count > 0) {
+      long high = (long) highs << Short.SIZE;
+      addSums(bucket, count, high + Integer.toUnsignedLong(wrappedSum - (int) high), 0);
+      offerRange(bucket, min, max);
+    }
+  }
+
+  /** Starts from extremes that other rows have reached, so that no search seeks lesser ones. */
+  void seed(int bucket, ValueCode code, Totals totals, int theirs) {
+    if (totals.count(theirs) > 0) {
+      offerRange(
+          bucket,
+          Math.ceilDiv(totals.minE6(theirs) - code.baseE6(), code.stepE6()),
+          Math.floorDiv(totals.maxE6(theirs) - code.baseE6(), code.stepE6()));
+    }
+  }
+
+  void addTo(Totals totals, int theirs, ValueCode code, int bucket) {
+    code.addTo(
+        totals,
+        theirs,
+        count(bucket),
+        sum(bucket),
+        highHalves(bucket),
+        ~best(bucket, LEAST),
+        best(bucket, GREATEST));
+  }
+}

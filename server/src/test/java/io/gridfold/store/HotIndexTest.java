@@ -1,0 +1,198 @@
+package io.gridfold.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
+import io.gridfold.store.LiveFeed.Habit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The hot index, through the store that it serves. */
+class HotIndexTest {
+  /** A pool of this size still overwrites what is freed. */
+  private static final long PLENTY = 1 << 26;
+
+  private static final long FOR_EVER = 1L << 40;
+
+  private Rig rig;
+  private LiveFeed feed;
+
+  @ParameterizedTest
+  @EnumSource
+  void tinyIndexesEqualAScanAtEveryPinnedVersion(Habit habit) {
+    for (int seed = 0; seed < 12; seed++) {
+      long hotBytes = seed % 3 == 0 ? 400_000 : PLENTY;
+      start(habit, 2 << seed % 4, 300, hotBytes, seed % 2 == 0 ? 900 : FOR_EVER, seed);
+      verifyWhileGrowing(60, 60);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void indexesOfSeveralCellsAndFullGroupsEqualAScan(Habit habit) {
+    start(habit, habit.name().length() % 2 == 0 ? 2_048 : 8_192, 25_000, PLENTY, FOR_EVER, 1);
+    verifyWhileGrowing(24, 12_000);
+  }
+
+  @Test
+  void aWindowScansFewOfItsRowsAndARepeatedOneFewerStill() {
+    start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
+    add(200_000);
+    var box =
+        new Box(
+            -90_000,
+            90_000,
+            524_900_000,
+            525_100_000,
+            feed.nowMillis() - 150_001,
+            feed.nowMillis());
+    Totals first = ask(box);
+    assertTrue(first.count(0) > 60_000);
+    assertTrue(first.rowsScanned() < first.count(0) / 2, "scanned " + first.rowsScanned());
+    for (int i = 0; i < 5; i++) {
+      ask(box);
+    }
+    Totals again = ask(box);
+    assertEquals(first.count(0), again.count(0));
+    assertTrue(again.rowsScanned() < first.rowsScanned() / 8, "scanned " + again.rowsScanned());
+  }
+
+  @Test
+  void aSuddenCrowdGetsSplitsOfItsOwn() {
+    start(Habit.CROWD_MOVES, 8_192, 100_000, PLENTY, FOR_EVER, 1);
+    add(199_000);
+    Totals half =
+        ask(new Box(40_000, 50_000, 0, 900_000_000, feed.nowMillis() - 70_000, feed.nowMillis()));
+    assertTrue(half.count(0) > 24_000);
+    assertTrue(half.rowsScanned() < half.count(0), "scanned " + half.rowsScanned());
+  }
+
+  @Test
+  void afterARestartItReachesBackAsFarAsQueriesDo() {
+    start(Habit.NONE, 64, 800, PLENTY, FOR_EVER, 1);
+    add(40_000);
+    restart();
+    add(1_000);
+    assertTrue(hotFromMillis() > feed.nowMillis() - 1_500);
+    long wanted = feed.nowMillis() - 20_000;
+    ask(Box.ALL.during(wanted, Box.FOREVER));
+    add(1_000);
+    assertTrue(hotFromMillis() <= wanted && hotFromMillis() > wanted - 10_000);
+    rig.verify();
+  }
+
+  @Test
+  void itStaysWithinItsMemoryByDroppingItsOldestSlabs() {
+    start(Habit.NONE, 256, 800, 3_000_000, FOR_EVER, 1);
+    for (int i = 0; i < 60; i++) {
+      add(3_000);
+      assertTrue(rig.counters.get("gridfold_hot_bytes") <= 2_700_000);
+    }
+    assertTrue(hotFromMillis() > LiveFeed.START_MILLIS + 60_000);
+    assertTrue(hotFromMillis() < feed.nowMillis() - 8_000);
+    rig.verify();
+    var closed = rig.store.close();
+    rig.settle();
+    assertTrue(closed.isDone());
+    assertEquals(0, rig.counters.get("gridfold_hot_bytes"));
+  }
+
+  @Test
+  void aLiveFeedGetsAnIndexAfterRowsInNoOrder() {
+    start(Habit.NONE, 64, 800, PLENTY, FOR_EVER, 1);
+    for (int i = 0; i < 300; i++) {
+      rig.add(
+          rig.random
+              .longs(100, 0, 2 * LiveFeed.START_MILLIS)
+              .mapToObj(time -> new Reading("old", time, 1, 1, 1))
+              .toList());
+      rig.store.foldTail();
+      rig.settle();
+    }
+    add(12_000);
+    assertTrue(hotFromMillis() < feed.nowMillis() - 2_000);
+    assertTrue(
+        ask(Box.ALL.during(feed.nowMillis() - 2_000, feed.nowMillis())).rowsScanned() < 1_000);
+    rig.verify();
+  }
+
+  private void start(
+      Habit habit, int binRows, int phaseRows, long hotBytes, long spanMillis, long seed) {
+    var settings =
+        new StoreSettings(
+            16 + binRows / 8,
+            2 * binRows,
+            binRows,
+            64 * binRows,
+            256 * binRows,
+            spanMillis,
+            1 << 20,
+            hotBytes);
+    rig = new Rig(settings, Feed.Kind.TRAFFIC, seed);
+    feed = new LiveFeed(habit, phaseRows, new Random(seed));
+  }
+
+  /** Background work is left half done, and old versions are asked again at the end. */
+  private void verifyWhileGrowing(int adds, int mostRows) {
+    var pinned = new ArrayList<Runnable>();
+    boolean everHot = false;
+    for (int i = 1; i <= adds; i++) {
+      for (int piece = 0; piece < 8; piece++) {
+        rig.add(feed.next(rig.random.nextInt(mostRows / 8 + 1)));
+        rig.store.foldTail();
+        rig.work(rig.random.nextInt(4));
+      }
+      Version version = (Version) rig.store.current();
+      everHot |= version.hot() != null;
+      if (i % 3 == 0) {
+        List<Reading> held = List.copyOf(rig.held);
+        Runnable verify = () -> BruteForce.verifyTotals(version, held, Box.ALL, rig.random);
+        verify.run();
+        if (i % 12 == 0) {
+          pinned.add(verify);
+        }
+      }
+      if (i == adds * 2 / 3) {
+        restart();
+      } else if (rig.random.nextInt(6) == 0) {
+        rig.checkpoint();
+      }
+    }
+    assertTrue(everHot);
+    assertFalse(pinned.isEmpty());
+    pinned.forEach(Runnable::run);
+  }
+
+  private void restart() {
+    rig.checkpoint();
+    rig.restart();
+    rig.store = rig.stores.open("tile", rig.damage::add);
+  }
+
+  private void add(int rows) {
+    for (int added = 0; added < rows; added += 50) {
+      rig.add(feed.next(50));
+      rig.store.foldTail();
+      rig.settle();
+    }
+  }
+
+  private Totals ask(Box box) {
+    var totals = new Totals(1);
+    rig.store.current().aggregate(Box.ALL, Buckets.of(box), totals);
+    assertEquals(rig.held.stream().filter(reading -> reading.in(box)).count(), totals.count(0));
+    return totals;
+  }
+
+  private long hotFromMillis() {
+    return ((Version) rig.store.current()).hot().fromMillis();
+  }
+}
