@@ -10,62 +10,88 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /**
- * Reads some of a cell's rows in a bin. It adds up those of the leaves inside a box, and counts
- * those of the leaves on its edge, whose places only the stripes have. One thread uses it at a
- * time.
+ * Adds up those of a cell's rows in a bin whose strips lie inside a place. A row in the very strip
+ * of an edge is in doubt, and all of its leaf is left out. One thread uses it at a time.
  */
 final class BinScan {
   private final Tally tally;
-
-  /** A bit for each row of an edge's leaf. */
-  private final long[] edgeRows = new long[RowScans.MOST_ROWS / Long.SIZE + 2];
-
   private ValueCode code = ValueCode.PLAIN;
   private long words;
   private long numbers;
+
+  /** The strips of the place's edges. One beyond the frame's is an edge that misses the cell. */
+  private int west;
+
+  private int east;
+  private int south;
+  private int north;
 
   BinScan(Tally tally) {
     this.tally = tally;
   }
 
-  void begin(Slab slab, int bin) {
+  void beginCell(Slab slab, int cell, Place place, int axes) {
     code = slab.code;
-    words = slab.bins.words(bin);
-    numbers = slab.bins.numbers(bin);
+    long lons = slab.splits.frame(cell, 0);
+    long lats = slab.splits.frame(cell, 1);
+    west = (axes & Bounds.WEST) == 0 ? -1 : Frame.strip(lons, place.west());
+    east = (axes & Bounds.EAST) == 0 ? Frame.STRIPS : Frame.strip(lons, place.east());
+    south = (axes & Bounds.SOUTH) == 0 ? -1 : Frame.strip(lats, place.south());
+    north = (axes & Bounds.NORTH) == 0 ? Frame.STRIPS : Frame.strip(lats, place.north());
   }
 
-  /** Adds the rows of some leaves to a bucket. */
-  void add(int from, int until, long leaves, int bucket) {
+  /** Returns the leaves that it left out. */
+  long add(Bins bins, int bin, int from, int until, int bucket) {
+    words = bins.words(bin);
+    numbers = bins.numbers(bin);
+    long doubtful = findDoubtful(from, until);
     if (code.isWide()) {
-      for (int row = from; row < until; row++) {
-        if ((leaves >>> Memory.getShort(words + 2L * row) & 1) != 0) {
-          tally.addRow(bucket, Memory.get(numbers, Long.BYTES, row));
-        }
+      addWide(from, until, doubtful, bucket);
+    } else {
+      for (int row = from; row < until; row += RowScans.MOST_ROWS) {
+        addNarrow(row, Math.min(until, row + RowScans.MOST_ROWS), doubtful, bucket);
       }
-      return;
     }
-    for (int row = from; row < until && leaves != 0; row += RowScans.MOST_ROWS) {
-      addNarrow(row, Math.min(until, row + RowScans.MOST_ROWS), leaves, bucket);
-    }
+    return doubtful;
   }
 
-  private void addNarrow(int from, int until, long leaves, int bucket) {
+  /** Rows beside the range may add leaves, which does no harm. */
+  private long findDoubtful(int from, int until) {
+    IntVector low = IntVector.zero(INTS);
+    IntVector high = low;
+    IntVector one = IntVector.broadcast(INTS, 1);
+    for (long row = from & -LANES; row < until; row += LANES) {
+      IntVector word = IntVector.fromMemorySegment(INTS, Memory.ALL, words + 4 * row, Memory.ORDER);
+      IntVector lon = word.lanewise(VectorOperators.LSHR, Word.LON_SHIFT).and(Frame.STRIPS - 1);
+      IntVector lat = word.lanewise(VectorOperators.LSHR, Word.LAT_SHIFT).and(Frame.STRIPS - 1);
+      IntVector margin =
+          lon.sub(west).min(lon.neg().add(east)).min(lat.sub(south).min(lat.neg().add(north)));
+      IntVector bit =
+          one.lanewise(VectorOperators.LSHL, word).blend(0, margin.compare(VectorOperators.NE, 0));
+      VectorMask<Integer> upper = word.and(Integer.SIZE).eq(Integer.SIZE);
+      low = low.or(bit.blend(0, upper));
+      high = high.lanewise(VectorOperators.OR, bit, upper);
+    }
+    return (long) high.reduceLanes(VectorOperators.OR) << 32
+        | Integer.toUnsignedLong(low.reduceLanes(VectorOperators.OR));
+  }
+
+  private void addNarrow(int from, int until, long doubtful, int bucket) {
     IntVector sums = IntVector.zero(INTS);
     IntVector highs = sums;
     IntVector mins = IntVector.broadcast(INTS, Integer.MAX_VALUE);
     IntVector maxes = IntVector.broadcast(INTS, Integer.MIN_VALUE);
-    IntVector lowLeaves = IntVector.broadcast(INTS, (int) leaves);
-    IntVector highLeaves = IntVector.broadcast(INTS, (int) (leaves >>> 32));
+    IntVector lowLeaves = IntVector.broadcast(INTS, (int) doubtful);
+    IntVector highLeaves = IntVector.broadcast(INTS, (int) (doubtful >>> 32));
     IntVector length = IntVector.broadcast(INTS, until - from + Integer.MIN_VALUE);
     IntVector ranks =
         IntVector.fromArray(INTS, RowScans.LANE_NUMBERS, 0).add((from & -LANES) - from);
     boolean shortNumbers = code.bytes() == Short.BYTES;
     int count = 0;
     for (long row = from & -LANES; row < until; row += LANES) {
-      var word =
-          (IntVector)
-              ShortVector.fromMemorySegment(SHORTS, Memory.ALL, words + 2 * row, Memory.ORDER)
-                  .convertShape(VectorOperators.S2I, INTS, 0);
+      IntVector word = IntVector.fromMemorySegment(INTS, Memory.ALL, words + 4 * row, Memory.ORDER);
+      IntVector lon = word.lanewise(VectorOperators.LSHR, Word.LON_SHIFT).and(Frame.STRIPS - 1);
+      IntVector lat = word.lanewise(VectorOperators.LSHR, Word.LAT_SHIFT).and(Frame.STRIPS - 1);
       IntVector number =
           shortNumbers
               ? (IntVector)
@@ -77,8 +103,12 @@ final class BinScan {
               .blend(highLeaves, word.and(Integer.SIZE).eq(Integer.SIZE))
               .lanewise(VectorOperators.LSHR, word)
               .and(1)
-              .eq(1)
-              .and(ranks.lt(length));
+              .eq(0)
+              .and(ranks.lt(length))
+              .and(lon.compare(VectorOperators.GT, west))
+              .and(lon.lt(east))
+              .and(lat.compare(VectorOperators.GT, south))
+              .and(lat.lt(north));
       sums = sums.add(number, in);
       highs = highs.add(number.lanewise(VectorOperators.ASHR, Short.SIZE), in);
       mins = mins.lanewise(VectorOperators.MIN, number, in);
@@ -95,45 +125,33 @@ final class BinScan {
         maxes.reduceLanes(VectorOperators.MAX));
   }
 
-  /** Moves the rank of each of some leaves by a step for each of its rows. */
-  void count(int from, int until, long leaves, int[] ranks, int step) {
-    for (int first = from; first < until && leaves != 0; first += RowScans.MOST_ROWS) {
-      int end = Math.min(until, first + RowScans.MOST_ROWS);
-      int base = first & -LANES;
-      int used = findRows(base, end, leaves);
-      edgeRows[0] &= -1L << (first - base);
-      edgeRows[used - 1] &= -1L >>> (base - end);
-      for (int i = 0; i < used; i++) {
-        long at = words + 2L * (base + Long.SIZE * i);
-        for (long rest = edgeRows[i]; rest != 0; rest &= rest - 1) {
-          int word = Memory.getShort(at + 2L * Long.numberOfTrailingZeros(rest));
-          ranks[word & (Slab.CELL_LEAVES - 1)] += step;
-        }
+  private void addWide(int from, int until, long doubtful, int bucket) {
+    for (int row = from; row < until; row++) {
+      int word = Word.at(words, row);
+      int lon = (word >>> Word.LON_SHIFT) & (Frame.STRIPS - 1);
+      int lat = (word >>> Word.LAT_SHIFT) & (Frame.STRIPS - 1);
+      boolean inside = lon > west && lon < east && lat > south && lat < north;
+      if (inside && ((doubtful >>> Word.leaf(word)) & 1) == 0) {
+        tally.addRow(bucket, Memory.get(numbers, Long.BYTES, row));
       }
     }
   }
 
-  /** Returns how many words of bits it wrote. */
-  private int findRows(int base, int until, long leaves) {
-    IntVector lowLeaves = IntVector.broadcast(INTS, (int) leaves);
-    IntVector highLeaves = IntVector.broadcast(INTS, (int) (leaves >>> 32));
-    long bits = 0;
-    for (int i = 0; base + i < until; i += LANES) {
-      var word =
-          (IntVector)
-              ShortVector.fromMemorySegment(
-                      SHORTS, Memory.ALL, words + 2L * (base + i), Memory.ORDER)
-                  .convertShape(VectorOperators.S2I, INTS, 0);
-      long found =
-          lowLeaves
-              .blend(highLeaves, word.and(Integer.SIZE).eq(Integer.SIZE))
-              .lanewise(VectorOperators.LSHR, word)
-              .and(1)
-              .eq(1)
-              .toLong();
-      bits = (bits & ((1L << i) - 1)) | found << i;
-      edgeRows[i / Long.SIZE] = bits;
+  /** How many of a range of rows belong to a leaf. */
+  static int count(long words, int from, int until, int leaf) {
+    IntVector length = IntVector.broadcast(INTS, until - from + Integer.MIN_VALUE);
+    IntVector ranks =
+        IntVector.fromArray(INTS, RowScans.LANE_NUMBERS, 0).add((from & -LANES) - from);
+    int count = 0;
+    for (long row = from & -LANES; row < until; row += LANES) {
+      count +=
+          IntVector.fromMemorySegment(INTS, Memory.ALL, words + 4 * row, Memory.ORDER)
+              .and(Slab.CELL_LEAVES - 1)
+              .eq(leaf)
+              .and(ranks.lt(length))
+              .trueCount();
+      ranks = ranks.add(LANES);
     }
-    return Math.ceilDiv(until - base, Long.SIZE);
+    return count;
   }
 }

@@ -72,7 +72,9 @@ final class BinWriter {
   private void writeByTime(int cell, int first, int count) {
     int[] order = scratch.sort.order;
     int[] offsets = scratch.offsets;
-    long words = bins.words(bin) + (long) Short.BYTES * first;
+    long words = bins.words(bin) + (long) Integer.BYTES * first;
+    long lons = slab.splits.frame(cell, 0);
+    long lats = slab.splits.frame(cell, 1);
     long numbers = bins.numbers(bin) + (long) code.bytes() * first;
     long before = bins.leafEntry(bin, LEAVES * cell);
     long after = bins.leafEntry(bin, LEAVES * (cell + 1));
@@ -86,7 +88,10 @@ final class BinWriter {
       for (int end = (step + 1) << bins.stepBits; i < count && offsets[order[i]] < end; i++) {
         int row = order[i];
         long number = rows.values[row];
-        Memory.putShort(words + (long) Short.BYTES * i, Bins.word(offsets[row], rows.nodes[row]));
+        int lon = Frame.strip(lons, rows.lons[row]);
+        int lat = Frame.strip(lats, rows.lats[row]);
+        Memory.putInt(
+            words + (long) Integer.BYTES * i, Word.of(offsets[row], lon, lat, rows.nodes[row]));
         Memory.putLong(numbers + (long) code.bytes() * i, number);
         cellSum += number;
         cellHighHalves += number >> 32;

@@ -6,8 +6,8 @@ package io.gridfold.hot;
  * <ol>
  *   <li>a {@link Table} of the leaves, from the slab's beginning to the bin's end;
  *   <li>a table of the cells up to each step's beginning, and up to the bin's end;
- *   <li>each cell's first row at those 17 times;
- *   <li>the rows' words, in order of cell and time: the low 10 bits of the time, and the leaf;
+ *   <li>each cell's first row in each step;
+ *   <li>the rows' {@link Word}s, in order of cell and time;
  *   <li>the rows' numbers.
  * </ol>
  *
@@ -18,7 +18,7 @@ final class Bins {
   static final int STEPS = 1 << STEP_BITS;
 
   /** A word orders the rows of one step. */
-  static final int MOST_BIN_BITS = STEP_BITS + Short.SIZE - Slab.CELL_BITS;
+  static final int MOST_BIN_BITS = STEP_BITS + Word.TIME_BITS;
 
   /** A step lasts 2 to this power of milliseconds. */
   final int stepBits;
@@ -43,7 +43,7 @@ final class Bins {
     numberBytes = code.bytes();
     stepsOffset = Memory.wholeLines((long) entryBytes * (Slab.CELL_LEAVES * cells + 1));
     startsOffset = stepsOffset + Memory.wholeLines((STEPS + 1L) * entryBytes * (cells + 1));
-    wordsOffset = startsOffset + Memory.wholeLines((STEPS + 1L) * Integer.BYTES * cells);
+    wordsOffset = startsOffset + Memory.wholeLines(((long) STEPS * cells + 1) * Integer.BYTES);
     blocks = new long[mostBins + 1];
     numbers = new long[mostBins];
   }
@@ -54,7 +54,7 @@ final class Bins {
       blocks[0] = owner.allocate(stepsOffset).address();
       Memory.ALL.asSlice(blocks[0], stepsOffset).fill((byte) 0);
     }
-    long numbersOffset = wordsOffset + Memory.wholeLines((long) Short.BYTES * rows);
+    long numbersOffset = wordsOffset + Memory.wholeLines((long) Integer.BYTES * rows);
     blocks[bin + 1] =
         owner.allocate(numbersOffset + (long) numberBytes * rows + Long.BYTES).address();
     numbers[bin] = blocks[bin + 1] + numbersOffset;
@@ -78,7 +78,7 @@ final class Bins {
 
   /** Where a cell's first row at or after a step is noted. */
   long startAt(int bin, int step, int cell) {
-    return blocks[bin + 1] + startsOffset + (long) Integer.BYTES * (step * cells + cell);
+    return blocks[bin + 1] + startsOffset + (long) Integer.BYTES * (STEPS * cell + step);
   }
 
   int start(int bin, int step, int cell) {
@@ -93,11 +93,6 @@ final class Bins {
     return numbers[bin];
   }
 
-  /** The word of a row so long after its bin began. */
-  static short word(int millis, int leaf) {
-    return (short) ((millis << Slab.CELL_BITS | (leaf & (Slab.CELL_LEAVES - 1))) + Short.MIN_VALUE);
-  }
-
   /** The step after the last that has rows before a time in a bin. */
   int stepFrom(int millis) {
     return (millis + (1 << stepBits) - 1) >> stepBits;
@@ -108,10 +103,10 @@ final class Bins {
     int row = start(bin, millis >> stepBits, cell);
     int left = start(bin, stepFrom(millis), cell) - row;
     long words = words(bin);
-    int least = word(millis, 0);
+    long least = Word.first(millis);
     for (; left > 0; left >>= 1) {
       int half = (left + 1) >> 1;
-      row += half & ((Memory.getShort(words + 2L * (row + half - 1)) - least) >> 31);
+      row += half & (int) ((Word.at(words, row + half - 1) - least) >> 63);
     }
     return row;
   }

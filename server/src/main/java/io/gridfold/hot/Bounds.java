@@ -17,6 +17,13 @@ final class Bounds {
   static final int CROSSES_LAT = 2;
   static final int CROSSES_BOTH = 3;
 
+  /** Flags for each side by itself. */
+  static final int WEST = 1;
+
+  static final int SOUTH = 2;
+  static final int EAST = 4;
+  static final int NORTH = 8;
+
   private static final int FAN_OUT = 16;
 
   /** For each entry of a group, a bit: it overlaps the place; it sticks out along each axis. */
@@ -66,6 +73,19 @@ final class Bounds {
   Place of(int entry) {
     int at = at(entry);
     return new Place(sides[at], sides[at + width], sides[at + 2 * width], sides[at + 3 * width]);
+  }
+
+  /** The sides of a place beyond which an entry reaches. */
+  int sidesBeyond(int entry, Place place) {
+    int at = at(entry);
+    return (sides[at] < place.west() ? WEST : 0)
+        | (sides[at + width] > place.east() ? EAST : 0)
+        | (sides[at + 2 * width] < place.south() ? SOUTH : 0)
+        | (sides[at + 3 * width] > place.north() ? NORTH : 0);
+  }
+
+  static int axes(int sides) {
+    return (sides | sides >> 2) & CROSSES_BOTH;
   }
 
   void cover(int entry, int west, int east, int south, int north) {

@@ -53,13 +53,8 @@ final class Coverage {
 
   HotVersion version() {
     var slabs = new ArrayList<Slab.View>();
-    var heads = new ArrayList<Head.View>();
-    for (Slabs each : all) {
-      each.writers.forEach(writer -> slabs.add(writer.view()));
-      if (each.head().rows() > 0) {
-        heads.add(each.head().view());
-      }
-    }
+    all.forEach(each -> each.writers.forEach(writer -> slabs.add(writer.view())));
+    List<Head.View> heads = List.of(onTime.head().view(), late.head().view(), strays.head().view());
     return new HotVersion(fromMillis, untilMillis, slabs, heads, readers, demand);
   }
 

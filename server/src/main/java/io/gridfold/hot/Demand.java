@@ -1,23 +1,66 @@
 package io.gridfold.hot;
 
-/** What a tile's queries have asked for lately. Any thread may call it: races lose only a hint. */
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a tile's queries have asked for lately: how far back, and which places again and again. Any
+ * thread may call it, and a race loses a box or a count of uses, and nothing else.
+ */
 final class Demand {
-  private final int[] places;
+  /** A place may take any of so many slots. */
+  static final int WAYS = 8;
+
+  private static final int MOST_USES = 4;
+
+  /** The hashes of places that have been asked for once. */
+  private final int[] asked;
+
+  private final int[] hashes;
+  private final @Nullable SavedBox[] boxes;
+  private final AtomicLong serials = new AtomicLong();
   private volatile long fromMillis = Long.MAX_VALUE;
 
   Demand(HotShape shape) {
-    places = new int[16 * shape.savedBoxes()];
+    hashes = new int[shape.savedBoxes()];
+    boxes = new SavedBox[hashes.length];
+    asked = new int[8 * hashes.length];
   }
 
-  /** Notes a place, and says whether it has been asked for lately. */
-  boolean isRepeated(Place place) {
+  /** Notes a place, and returns its box if it has been asked for often enough to have one. */
+  @Nullable SavedBox find(Place place) {
     int hash = place.hash();
-    int slot = Math.floorMod(hash, places.length);
-    if (places[slot] == hash) {
-      return true;
+    int set = (hash >>> 16) % (boxes.length / WAYS) * WAYS;
+    for (int at = set; at < set + WAYS; at++) {
+      if (hashes[at] == hash && boxes[at] instanceof SavedBox box && box.is(place)) {
+        if (box.uses < MOST_USES) {
+          box.uses++;
+        }
+        return box;
+      }
     }
-    places[slot] = hash;
-    return false;
+    int slot = Math.floorMod(hash, asked.length);
+    boolean repeated = asked[slot] == hash;
+    asked[slot] = hash;
+    return repeated ? adopt(place, set) : null;
+  }
+
+  /** A place wears its set down, and takes the first slot whose box has not kept up with it. */
+  private @Nullable SavedBox adopt(Place place, int set) {
+    for (int at = set; at < set + WAYS; at++) {
+      if (!(boxes[at] instanceof SavedBox box) || box.uses <= -MOST_USES) {
+        var adopted = new SavedBox(place, at, serials.incrementAndGet());
+        boxes[at] = adopted;
+        hashes[at] = place.hash();
+        return adopted;
+      }
+    }
+    for (int at = set; at < set + WAYS; at++) {
+      if (boxes[at] instanceof SavedBox box) {
+        box.uses--;
+      }
+    }
+    return null;
   }
 
   void want(long millis) {

@@ -91,7 +91,7 @@ final class ExtremeSearch {
         consider(extremes, cell, 0);
       }
     }
-    for (int i = 0; i < met.crossed; i++) {
+    for (int i = 0; i < met.crossed && met.hasLeaves; i++) {
       if (met.inside[i] != 0) {
         consider(extremes, met.cell[i], met.inside[i]);
       }

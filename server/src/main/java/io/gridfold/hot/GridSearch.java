@@ -18,6 +18,11 @@ final class GridSearch {
   private final int[] found = new int[2 * MetCells.MOST];
   private final Bounds.Masks masks = new Bounds.Masks();
 
+  /** The ranks of each of a cell's leaves' rows in the span. */
+  private final int[] fromRanks = new int[Slab.CELL_LEAVES];
+
+  private final int[] untilRanks = new int[Slab.CELL_LEAVES];
+
   GridSearch(SearchScratch scratch) {
     this.scratch = scratch;
     tally = scratch.tally;
@@ -69,18 +74,14 @@ final class GridSearch {
     int groupBits = GROUP_BITS + slab.binBits;
     int firstGroup = (from + (1 << groupBits) - 1) >> groupBits;
     int endGroup = until >> groupBits;
-    CrossedCells crossed = scratch.crossed;
     scratch.scans.begin(slab.code);
-    crossed.wantTables(slab, cell, 0, met, from, until);
-    scratch.lines.fetch();
-    crossed.wantParts(slab, cell, 0, from, until);
     wantGroups(slab, cell, firstGroup, endGroup);
-    scratch.lines.fetch();
-    crossed.addInside(slab, cell, 0, met, from, until, 0);
+    findRanks(slab, cell, from, fromRanks);
+    findRanks(slab, cell, until, untilRanks);
     for (long rest = met; rest != 0; rest &= rest - 1) {
       int i = Long.numberOfTrailingZeros(rest);
       int leaf = Slab.CELL_LEAVES * cell + i;
-      if (crossed.fromRanks[i] == crossed.untilRanks[i]) {
+      if (fromRanks[i] == untilRanks[i]) {
         continue;
       }
       Place bounds = slab.leafBounds.of(leaf);
@@ -92,6 +93,24 @@ final class GridSearch {
       }
     }
     scratch.scans.run();
+  }
+
+  /** How many rows each of a cell's leaves has before a time. */
+  private void findRanks(Slab slab, int cell, int millis, int[] ranks) {
+    Bins bins = slab.bins;
+    int bin = millis >> slab.binBits;
+    int leaf = Slab.CELL_LEAVES * cell;
+    scratch.lines.want(bins.leafEntry(bin, leaf), bins.leafEntry(bin, leaf + ranks.length + 1));
+    scratch.lines.fetch();
+    for (int i = 0; i < ranks.length; i++) {
+      ranks[i] = bins.rank(bin, leaf + i);
+    }
+    if (slab.inBin(millis) > 0) {
+      int end = bins.rowAt(bin, slab.inBin(millis), cell);
+      for (int row = bins.start(bin, 0, cell); row < end; row++) {
+        ranks[Word.leaf(Word.at(bins.words(bin), row))]++;
+      }
+    }
   }
 
   private void wantGroups(Slab slab, int cell, int firstGroup, int endGroup) {
@@ -113,14 +132,7 @@ final class GridSearch {
     int firstBin = firstGroup << GROUP_BITS;
     int endBin = endGroup << GROUP_BITS;
     int i = leaf % Slab.CELL_LEAVES;
-    Table.add(
-        bins.leafEntry(endBin, leaf + 1), bins.leafEntry(endBin, leaf), slab.code, tally, bucket);
-    Table.add(
-        bins.leafEntry(firstBin, leaf),
-        bins.leafEntry(firstBin, leaf + 1),
-        slab.code,
-        tally,
-        bucket);
+    slab.addLeaves(leaf, leaf + 1, firstBin, endBin, tally, bucket);
     for (int group = firstGroup; group < endGroup; group++) {
       for (int side = 0; side < Tally.SIDES; side++) {
         long leaves = slab.extremes.leavesAt(leaf / Slab.CELL_LEAVES, side, group);
@@ -128,14 +140,14 @@ final class GridSearch {
       }
     }
     long numbers = slab.stripes.numbers(leaf, slab.stripes.columns(leaf));
-    scratch.scans.rows(numbers, scratch.crossed.fromRanks[i], bins.rank(firstBin, leaf), bucket);
-    scratch.scans.rows(numbers, bins.rank(endBin, leaf), scratch.crossed.untilRanks[i], bucket);
+    scratch.scans.rows(numbers, fromRanks[i], bins.rank(firstBin, leaf), bucket);
+    scratch.scans.rows(numbers, bins.rank(endBin, leaf), untilRanks[i], bucket);
     scratch.summaries++;
   }
 
   private void scan(Slab slab, int leaf, Place bounds, HotQuestion question) {
-    int from = scratch.crossed.fromRanks[leaf % Slab.CELL_LEAVES];
-    int until = scratch.crossed.untilRanks[leaf % Slab.CELL_LEAVES];
+    int from = fromRanks[leaf % Slab.CELL_LEAVES];
+    int until = untilRanks[leaf % Slab.CELL_LEAVES];
     int firstColumn = Math.max(0, question.lons.interval(bounds.west()));
     int endColumn = Math.min(question.lons.intervals(), question.lons.interval(bounds.east()) + 1);
     int firstRow = Math.max(0, question.lats.interval(bounds.south()));

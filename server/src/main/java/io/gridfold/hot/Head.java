@@ -2,6 +2,7 @@ package io.gridfold.hot;
 
 import io.gridfold.reading.Box;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,16 @@ final class Head {
   /** A vector may reach this far past a part's rows. */
   private static final int SPARE_ROWS = 16;
 
-  /** The head at one moment. Any thread may read it. */
-  record View(Bounds bounds, long[] parts, Columns columns, long firstMillis, long lastMillis) {}
+  private static final AtomicLong SERIALS = new AtomicLong();
+
+  /** The head at one moment, with a number of its own. Any thread may read it. */
+  record View(
+      long serial,
+      Bounds bounds,
+      long[] parts,
+      Columns columns,
+      long firstMillis,
+      long lastMillis) {}
 
   final Splits splits;
   final int depth;
@@ -70,7 +79,9 @@ final class Head {
 
   View view() {
     if (view == null) {
-      view = new View(bounds, parts.clone(), columns, firstMillis, lastMillis);
+      view =
+          new View(
+              SERIALS.incrementAndGet(), bounds, parts.clone(), columns, firstMillis, lastMillis);
     }
     return view;
   }

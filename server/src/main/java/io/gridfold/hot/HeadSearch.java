@@ -6,6 +6,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a head's rows to a question. A part within one bucket gives its summary, and the others are
@@ -37,10 +38,29 @@ final class HeadSearch {
     this.scratch = scratch;
   }
 
-  void add(Head.View head, HotQuestion question) {
-    if (!question.begins(question.firstSpan(head.firstMillis()), head.lastMillis() + 1)) {
+  /** A saved box remembers a head that lies within one span, under the head's number. */
+  void add(Head.View head, HotQuestion question, @Nullable SavedBox box, int number) {
+    int span = question.firstSpan(head.firstMillis());
+    if (!question.begins(span, head.lastMillis() + 1)) {
       return;
     }
+    if (box == null
+        || head.firstMillis() < question.times.edge(span)
+        || head.lastMillis() >= question.times.edge(span + 1)) {
+      add(head, question);
+      return;
+    }
+    SavedBox.InHead known = box.heads[number];
+    if (known == null || known.view() != head.serial()) {
+      var own = new HotQuestion(question.place);
+      add(head, own);
+      known = new SavedBox.InHead(head.serial(), own.totals);
+      box.heads[number] = known;
+    }
+    question.totals.add(span, known.totals(), 0);
+  }
+
+  private void add(Head.View head, HotQuestion question) {
     long[] summaries = head.parts();
     int count = head.bounds().find(question.place, found, masks);
     long seen = 0;

@@ -24,6 +24,11 @@ final class HotQuestion {
     times = new Axis(buckets.timeEdgesMillis(), box.fromMillis(), box.untilMillis());
   }
 
+  /** One place over all of time, with totals of its own. */
+  HotQuestion(Place place) {
+    this(place.box(), Buckets.of(place.box()), new Totals(1));
+  }
+
   /** The first span that ends after a time, or one past the last. */
   int firstSpan(long millis) {
     return times.interval(Math.max(millis, times.edge(0)));

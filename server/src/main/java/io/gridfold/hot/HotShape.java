@@ -21,7 +21,7 @@ public record HotShape(int binRows, int savedBoxes, long spanMillis) {
   private static final int TINY_ROWS = 64;
 
   public static HotShape of(int binRows, long spanMillis) {
-    return new HotShape(binRows, Math.max(4, binRows / 128), spanMillis);
+    return new HotShape(binRows, Demand.WAYS * Math.max(1, binRows / 1_024), spanMillis);
   }
 
   /** Late rows are few, and get bins so much smaller. */

@@ -56,16 +56,21 @@ public final class HotVersion {
 
   private void add(HotQuestion question) {
     SearchScratch scratch = SearchScratch.begin();
-    for (Head.View head : heads) {
-      scratch.heads.add(head, question);
-    }
     boolean grid = question.squares() > 1;
-    boolean repeated = !grid && demand.isRepeated(question.place);
+    SavedBox box = grid ? null : demand.find(question.place);
+    for (int i = 0; i < slabs.length && box != null; i++) {
+      if (question.begins(question.firstSpan(slabs[i].slab().fromMillis), slabs[i].untilMillis())) {
+        scratch.lines.seen += slabs[i].slab().saved.touch(box);
+      }
+    }
+    for (int i = 0; i < heads.length; i++) {
+      scratch.heads.add(heads[i], question, box, i);
+    }
     for (Slab.View slab : slabs) {
       if (grid) {
         scratch.grids.add(slab, question);
       } else {
-        scratch.slabs.add(slab, question, repeated);
+        scratch.slabs.add(slab, question, box);
       }
     }
     question.totals.addWork(scratch.summaries, scratch.scans.rows, 0);

@@ -26,8 +26,6 @@ final class Memory {
   /** The shape with as many lanes of numbers that are half as wide. */
   static final VectorShape HALF = VectorShape.forBitSize(INTS.vectorBitSize() / 2);
 
-  private static final ValueLayout.OfShort SHORT =
-      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ORDER);
   private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ORDER);
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER);
 
@@ -35,10 +33,6 @@ final class Memory {
 
   static long wholeLines(long bytes) {
     return (bytes + LINE_BYTES - 1) & -LINE_BYTES;
-  }
-
-  static short getShort(long address) {
-    return ALL.get(SHORT, address);
   }
 
   static int getInt(long address) {
@@ -53,10 +47,6 @@ final class Memory {
   static long get(long column, int bytes, int row) {
     int spare = Long.SIZE - Byte.SIZE * bytes;
     return getLong(column + (long) bytes * row) << spare >> spare;
-  }
-
-  static void putShort(long address, int number) {
-    ALL.set(SHORT, address, (short) number);
   }
 
   static void putInt(long address, int number) {

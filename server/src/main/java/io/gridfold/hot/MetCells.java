@@ -1,8 +1,9 @@
 package io.gridfold.hot;
 
 /**
- * The cells of a slab that a place meets: runs of whole ones, and those that its edge crosses, with
- * a mask of leaves for each way that they lie. One thread uses it at a time.
+ * The cells of a slab that a place meets: runs of whole ones, and those that its edge crosses. If
+ * they are needed, the latter get a mask of leaves for each way that those lie. One thread uses it
+ * at a time.
  */
 final class MetCells {
   static final int MOST = 1 << (HotShape.MOST_DEPTH - Slab.CELL_BITS);
@@ -12,31 +13,31 @@ final class MetCells {
   int runs;
 
   final int[] cell = new int[MOST];
+
+  /** The flags of {@link Bounds} for the sides on which each sticks out. */
+  final int[] sides = new int[MOST];
+
   final long[] inside = new long[MOST];
-  final long[] crossesLon = new long[MOST];
-  final long[] crossesLat = new long[MOST];
   int crossed;
+  boolean hasLeaves;
 
   /** Takes what was read, so that the compiler keeps the reads. */
   int seen;
 
+  private final long[] crossesLon = new long[MOST];
+  private final long[] crossesLat = new long[MOST];
   private final int[] found = new int[2 * MOST];
   private final Bounds.Masks masks = new Bounds.Masks();
 
   void find(Slab slab, Place place) {
-    runs = 0;
-    crossed = 0;
+    clear();
     int count = slab.cellBounds.find(place, found, masks);
-    for (int i = 0; i < count; i++) {
-      if ((found[i] & Bounds.CROSSES_BOTH) != 0) {
-        seen += slab.leafBounds.touch(found[i] >> 2, found[i] & Bounds.CROSSES_BOTH);
-      }
-    }
     for (int i = 0; i < count; i++) {
       if ((found[i] & Bounds.CROSSES_BOTH) == 0) {
         addWhole(found[i] >> 2);
       } else {
-        addCrossed(slab, found[i] >> 2, found[i] & Bounds.CROSSES_BOTH, place);
+        cell[crossed] = found[i] >> 2;
+        sides[crossed++] = slab.cellBounds.sidesBeyond(found[i] >> 2, place);
       }
     }
   }
@@ -44,6 +45,7 @@ final class MetCells {
   void clear() {
     runs = 0;
     crossed = 0;
+    hasLeaves = false;
   }
 
   void addWhole(int whole) {
@@ -53,13 +55,20 @@ final class MetCells {
     runUntil[runs - 1] = whole + 1;
   }
 
-  private void addCrossed(Slab slab, int number, int axes, Place place) {
-    slab.leafBounds.compare(number, place, axes, masks);
-    cell[crossed] = number;
-    crossesLon[crossed] = masks.met & masks.lon;
-    crossesLat[crossed] = masks.met & masks.lat;
-    inside[crossed] = masks.met & ~masks.lon & ~masks.lat;
-    crossed += masks.met == 0 ? 0 : 1;
+  void findLeaves(Slab slab, Place place) {
+    if (hasLeaves) {
+      return;
+    }
+    for (int i = 0; i < crossed; i++) {
+      seen += slab.leafBounds.touch(cell[i], Bounds.axes(sides[i]));
+    }
+    for (int i = 0; i < crossed; i++) {
+      slab.leafBounds.compare(cell[i], place, Bounds.axes(sides[i]), masks);
+      crossesLon[i] = masks.met & masks.lon;
+      crossesLat[i] = masks.met & masks.lat;
+      inside[i] = masks.met & ~masks.lon & ~masks.lat;
+    }
+    hasLeaves = true;
   }
 
   /** The leaves of a crossed cell that the edge crosses. */
@@ -68,6 +77,6 @@ final class MetCells {
   }
 
   int axes(int i, int leaf) {
-    return (int) ((crossesLon[i] >>> leaf & 1) | (crossesLat[i] >>> leaf & 1) << 1);
+    return (int) (((crossesLon[i] >>> leaf) & 1) | ((crossesLat[i] >>> leaf) & 1) << 1);
   }
 }

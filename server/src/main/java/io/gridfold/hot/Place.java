@@ -9,6 +9,10 @@ record Place(int west, int east, int south, int north) {
     return new Place(box.lonFromE7(), box.lonUntilE7() - 1, box.latFromE7(), box.latUntilE7() - 1);
   }
 
+  Box box() {
+    return new Box(west, east + 1, south, north + 1, 0, Box.FOREVER);
+  }
+
   boolean isEmpty() {
     return west > east || south > north;
   }

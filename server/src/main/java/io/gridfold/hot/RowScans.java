@@ -85,7 +85,7 @@ final class RowScans {
   /** Scans those rows of a step that come before a time in their bin. */
   void step(Bins bins, int bin, int from, int until, int millis, int bucket) {
     noFilters(bins.numbers(bin));
-    filter(0, bins.words(bin), Short.BYTES, 0, Short.MIN_VALUE, Bins.word(millis, 0) - 1);
+    filter(0, bins.words(bin), Integer.BYTES, 0, Integer.MIN_VALUE, Word.first(millis) - 1);
     add(bins.numbers(bin), from, until, bucket);
   }
 

@@ -1,91 +1,41 @@
 package io.gridfold.hot;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import io.gridfold.reading.Totals;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One place's totals in one slab, for each bin and each group of bins that a search has needed.
- * Bins never change, so these are never stale. Any thread may add one: racers write the same words.
+ * A place that is asked for again and again. Slabs keep its totals under its slot, and it keeps
+ * those of the heads until their next rows come. Any thread may use it.
  */
 final class SavedBox {
-  private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
+  /** Its totals in one view of a head. */
+  record InHead(long view, Totals totals) {}
 
-  /** The count plus one, which is written last, so that 0 means unknown. */
-  private static final int KNOWN = 0;
+  /** The heads of the rows on time, of the late ones and of the strays. */
+  static final int HEADS = 3;
 
-  private static final int SUM = 1;
-  private static final int BEST = 2;
-  private static final int HIGH_HALVES = 4;
+  final int slot;
 
-  final Place place;
+  /** No other box of its index has had this number. */
+  final long serial;
+
+  final @Nullable InHead[] heads = new InHead[HEADS];
 
   /** How much it has been asked for lately. */
   int uses = 1;
 
-  private final int bins;
-  private final int entryWords;
-  private final long[] words;
+  private final long southWest;
+  private final long northEast;
 
-  SavedBox(Place place, int bins, ValueCode code) {
-    this.place = place;
-    this.bins = bins;
-    entryWords = entryWords(code);
-    words = new long[entryWords * entries(bins)];
+  SavedBox(Place place, int slot, long serial) {
+    this.slot = slot;
+    this.serial = serial;
+    southWest = Splits.place(place.west(), place.south());
+    northEast = Splits.place(place.east(), place.north());
   }
 
-  private static int entryWords(ValueCode code) {
-    return code.isWide() ? HIGH_HALVES + 1 : HIGH_HALVES;
-  }
-
-  private static int entries(int bins) {
-    return bins + bins / Extremes.GROUP_BINS;
-  }
-
-  static int bytes(int bins, ValueCode code) {
-    return Long.BYTES * entryWords(code) * entries(bins);
-  }
-
-  /** A bin's entry has the bin's own number. */
-  int groupEntry(int group) {
-    return bins + group;
-  }
-
-  /** Brings in some entries, and returns a number to keep. */
-  long touch(int from, int until) {
-    long seen = 0;
-    for (int at = entryWords * from; at < entryWords * until; at += 8) {
-      seen += words[at];
-    }
-    return seen;
-  }
-
-  boolean knows(int entry) {
-    return (long) WORD.getAcquire(words, entryWords * entry + KNOWN) != 0;
-  }
-
-  /** Whether a known entry has an extreme that a bucket has not reached. */
-  boolean beats(int entry, Tally tally, int bucket) {
-    int at = entryWords * entry + BEST;
-    return words[at + Tally.GREATEST] > tally.best(bucket, Tally.GREATEST)
-        || words[at + Tally.LEAST] > tally.best(bucket, Tally.LEAST);
-  }
-
-  void recall(int entry, Tally tally, int bucket) {
-    int at = entryWords * entry;
-    long highHalves = entryWords > HIGH_HALVES ? words[at + HIGH_HALVES] : 0;
-    tally.addSums(bucket, words[at + KNOWN] - 1, words[at + SUM], highHalves);
-    tally.offer(bucket, Tally.GREATEST, words[at + BEST + Tally.GREATEST]);
-    tally.offer(bucket, Tally.LEAST, words[at + BEST + Tally.LEAST]);
-  }
-
-  void learn(int entry, Tally tally, int bucket) {
-    int at = entryWords * entry;
-    words[at + SUM] = tally.sum(bucket);
-    words[at + BEST + Tally.GREATEST] = tally.best(bucket, Tally.GREATEST);
-    words[at + BEST + Tally.LEAST] = tally.best(bucket, Tally.LEAST);
-    if (entryWords > HIGH_HALVES) {
-      words[at + HIGH_HALVES] = tally.highHalves(bucket);
-    }
-    WORD.setRelease(words, at + KNOWN, tally.count(bucket) + 1);
+  boolean is(Place place) {
+    return southWest == Splits.place(place.west(), place.south())
+        && northEast == Splits.place(place.east(), place.north());
   }
 }

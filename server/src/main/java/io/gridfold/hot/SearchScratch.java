@@ -9,7 +9,6 @@ final class SearchScratch {
   final Intervals intervals = new Intervals();
   final MetCells met = new MetCells();
   final RowScans scans = new RowScans(tally);
-  final CrossedCells crossed = new CrossedCells(this);
   final SlabSearch slabs = new SlabSearch(this);
   final GridSearch grids = new GridSearch(this);
   final HeadSearch heads = new HeadSearch(this);
@@ -17,6 +16,8 @@ final class SearchScratch {
   /** How many cells, leaves, parts and bins have been taken whole. */
   long summaries;
 
+  private final CrossedCells crossed = new CrossedCells(this);
+  private final BinParts parts = new BinParts(this);
   private final WholeCells whole = new WholeCells(this);
   private final ExtremeSearch extremes = new ExtremeSearch(this);
 
@@ -37,10 +38,12 @@ final class SearchScratch {
     scans.begin(view.slab().code);
     if (met.crossed > 0) {
       crossed.add(view.slab(), place);
+      parts.add(view.slab(), place);
     }
     if (met.runs > 0) {
       whole.add(view);
     }
+    scans.run();
     extremes.add(view.slab());
   }
 }

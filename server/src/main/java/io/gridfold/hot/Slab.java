@@ -6,7 +6,7 @@ package io.gridfold.hot;
  * box's edge is one run of memory. The {@link Bins} have it by time, so that the inside of a box at
  * a window's end is too, and their running totals add up all the rest.
  *
- * <p>A box with m rows costs about 4 sqrt(m / leaf's rows) leaves. A row takes about 9 bytes and
+ * <p>A box with m rows costs about 4 sqrt(m / leaf's rows) leaves. A row takes about 11 bytes and
  * its number twice. {@link SlabWriter} fills it, and any thread may search a {@link View}.
  */
 final class Slab {
@@ -40,7 +40,7 @@ final class Slab {
   final Bins bins;
   final Stripes stripes;
   final Extremes extremes;
-  final SavedBoxes saved;
+  final SavedTotals saved;
 
   Slab(HotShape shape, long fromMillis, int binBits, Splits splits, ValueCode code) {
     this.fromMillis = fromMillis;
@@ -53,7 +53,7 @@ final class Slab {
     bins = new Bins(shape.slabBins(), binBits, cells, code);
     stripes = new Stripes(splits, code);
     extremes = new Extremes(cells);
-    saved = new SavedBoxes(shape.savedBoxes(), shape.slabBins(), code);
+    saved = new SavedTotals(shape.savedBoxes(), shape.slabBins(), code);
   }
 
   /** The first bin that begins at or after a time in the slab. */
@@ -64,6 +64,12 @@ final class Slab {
   /** How long after its bin began a time in the slab is. */
   int inBin(int millis) {
     return millis & ((1 << binBits) - 1);
+  }
+
+  /** Adds the count and the sum of a range of leaves in a range of bins. */
+  void addLeaves(int from, int until, int firstBin, int endBin, Tally tally, int bucket) {
+    Table.add(bins.leafEntry(endBin, until), bins.leafEntry(endBin, from), code, tally, bucket);
+    Table.add(bins.leafEntry(firstBin, from), bins.leafEntry(firstBin, until), code, tally, bucket);
   }
 
   long heapBytes() {

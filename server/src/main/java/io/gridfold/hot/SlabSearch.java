@@ -20,9 +20,6 @@ final class SlabSearch {
   /** No span needs more intervals than its groups, the bins beside them, and its two ends. */
   private static final int MOST_FOR_A_SPAN = Extremes.MOST_GROUPS + 2 * GROUP_BINS + 2;
 
-  /** A rarely asked box searches the bins that it lacks together, which is cheaper for once. */
-  private static final int MOST_LEARNT_BINS = 4;
-
   private static final int NO_ENTRY = -1;
 
   private final SearchScratch scratch;
@@ -37,7 +34,6 @@ final class SlabSearch {
 
   private int used;
   private int lastPart;
-  private int learntBins;
 
   SlabSearch(SearchScratch scratch) {
     this.scratch = scratch;
@@ -45,15 +41,14 @@ final class SlabSearch {
     tally = scratch.tally;
   }
 
-  void add(Slab.View view, HotQuestion question, boolean repeated) {
+  void add(Slab.View view, HotQuestion question, @Nullable SavedBox box) {
     Slab slab = view.slab();
     long untilMillis = view.untilMillis();
     int span = question.firstSpan(slab.fromMillis);
     if (!question.begins(span, untilMillis)) {
       return;
     }
-    SavedBox saved = slab.saved.find(question.place, repeated);
-    learntBins = 0;
+    long[] saved = box == null ? null : slab.saved.of(box);
     for (boolean found = false; question.begins(span, untilMillis); ) {
       int firstSpan = span;
       span = plan(view, question, saved, span);
@@ -64,7 +59,7 @@ final class SlabSearch {
         }
         scratch.search(view, question.place);
       }
-      finish(saved);
+      finish(slab, saved);
       for (int done = firstSpan; done < span; done++) {
         tally.addTo(question.totals, done, slab.code, FIRST_BUCKET + done - firstSpan);
       }
@@ -72,7 +67,7 @@ final class SlabSearch {
   }
 
   /** Lists the intervals for some spans, and returns the span after them. */
-  private int plan(Slab.View view, HotQuestion question, @Nullable SavedBox saved, int firstSpan) {
+  private int plan(Slab.View view, HotQuestion question, long @Nullable [] saved, int firstSpan) {
     Slab slab = view.slab();
     intervals.size = 0;
     used = 0;
@@ -99,51 +94,47 @@ final class SlabSearch {
     return span;
   }
 
-  private void planBins(Slab slab, SavedBox saved, int firstBin, int endBin, int bucket) {
-    int unknownFrom = firstBin;
+  private void planBins(Slab slab, long[] saved, int firstBin, int endBin, int bucket) {
     for (int bin = firstBin, next; bin < endBin; bin = next) {
       boolean group = bin % GROUP_BINS == 0 && bin + GROUP_BINS <= endBin;
-      int entry = group ? saved.groupEntry(bin >> GROUP_BITS) : bin;
+      int entry = group ? SavedTotals.groupEntry(bin >> GROUP_BITS) : SavedTotals.binEntry(bin);
       next = bin + (group ? GROUP_BINS : 1);
-      if (saved.knows(entry) || (group && joinBins(saved, bin, entry))) {
-        saved.recall(entry, tally, bucket);
+      if (slab.saved.knows(saved, entry) || (group && joinBins(slab, saved, bin, entry))) {
+        slab.saved.recall(saved, entry, tally, bucket);
         scratch.summaries++;
-      } else if (group || learntBins++ < MOST_LEARNT_BINS) {
-        use(begin(bin << slab.binBits, next << slab.binBits, true, entry), bucket, 1);
       } else {
-        continue;
+        use(begin(bin << slab.binBits, next << slab.binBits, true, entry), bucket, 1);
       }
-      search(unknownFrom << slab.binBits, bin << slab.binBits, bucket);
-      unknownFrom = next;
     }
-    search(unknownFrom << slab.binBits, endBin << slab.binBits, bucket);
   }
 
   /** Learns a group from its bins, if all of them are known. */
-  private boolean joinBins(SavedBox saved, int firstBin, int entry) {
+  private boolean joinBins(Slab slab, long[] saved, int firstBin, int entry) {
     tally.clear(SPARE_BUCKET);
     for (int bin = firstBin; bin < firstBin + GROUP_BINS; bin++) {
-      if (!saved.knows(bin)) {
+      if (!slab.saved.knows(saved, SavedTotals.binEntry(bin))) {
         return false;
       }
-      saved.recall(bin, tally, SPARE_BUCKET);
+      slab.saved.recall(saved, SavedTotals.binEntry(bin), tally, SPARE_BUCKET);
     }
-    saved.learn(entry, tally, SPARE_BUCKET);
+    slab.saved.learn(saved, entry, tally, SPARE_BUCKET);
     return true;
   }
 
   /** The longer side of a known bin whose extremes cannot win is the bin less its shorter side. */
-  private void planPart(Slab slab, SavedBox saved, int bin, int from, int until, int bucket) {
+  private void planPart(Slab slab, long[] saved, int bin, int from, int until, int bucket) {
     if (from == until) {
       return;
     }
-    boolean couldWin = !saved.knows(bin) || saved.beats(bin, tally, bucket);
+    boolean couldWin =
+        !slab.saved.knows(saved, SavedTotals.binEntry(bin))
+            || slab.saved.beats(saved, SavedTotals.binEntry(bin), tally, bucket);
     int binFrom = bin << slab.binBits;
     int binUntil = (bin + 1) << slab.binBits;
     if (couldWin || 2 * (until - from) <= binUntil - binFrom) {
       use(part(from, until, couldWin, bucket), bucket, 1);
     } else {
-      saved.recall(bin, tally, bucket);
+      slab.saved.recall(saved, SavedTotals.binEntry(bin), tally, bucket);
       boolean early = from == binFrom;
       use(part(early ? until : binFrom, early ? binUntil : from, false, bucket), bucket, -1);
     }
@@ -185,7 +176,7 @@ final class SlabSearch {
     uses[used++] = sign;
   }
 
-  private void finish(@Nullable SavedBox saved) {
+  private void finish(Slab slab, long @Nullable [] saved) {
     for (int at = 0; at < used; at += 3) {
       int interval = uses[at];
       tally.addSums(uses[at + 1], uses[at + 2], interval);
@@ -193,7 +184,7 @@ final class SlabSearch {
         tally.offerBoth(uses[at + 1], interval);
       }
       if (saved != null && entries[interval] != NO_ENTRY) {
-        saved.learn(entries[interval], tally, interval);
+        slab.saved.learn(saved, entries[interval], tally, interval);
       }
     }
   }

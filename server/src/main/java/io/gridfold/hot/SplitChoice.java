@@ -25,7 +25,7 @@ final class SplitChoice {
     }
     double width = (double) (east - west) * StrictMath.cos(Math.toRadians((double) north / 1e7));
     int axis = south == north || width > (double) (north - south) ? 0 : 1;
-    long median = median(places, from, until, axis);
+    long median = select(places, from, (from + until) >>> 1, until, axis);
     return 2 * Math.max(median, (axis == 0 ? west : south) + 1) + axis;
   }
 
@@ -51,8 +51,18 @@ final class SplitChoice {
     return 2 * ((side < 2 ? lon : lat) + side % 2) + side / 2;
   }
 
-  private static long median(long[] places, int first, int end, int axis) {
-    int middle = (first + end) >>> 1;
+  /** A frame around all but the outermost few of some places, which it rearranges. */
+  static long frame(long[] places, int from, int until, int axis) {
+    int few = (until - from) / 128;
+    return from == until
+        ? Frame.between(0, 0)
+        : Frame.between(
+            select(places, from, from + few, until, axis),
+            select(places, from, until - 1 - few, until, axis));
+  }
+
+  /** The coordinate that would be at {@code middle} if the places were in order. */
+  private static long select(long[] places, int first, int middle, int end, int axis) {
     for (int from = first, until = end; ; ) {
       long pivot = coordinate(places[middle], axis);
       int equalFrom = partition(places, from, until, axis, pivot);

@@ -26,12 +26,16 @@ final class Splits {
   /** For each leaf, the place that its coordinates count from. Those from 0 take 32 bits. */
   private final long[] origins;
 
+  /** For each cell, its {@link Frame} of longitude and of latitude. */
+  private final long[] frames;
+
   /** Rearranges the sample, whose places are made by {@link #place}. */
   Splits(long[] sample, int depth) {
     this.depth = depth;
     nodes = new long[1 << depth];
     origins = new long[1 << depth];
     int[] cellRows = new int[Math.ceilDiv(leaves(), Slab.CELL_LEAVES)];
+    frames = new long[2 * cellRows.length];
     long[] world = {Integer.MIN_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, Integer.MAX_VALUE};
     divide(sample, 0, sample.length, 1, world, cellRows);
     crowding = crowding(cellRows);
@@ -58,6 +62,10 @@ final class Splits {
 
   long origin(int leaf) {
     return origins[leaf];
+  }
+
+  long frame(int cell, int axis) {
+    return frames[2 * cell + axis];
   }
 
   long bytes() {
@@ -89,6 +97,11 @@ final class Splits {
 
   /** The region is the node's least and greatest longitude, and then latitude. */
   private void divide(long[] sample, int from, int until, int node, long[] region, int[] cellRows) {
+    int cell = node - leaves() / Slab.CELL_LEAVES;
+    if (depth >= Slab.CELL_BITS && cell >= 0 && cell < cellRows.length) {
+      frames[2 * cell] = SplitChoice.frame(sample, from, until, 0);
+      frames[2 * cell + 1] = SplitChoice.frame(sample, from, until, 1);
+    }
     if (node >= leaves()) {
       int leaf = node - leaves();
       cellRows[leaf / Slab.CELL_LEAVES] += until - from;

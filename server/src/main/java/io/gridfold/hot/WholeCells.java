@@ -53,9 +53,10 @@ final class WholeCells {
     for (int run = 0; run < met.runs; run++) {
       scratch.lines.want(bins.cellEntry(bin, step, met.runFrom[run]));
       scratch.lines.want(bins.cellEntry(bin, step, met.runUntil[run]));
-      for (int next = step; next <= step + 1 && bins.stepFrom(offset) > step; next++) {
+      if (bins.stepFrom(offset) > step) {
         scratch.lines.want(
-            bins.startAt(bin, next, met.runFrom[run]), bins.startAt(bin, next, met.runUntil[run]));
+            bins.startAt(bin, step, met.runFrom[run]),
+            bins.startAt(bin, step + 1, met.runUntil[run] - 1) + 1);
       }
     }
   }

@@ -19,7 +19,7 @@ class RegroupingTest {
   private static final String DONE = "gridfold_regroupings_total";
   private static final int HOUR = 1_000;
   private static final int ROWS = 250;
-  private static final StoreSettings SETTINGS = new StoreSettings(4, 256, 3, 256, 256, HOUR, 0);
+  private static final StoreSettings SETTINGS = new StoreSettings(4, 256, 3, 256, 256, HOUR, 0, 0);
   private static final int SIDE = 100_000;
 
   private static Reading anywhere(Rig rig, long time) {

@@ -1,0 +1,99 @@
+package io.gridfold.hot;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saved boxes' totals in one slab: for each box an array, with an entry for each bin and each group
+ * of bins that a search has needed. Bins never change, so these are never stale. Any thread may add
+ * an entry, since racers write the same words.
+ */
+final class SavedTotals {
+  private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
+
+  /** An entry's count plus one is written last, so that 0 means unknown. */
+  private static final int KNOWN = 1;
+
+  private static final int SUM = 2;
+  private static final int BEST = 3;
+  private static final int HIGH_HALVES = 5;
+
+  /** The first word is the serial number of the box. */
+  private final long[] @Nullable [] slots;
+
+  private final boolean wide;
+  private final int entryWords;
+  private final int words;
+  private int filled;
+
+  SavedTotals(int boxes, int bins, ValueCode code) {
+    slots = new long[boxes][];
+    wide = code.isWide();
+    entryWords = wide ? HIGH_HALVES : HIGH_HALVES - 1;
+    words = 1 + entryWords * binEntry(bins);
+  }
+
+  static int groupEntry(int group) {
+    return group;
+  }
+
+  static int binEntry(int bin) {
+    return Extremes.MOST_GROUPS + bin;
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * (slots.length + (long) words * filled);
+  }
+
+  /** Brings in a box's groups, and returns a number to keep. */
+  long touch(SavedBox box) {
+    long seen = 0;
+    if (slots[box.slot] instanceof long[] own) {
+      for (int at = 0; at <= entryWords * Extremes.MOST_GROUPS; at += 8) {
+        seen += own[at];
+      }
+    }
+    return seen;
+  }
+
+  long[] of(SavedBox box) {
+    long[] own = slots[box.slot];
+    if (own == null || own[0] != box.serial) {
+      filled += own == null ? 1 : 0;
+      own = new long[words];
+      own[0] = box.serial;
+      slots[box.slot] = own;
+    }
+    return own;
+  }
+
+  boolean knows(long[] own, int entry) {
+    return (long) WORD.getAcquire(own, entryWords * entry + KNOWN) != 0;
+  }
+
+  /** Whether a known entry has an extreme that a bucket has not reached. */
+  boolean beats(long[] own, int entry, Tally tally, int bucket) {
+    int at = entryWords * entry + BEST;
+    return own[at + Tally.GREATEST] > tally.best(bucket, Tally.GREATEST)
+        || own[at + Tally.LEAST] > tally.best(bucket, Tally.LEAST);
+  }
+
+  void recall(long[] own, int entry, Tally tally, int bucket) {
+    int at = entryWords * entry;
+    tally.addSums(bucket, own[at + KNOWN] - 1, own[at + SUM], wide ? own[at + HIGH_HALVES] : 0);
+    tally.offer(bucket, Tally.GREATEST, own[at + BEST + Tally.GREATEST]);
+    tally.offer(bucket, Tally.LEAST, own[at + BEST + Tally.LEAST]);
+  }
+
+  void learn(long[] own, int entry, Tally tally, int bucket) {
+    int at = entryWords * entry;
+    own[at + SUM] = tally.sum(bucket);
+    own[at + BEST + Tally.GREATEST] = tally.best(bucket, Tally.GREATEST);
+    own[at + BEST + Tally.LEAST] = tally.best(bucket, Tally.LEAST);
+    if (wide) {
+      own[at + HIGH_HALVES] = tally.highHalves(bucket);
+    }
+    WORD.setRelease(own, at + KNOWN, tally.count(bucket) + 1);
+  }
+}
