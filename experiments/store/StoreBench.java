@@ -84,9 +84,6 @@ public final class StoreBench {
             base.cacheBytes(),
             base.hotBytes());
     var disk = new FileDisk(Path.of(args[0]));
-    if (Boolean.getBoolean("warmUp")) {
-      Stores.warmUp(disk, "warm-up", settings);
-    }
     var counters = new Counters();
     var stores = new NodeStores(disk, task -> TASKS.get().add(task), counters, settings);
     List<Double> sizes =

@@ -75,11 +75,6 @@ public final class HttpServer implements AutoCloseable {
     listener = bound.channel();
   }
 
-  /** While this is set, {@code /readyz} gives 503. Requests are served all the same. */
-  public void setWarmingUp(boolean warmingUp) {
-    shared.warmingUp = warmingUp;
-  }
-
   /** While there is one, {@code /readyz} gives 503 and names it. */
   public void setObstacle(@Nullable String obstacle) {
     shared.obstacle = obstacle;

@@ -42,4 +42,22 @@ public record HttpSettings(
           "the base map's URL must look like https://host/{z}/{x}/{y}.png");
     }
   }
+
+  /** A second listener on these threads, at a free port and without TLS. */
+  public HttpSettings beside(String otherHost, Tokens otherTokens, Meters otherMeters) {
+    return new HttpSettings(
+        otherHost,
+        0,
+        loops,
+        channelType,
+        quickWork,
+        bulkWork,
+        null,
+        otherTokens,
+        origins,
+        otherMeters,
+        () -> "",
+        memoryBytes,
+        null);
+  }
 }

@@ -26,9 +26,6 @@ final class Shared {
   private final Executor quickWork;
   private final Executor bulkWork;
 
-  /** Whether the code is still too cold for clients. */
-  volatile boolean warmingUp;
-
   /** What else keeps this node from serving. */
   volatile @Nullable String obstacle;
 

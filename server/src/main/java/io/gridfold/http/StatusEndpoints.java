@@ -34,10 +34,8 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
     if (obstacle != null) {
       throw new HttpError(HttpError.Code.UNAVAILABLE, obstacle);
     }
-    if (shared.warmingUp || !service.isReady()) {
-      throw new HttpError(
-          HttpError.Code.UNAVAILABLE,
-          service.isReady() ? "this node is warming up" : service.whyUnready());
+    if (!service.isReady()) {
+      throw new HttpError(HttpError.Code.UNAVAILABLE, service.whyUnready());
     }
     exchange.replyJson(Json.object(out -> out.writeStringProperty("status", "ready")));
   }

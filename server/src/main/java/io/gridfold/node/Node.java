@@ -17,10 +17,8 @@ import io.gridfold.merge.MergeMessage;
 import io.gridfold.peer.PeerMessage;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileMessage;
-import io.gridfold.tile.Warmth;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -37,12 +35,8 @@ public final class Node {
   private @Nullable RunningNode running;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
-    this(env, config, tuning, settings, Warmth.ALWAYS);
-  }
-
-  public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings, Warmth warmth) {
     this.env = env;
-    maker = remembered -> new RunningNode(env, config, remembered, tuning, settings, warmth);
+    maker = remembered -> new RunningNode(env, config, remembered, tuning, settings);
     service = new NodeService(env);
   }
 
@@ -68,9 +62,13 @@ public final class Node {
         : Stream.of(type.asSubclass(Message.class));
   }
 
-  /** Lets the replies from before the start name the folder's cluster. Blocks on the disk. */
-  public void recallCluster() {
+  /**
+   * Lets the replies from before the start name the folder's cluster. It blocks on the disk, and
+   * says whether there is one.
+   */
+  public boolean recallCluster() {
     service.foldersClusterId = remember().shownClusterId();
+    return service.foldersClusterId != null;
   }
 
   public void start() {
@@ -101,17 +99,6 @@ public final class Node {
   /** Replaces what this node adds to the status's warnings. */
   public void setWarnings(List<String> sentences) {
     service.warnings = sentences;
-  }
-
-  /**
-   * Whether the cluster holds no readings yet, and this node has cores to spare meanwhile. A lone
-   * founder is for development, and awaits no load.
-   */
-  public CompletableFuture<Boolean> awaitsLoad() {
-    return CompletableFuture.supplyAsync(
-        () ->
-            running != null && running.isEmpty() && !running.isLoneFounder() && !running.isPacked(),
-        env.loop());
   }
 
   public Service service() {

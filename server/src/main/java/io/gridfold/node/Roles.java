@@ -25,7 +25,6 @@ import io.gridfold.tile.ProgressReports;
 import io.gridfold.tile.ReadServer;
 import io.gridfold.tile.TileFolders;
 import io.gridfold.tile.Tiles;
-import io.gridfold.tile.Warmth;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -52,12 +51,7 @@ final class Roles {
   private final DiskReserve reserve;
 
   /** {@code ledgerCaughtUp} says whether this node's disk holds what it should of the ledger. */
-  Roles(
-      Context context,
-      StoreSettings settings,
-      Warmth warmth,
-      Relays relays,
-      BooleanSupplier ledgerCaughtUp) {
+  Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
     var sampler = new TrafficSampler(context);
     var memory = new WriteMemory(context.tuning());
     reserve = new DiskReserve(context);
@@ -70,13 +64,7 @@ final class Roles {
 
     tiles =
         new Tiles(
-            context,
-            Stores.of(context.env(), settings),
-            worker,
-            memory,
-            reserve,
-            this::export,
-            warmth);
+            context, Stores.of(context.env(), settings), worker, memory, reserve, this::export);
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, reads::isCrowded);
     writes = new WriteGateway(context, commands, sampler, memory);

@@ -12,11 +12,9 @@ import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
 import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.LedgerView;
-import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Relays;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.StoreSettings;
-import io.gridfold.tile.Warmth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,8 +52,7 @@ final class RunningNode {
       NodeConfig config,
       Admission.Remembered remembered,
       Tuning tuning,
-      StoreSettings settings,
-      Warmth warmth) {
+      StoreSettings settings) {
     this.config = config;
     var peers = new Peers(config.self(), env);
     var view = new LedgerView(config.self(), env.network().process(), tuning);
@@ -90,7 +87,7 @@ final class RunningNode {
     statusDesk = new StatusDesk(context, sequencer);
     keeper = new FolderKeeper(context, consensus);
     witness = new Witness(context, consensus, machine);
-    roles = new Roles(context, settings, warmth, relays, witness::hasCaughtUp);
+    roles = new Roles(context, settings, relays, witness::hasCaughtUp);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
         context.gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");
@@ -130,23 +127,6 @@ final class RunningNode {
       warnings.addFirst("Not ready: " + admission.whyWaiting() + ".");
     }
     return warnings;
-  }
-
-  boolean isEmpty() {
-    return context.map().tiles().isEmpty();
-  }
-
-  boolean isLoneFounder() {
-    return config.contacts().founders().size() == 1;
-  }
-
-  boolean isPacked() {
-    return context.map().isLarge()
-        && context.map().node(config.self()) instanceof NodeInfo self
-        && context.map().nodes().stream()
-                .filter(node -> node.machine().equals(self.machine()))
-                .count()
-            > 1;
   }
 
   private void onGroup(@Nullable NodeId leader, List<NodeId> voters) {

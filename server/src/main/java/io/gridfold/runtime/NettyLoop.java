@@ -7,6 +7,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** A {@link Loop} on a Netty event loop, whose thread can also serve sockets. */
@@ -34,6 +35,11 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
     return events;
   }
 
+  /** Waits for the thread to end. Timers and later tasks are dropped. */
+  void close() {
+    var _ = events.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
   @Override
   public long nanoTime() {
     return System.nanoTime();
@@ -41,11 +47,19 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
 
   @Override
   public void execute(Runnable task) {
-    events.execute(Fatal.guard(task));
+    try {
+      events.execute(Fatal.guard(task));
+    } catch (RejectedExecutionException _) {
+      // It is closed, since its queue has no bound.
+    }
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    var _ = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+    try {
+      var _ = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException _) {
+      // It is closed.
+    }
   }
 }

@@ -2,102 +2,73 @@ package io.gridfold.runtime;
 
 import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
-import io.gridfold.env.Loop;
-import io.gridfold.env.Meters;
-import io.gridfold.env.QueryLoops;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.concurrent.Phaser;
 
 /**
- * The world of a lone node that is thrown away: one thread for all its work, a folder, and no
- * socket. Closing it ends the thread, closes the files and deletes the folder. Any thread may call
- * it.
+ * The world of a lone node that is thrown away: loops of its own, a folder, no peers, and the pools
+ * of a real node. It is made of the real one's classes, since compiled code is bound to the classes
+ * that it has seen. Closing it ends its work and deletes the folder. Any thread may call it.
  */
 public final class ScratchEnv implements AutoCloseable {
-  private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().name("scratch").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
-  private final OneThread loop = new OneThread();
-  private final Disk disk;
+  private final NettyLoop main = new NettyLoop("scratch");
+  private final NettyLoop consensus = new NettyLoop("scratch-consensus");
+
+  /** Has a party for each task that is in a pool, and one more until it is closed. */
+  private final Phaser tasks = new Phaser(1);
 
   /** A node never closes its logs, and a deleted file keeps its room while it is open. */
   private final Queue<Disk.Output> files = new ConcurrentLinkedQueue<>();
 
-  public ScratchEnv(Path folder) {
-    disk = new FileDisk(folder, files::add);
-    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  private final Env env;
+
+  public ScratchEnv(Env real, Path folder) {
+    env =
+        new Env(
+            main,
+            consensus,
+            borrow(real.foreground()),
+            borrow(real.heavy()),
+            borrow(real.background()),
+            borrow(real.io()),
+            new Echo(main),
+            new FileDisk(folder, files::add),
+            new SplittableRandom(),
+            real.wallClock(),
+            new PrometheusMeters(),
+            real.queryLoops());
   }
 
   public Env env() {
-    var random = new SplittableRandom();
-    var clock = InstantSource.system();
-    return new Env(
-        loop, loop, loop, loop, loop, loop, new Echo(loop), disk, random, clock, Meters.NONE, loop);
+    return env;
   }
 
-  /** It lets the tasks that are due end, since an interrupt would look like a failed disk. */
+  private Executor borrow(Executor pool) {
+    return task -> {
+      if (tasks.register() != 0) {
+        return;
+      }
+      pool.execute(() -> {
+        try {
+          task.run();
+        } finally {
+          tasks.arriveAndDeregister();
+        }
+      });
+    };
+  }
+
+  /** It lets the pools' tasks end, since an interrupt would look like a failed disk. */
   @Override
   public void close() {
-    thread.close();
+    main.close();
+    consensus.close();
+    tasks.awaitAdvance(tasks.arriveAndDeregister());
     files.forEach(Disk.Output::close);
-    disk.delete("");
-  }
-
-  private final class OneThread implements Loop, QueryLoops {
-    @Override
-    public int count() {
-      return 1;
-    }
-
-    @Override
-    public void enter(IntConsumer task) {
-      execute(() -> task.accept(0));
-    }
-
-    @Override
-    public Executor loop(int index) {
-      return this;
-    }
-
-    @Override
-    public void queue(Runnable search) {
-      execute(search);
-    }
-
-    @Override
-    public boolean runBriefly(Runnable part) {
-      part.run();
-      return true;
-    }
-
-    @Override
-    public boolean isCrowded() {
-      return false;
-    }
-
-    @Override
-    public long nanoTime() {
-      return System.nanoTime();
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      var _ = thread.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
-    }
+    env.disk().delete("");
   }
 }

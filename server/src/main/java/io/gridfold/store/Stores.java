@@ -1,7 +1,6 @@
 package io.gridfold.store;
 
 import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +14,6 @@ public interface Stores {
   /** The stores of a node, on its disk and its background executor. */
   static Stores of(Env env, StoreSettings settings) {
     return new NodeStores(env.disk(), env.background(), env.meters(), settings);
-  }
-
-  /**
-   * Runs made-up rows and questions through a store of its own, for a few seconds on this thread,
-   * so that the JIT has compiled the vector code before real ones come. It deletes the folder.
-   */
-  static void warmUp(Disk disk, String folder, StoreSettings settings) {
-    WarmUp.run(disk, folder, settings);
   }
 
   /** An empty store at cut 0. Whatever the folder held is deleted. */

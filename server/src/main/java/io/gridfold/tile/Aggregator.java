@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -28,9 +27,6 @@ import java.util.stream.Stream;
  * shares. Any thread may call.
  */
 public final class Aggregator {
-  /** A process's first searches are slow, which says nothing of how hot their tiles are. */
-  private static final int COLD_SEARCHES = 10_000;
-
   /** A large read that has not begun is turned away once it has less time left than this. */
   private static final long LEAST_LEFT_NANOS = Tuning.REQUEST_NANOS / 4;
 
@@ -42,7 +38,6 @@ public final class Aggregator {
   private final LoadShedder large;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
-  private final AtomicLong searches = new AtomicLong();
 
   /** The unfinished jobs, by read. Ids are random enough that nodes do not share them. */
   private final Map<Long, List<Job>> jobs = new ConcurrentHashMap<>();
@@ -69,10 +64,6 @@ public final class Aggregator {
 
   public void onTurnedAway() {
     turnedAwayCounter.accept(1);
-  }
-
-  boolean isCold() {
-    return searches.get() < COLD_SEARCHES;
   }
 
   /** Whether an earlier copy of the read is still being computed for this share. */
@@ -105,9 +96,6 @@ public final class Aggregator {
       return Result.of(pinned.share(), Outcome.ABSENT);
     }
     long nanos = context.nowNanos() - startedAtNanos;
-    if (isCold()) {
-      searches.incrementAndGet();
-    }
     pinned.queryNanos().addAndGet(nanos);
     timer.accept(nanos);
     return new Result(pinned.share().number(), Outcome.DONE, totals.pack());

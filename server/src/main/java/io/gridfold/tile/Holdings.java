@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param servingThrough the same, if the newcomers may have to begin again
  * @param newcomers the tiles that are planned, or incoming here
  * @param lacking the tiles that it could not rebuild from its files and the buffer
- * @param behind the tiles that it holds, but whose cuts it applies late, or that it is too cold to
- *     take on
+ * @param behind the tiles that it holds, but whose cuts it applies late
  * @param verified the tiles whose files it has read through since their move began
  * @param unchecked how many tiles it has not read through since it started
  * @param caughtUp whether every tile that queries may ask it for has drawn level with the cuts
@@ -75,11 +74,7 @@ public record Holdings(
       boolean level = follower != null && follower.hasCaughtUp();
       slow |= follower != null && level && follower.behindNanos() > SLOW_NANOS;
       boolean newcomer = !serves || tile.isPlanned();
-      // A dataset's first layer is needed at once, and its own work warms it no slower.
-      boolean urgent = tile.isPlanned() && tile.box().fromMillis() == 0;
-      boolean tooCold = newcomer && !urgent && tiles.isCold();
-      if (follower != null
-          && (!level || tooCold || follower.behindNanos() > context.tuning().behindNanos())) {
+      if (follower != null && (!level || follower.behindNanos() > context.tuning().behindNanos())) {
         behind.add(tile.id());
       }
       if (newcomer) {

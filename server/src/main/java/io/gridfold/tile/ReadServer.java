@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -104,14 +103,10 @@ public final class ReadServer {
       } else if (follower.versionAt(cut) instanceof TileVersion version) {
         held.put(
             replica.id(),
-            new PinnedCut.Held(replica.kept, version, heatOf(replica), follower.onDamage));
+            new PinnedCut.Held(replica.kept, version, replica.queryNanos, follower.onDamage));
       }
     }
     return new PinnedCut(held, awaited);
-  }
-
-  private AtomicLong heatOf(Replica replica) {
-    return aggregator.isCold() && context.map().isLarge() ? new AtomicLong() : replica.queryNanos;
   }
 
   public void onEnd(NodeId from, long read) {
@@ -176,7 +171,7 @@ public final class ReadServer {
         results.add(Result.of(share, Outcome.ABSENT));
       } else if (replica.kept.contains(share.clip())
           && follower.versionAt(read.cut()) instanceof TileVersion version) {
-        pinned.add(new Pinned(share, version, heatOf(replica), follower.onDamage));
+        pinned.add(new Pinned(share, version, replica.queryNanos, follower.onDamage));
       } else {
         results.add(Result.of(share, Outcome.OUTDATED));
       }

@@ -60,7 +60,6 @@ public final class Tiles {
   private final LongConsumer damageCounter;
   private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
-  private final Warmth warmth;
   private long seenCut;
   private long seenMapCut;
 
@@ -70,11 +69,9 @@ public final class Tiles {
       MergeWorker worker,
       WriteMemory memory,
       DiskReserve reserve,
-      RowSource rowSource,
-      Warmth warmth) {
+      RowSource rowSource) {
     this.context = context;
     this.reserve = reserve;
-    this.warmth = warmth;
 
     puller = new Puller(context, this, worker);
     checkpointer = new Checkpointer(context, this, stores);
@@ -170,11 +167,6 @@ public final class Tiles {
    */
   boolean hurryCheckpoint(int tile) {
     return replicas.get(tile) instanceof Replica replica && checkpointer.hurry(replica);
-  }
-
-  /** Whether this node should not take on a tile's queries yet. */
-  boolean isCold() {
-    return context.map().isLarge() && !warmth.isWarm();
   }
 
   void onProgress(Runnable listener) {

@@ -12,20 +12,25 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScratchEnvTest {
+  private final ExecutorService pool =
+      Executors.newFixedThreadPool(2, Thread.ofVirtual().factory());
   @TempDir Path dir;
 
   @Test
   void closingItClosesTheFilesThatItsNodeLeftOpen() {
     Path folder = dir.resolve("scratch");
     Disk.Output log;
-    try (var scratch = new ScratchEnv(folder)) {
+    try (var scratch = new ScratchEnv(poolsOnly(pool), folder)) {
       Disk disk = scratch.env().disk();
       disk.create("finished").close();
       log = disk.create("ledger/log");
@@ -37,15 +42,27 @@ class ScratchEnvTest {
   }
 
   @Test
-  void closingItRunsTheDueTasksInOrderAndDropsTheRest() {
-    var ran = new ArrayList<Integer>();
+  void closingItWaitsForThePoolsTasksAndDropsTheRest() {
+    var ran = new AtomicInteger();
+    Runnable never = () -> ran.addAndGet(1_000_000);
     Env env;
-    try (var scratch = new ScratchEnv(dir.resolve("scratch"))) {
+    try (var scratch = new ScratchEnv(poolsOnly(pool), dir.resolve("scratch"))) {
       env = scratch.env();
-      env.loop().schedule(TimeUnit.HOURS.toNanos(1), () -> ran.add(-1));
-      IntStream.range(0, 10_000).forEach(task -> env.loop().execute(() -> ran.add(task)));
+      env.loop().schedule(TimeUnit.HOURS.toNanos(1), never);
+      for (int task = 0; task < 10_000; task++) {
+        env.io().execute(() -> env.background().execute(ran::incrementAndGet));
+      }
     }
-    env.loop().execute(() -> ran.add(-2));
-    assertEquals(IntStream.range(0, 10_000).boxed().toList(), ran);
+    env.loop().execute(never);
+    env.loop().schedule(0, never);
+    env.io().execute(never);
+    pool.close();
+    assertEquals(10_000, ran.get());
+  }
+
+  /** Only its pools and its clock are borrowed. */
+  static Env poolsOnly(Executor pool) {
+    return new Env(
+        null, null, pool, pool, pool, pool, null, null, null, InstantSource.system(), null, null);
   }
 }

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -30,7 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ShortFileTest {
   @Test
   void everyReadOfAFileThatWasCutShortIsDamage(@TempDir Path dir) throws Throwable {
-    Env env = new ScratchEnv(dir).env();
+    Env env =
+        new ScratchEnv(ScratchEnvTest.poolsOnly(Executors.newSingleThreadExecutor()), dir).env();
     TileStore store =
         Stores.of(env, StoreSettings.standard(256 << 20, 256 << 20)).create("tile", _ -> {});
     store.add(1, List.of(rows(20_000)));

@@ -132,14 +132,6 @@ class StoreTest {
   }
 
   @Example
-  void warmingUpWritesSegmentsAndLeavesNothingBehind() {
-    var disk = new MemoryDisk();
-    Stores.warmUp(disk, "warm", StoreSettings.standard(0, 0));
-    assertTrue(Long.MAX_VALUE - disk.roomBytes > 1 << 20);
-    assertEquals(List.of(), disk.list("warm"));
-  }
-
-  @Example
   void aQuietTileKeepsFewFiles() {
     var rig =
         new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0, 0), Feed.Kind.TRAFFIC, 1);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,10 @@ import picocli.CommandLine.Option;
 
 /** A node's options. Each is also a key of its config file. */
 final class NodeOptions {
+  private static final Duration WARM_UP = Duration.ofSeconds(6);
+  private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(30);
+  private static final Duration SMALL_WARM_UP = Duration.ofSeconds(4);
+
   @Option(names = "--name", description = "The node's name, which it keeps for life.")
   String name = "";
 
@@ -113,6 +118,12 @@ final class NodeOptions {
       description = "Do not wait for this ledger member, which is lost for good. May lose data.")
   List<String> absent = new ArrayList<>();
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "How long to run made-up requests before joining, up to 30s, or off.")
+  @Nullable String warmUp;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a threshold.")
   Map<String, String> thresholds = new LinkedHashMap<>();
 
@@ -136,6 +147,7 @@ final class NodeOptions {
     require(security == null || !insecure, "give --security or --insecure, not both");
     Names.check(name);
     Names.check(cluster);
+    var _ = warmUpTime(false, true);
     var _ = Origins.of(origins);
     var address = peerBind().getAddress();
     require(
@@ -149,6 +161,31 @@ final class NodeOptions {
 
   InetSocketAddress peerBind() {
     return new HostPort(bind, peerPort).resolve();
+  }
+
+  /**
+   * Small nodes come many to a machine, so they warm up only at their first start, when no node of
+   * their cluster may be warm. A lone founder is for development.
+   */
+  Duration warmUpTime(boolean small, boolean firstStart) {
+    if (warmUp != null) {
+      return parseWarmUp(warmUp);
+    }
+    if (founders.size() == 1 || (small && !firstStart)) {
+      return Duration.ZERO;
+    }
+    return small ? SMALL_WARM_UP : WARM_UP;
+  }
+
+  private static Duration parseWarmUp(String text) {
+    try {
+      Duration time = Duration.ofMillis(text.equals("off") ? 0 : Units.MILLIS.parse(text));
+      require(time.compareTo(LONGEST_WARM_UP) <= 0, "too long");
+      return time;
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "--warm-up takes 'off', or a time of up to 30s, but got '" + text + "'", e);
+    }
   }
 
   NodeConfig toNodeConfig(int cores) throws IOException {

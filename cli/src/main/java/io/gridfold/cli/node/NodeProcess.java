@@ -15,6 +15,7 @@ import io.gridfold.runtime.Scheduler;
 import io.gridfold.runtime.transport.PeerSettings;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +24,6 @@ import org.slf4j.LoggerFactory;
 /** The life of a node's process, from its options to its end. */
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
-  private static final long WARM_UP_HEAP_BYTES = 1L << 30;
 
   /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
   private static final long UNSHARED_BYTES = 96 << 20;
@@ -61,24 +61,22 @@ final class NodeProcess {
     try (var lock = new FolderLock(options.dir)) {
       lock.claim("node " + options.name + " of cluster " + options.cluster);
       Env env = RealEnv.start(options.dir, scheduler, peerSettings, meters);
-      env.disk().delete(StandIn.NAME);
-      var warmUp = new StoreWarmUp(env.disk(), thresholds.store());
-      var node = new Node(env, config, thresholds.tuning(), thresholds.store(), warmUp);
-      node.recallCluster();
+      env.disk().delete(WarmUp.NAME);
+      var node = new Node(env, config, thresholds.tuning(), thresholds.store());
+      boolean firstStart = !node.recallCluster();
+      Duration warmUp = options.warmUpTime(thresholds.tuning().isSmall(), firstStart);
       // Both ports are open before the node acts, so a mistyped one disturbs no cluster.
       HttpServer http = HttpServer.start(httpSettings, node.service());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
-      http.setWarmingUp(true);
       announce();
+      if (warmUp.isPositive()) {
+        new WarmUp(env, options.dir, config.cores(), httpSettings)
+            .run(warmUp, heapBytes - UNSHARED_BYTES, hotBytes);
+      }
       node.start();
       if (secrets != null) {
         secrets.follow(http, node::setWarnings);
       }
-
-      // Small nodes come many to a machine, so only those that are given a tile warm their store.
-      new RequestWarmUp(node, httpSettings, options.dir.resolve(StandIn.NAME))
-          .run(heapBytes >= WARM_UP_HEAP_BYTES ? warmUp.started() : null);
-      http.setWarmingUp(false);
       new CountDownLatch(1).await();
     }
   }

@@ -49,10 +49,25 @@ class NodeOptionsTest {
         "--name a --dir d --seed h:1 --bind :: --advertise h | needs TLS and tokens",
         "--name a --dir d --seed h:1 --bind 0.0.0.0 --insecure | needs --advertise",
         "--name a --dir d --seed h:1 --insecure --security s | not both",
-        "--name a --dir d --seed h:1 --absent a | not this one"
+        "--name a --dir d --seed h:1 --absent a | not this one",
+        "--name a --dir d --seed h:1 --warm-up 5m | up to 30s",
+        "--name a --dir d --seed h:1 --warm-up 5 | but got '5'"
       })
   void aWrongOrUnsafeLineIsRefused(String line, String reason) {
     assertRefused(reason, () -> options(line).check());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--seed h:1, false, false, 6",
+    "--seed h:1, true, true, 4",
+    "--seed h:1, true, false, 0",
+    "--founders a=h:1, false, true, 0",
+    "--founders a=h:1 --warm-up 9s, true, false, 9",
+    "--seed h:1 --warm-up off, false, true, 0"
+  })
+  void aWarmUpSuitsTheNode(String line, boolean small, boolean firstStart, long seconds) {
+    assertEquals(seconds, options(line).warmUpTime(small, firstStart).toSeconds());
   }
 
   @Test

@@ -45,6 +45,7 @@ class ThreeNodesIT {
       for (int node = 0; node < 3; node++) {
         String log = Files.readString(cluster.log(node));
         assertTrue(log.contains("warms up on a stand-in"), log);
+        assertTrue(log.matches("(?s).*The stand-in served .*node-\\d joined its cluster.*"), log);
         assertFalse(Files.exists(Path.of(cluster.node(node).dir(), "stand-in")));
         assertEquals(0, cluster.json(node, "/v1/datasets").required("datasets").size());
         String metrics = cluster.get(node, "/metrics").body();

@@ -85,7 +85,7 @@ public final class Cluster {
             2,
             contacts,
             List.of());
-    var member = new Member(world, host, config, settings);
+    var member = new Member(host, config, settings);
     supervised.add(member);
     host.disk().onSync(bytes -> copies.seeSynced(machine, bytes));
     host.onStop(() -> startSoon(member));

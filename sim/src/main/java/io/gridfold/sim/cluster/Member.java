@@ -7,7 +7,6 @@ import io.gridfold.ledger.LedgerView;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.world.Host;
-import io.gridfold.sim.world.World;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +21,12 @@ public final class Member {
     default void onLedger(LedgerView view) {}
   }
 
-  private final World world;
   private final Host host;
   private final NodeConfig config;
   private final Settings settings;
   private @Nullable Service service;
-  private long warmUpNanos;
-  private long warmingSinceNanos;
 
-  Member(World world, Host host, NodeConfig config, Settings settings) {
-    this.world = world;
+  Member(Host host, NodeConfig config, Settings settings) {
     this.host = host;
     this.config = config;
     this.settings = settings;
@@ -62,21 +57,10 @@ public final class Member {
     return !host.isPaused() && service().map(Service::isReady).orElse(false);
   }
 
-  /** Each process is cold for so long after it is first asked whether it is warm. */
-  public void setWarmUp(long nanos) {
-    warmUpNanos = nanos;
-  }
-
-  private boolean isWarm() {
-    warmingSinceNanos = Math.min(warmingSinceNanos, world.nowNanos());
-    return world.nowNanos() - warmingSinceNanos >= warmUpNanos;
-  }
-
   void start(Watcher watcher) {
     service = null;
-    warmingSinceNanos = Long.MAX_VALUE;
     host.start(env -> {
-      var node = new Node(env, config, settings.tuning(), settings.store(), this::isWarm);
+      var node = new Node(env, config, settings.tuning(), settings.store());
       watcher.onStart(this, env);
       node.start(watcher::onLedger);
       service = node.service();

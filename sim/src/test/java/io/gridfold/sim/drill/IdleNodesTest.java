@@ -25,11 +25,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** How tiles reach the idle nodes of a large cluster, whose code has yet to be compiled. */
-class ColdNodesTest {
+/** How tiles reach the idle nodes of a large cluster. */
+class IdleNodesTest {
   private static final int ROWS_PER_SECOND = 200;
-  private static final int FOR_EVER_SECONDS = 1_000;
   private static final Settings ONE_TILE = Settings.standard(1 << 30);
   private static final Settings FOUR_TILES =
       ONE_TILE.with("tileRowsPerSecond", ROWS_PER_SECOND / 4);
@@ -38,41 +38,39 @@ class ColdNodesTest {
   private Rig rig;
   private Fleet fleet;
 
-  @ParameterizedTest(name = "among {0} nodes, after {1} s")
-  @CsvSource({"13, 15", "12, 0"})
-  void aNewReplicaServesOnlyOnceItIsWarm(int nodes, int expectedSeconds) {
+  @ParameterizedTest(name = "among {0} nodes")
+  @ValueSource(ints = {13, 12})
+  void aNewReplicaServesAtOnce(int nodes) {
     rig = Rig.start(world, ONE_TILE, nodes, nodes);
-    feed(15);
+    feed();
     world.runFor(SECONDS);
     List<String> before = openTiles().getFirst().replicas();
     Member leaving = member(before.getFirst());
     rig.insist("a drain", outcome -> rig.client().drain(rig.anyNode(), leaving, outcome));
-    assertTakes(expectedSeconds, () -> !before.containsAll(openTiles().getFirst().replicas()));
-  }
-
-  /** A plan is overdue after 10 s. */
-  @ParameterizedTest(name = "with a warm-up of {0} s, after {1} s")
-  @CsvSource({"0, 0", "5, 5", FOR_EVER_SECONDS + ", 9"})
-  void aLaterLayerWaitsForColdNodesUntilItIsOverdue(int warmUpSeconds, int expectedSeconds) {
-    rig = Rig.start(world, ONE_TILE.with("tileMaxRows", 1_000L), 13, 13);
-    feed(warmUpSeconds);
-    awaitHandOver();
-    assertTakes(expectedSeconds, this::hasNewLayer);
+    assertQuick(() -> !before.containsAll(openTiles().getFirst().replicas()));
   }
 
   @Test
-  void theFirstLayerWaitsForNoWarmUp() {
-    rig = Rig.start(world, FOUR_TILES, 13, 13);
-    feed(FOR_EVER_SECONDS);
+  void aLaterLayerTakesOverAtOnce() {
+    rig = Rig.start(world, ONE_TILE.with("tileMaxRows", 1_000L), 13, 13);
+    feed();
     awaitHandOver();
-    assertTakes(0, this::hasNewLayer);
+    assertQuick(this::hasNewLayer);
+  }
+
+  @Test
+  void theFirstLayerTakesOverAtOnce() {
+    rig = Rig.start(world, FOUR_TILES, 13, 13);
+    feed();
+    awaitHandOver();
+    assertQuick(this::hasNewLayer);
   }
 
   @ParameterizedTest(name = "among {0} nodes, into {1} to {2}")
   @CsvSource({"13, 12, 12", "12, 2, 6"})
   void aLoneTileUnderAHeavyFeedIsDividedIntoTwelveAtOnce(int nodes, int fewest, int most) {
     rig = Rig.start(world, FOUR_TILES, nodes, nodes);
-    feed(0);
+    feed();
     int tiles = awaitFirstLayer().size();
     assertTrue(tiles >= fewest && tiles <= most, tiles + " tiles");
   }
@@ -83,7 +81,7 @@ class ColdNodesTest {
     for (int i = 0; i < 72; i++) {
       rig.cluster().join("shared-" + i / 12, List.of(new NodeId("n0")));
     }
-    feed(0);
+    feed();
     Map<String, Long> byMachine =
         awaitFirstLayer().stream()
             .flatMap(tile -> tile.replicas().stream())
@@ -101,8 +99,7 @@ class ColdNodesTest {
     assertEquals(0, report.get("queries refused"));
   }
 
-  private void feed(int warmUpSeconds) {
-    rig.cluster().members().forEach(node -> node.setWarmUp(warmUpSeconds * SECONDS));
+  private void feed() {
     rig.health().await();
     fleet = new Fleet(rig, new Load(ROWS_PER_SECOND, 10, 10, 40, 2_000_000, 1), 0);
   }
@@ -127,12 +124,11 @@ class ColdNodesTest {
     return openTiles();
   }
 
-  /** It must take at least so long, and under 2 s more. */
-  private void assertTakes(int seconds, BooleanSupplier done) {
+  private void assertQuick(BooleanSupplier done) {
     long startNanos = world.nowNanos();
     rig.health().await(done, "it never happens");
     long millis = (world.nowNanos() - startNanos) / MILLIS;
-    assertTrue(millis >= seconds * 1_000L && millis < (seconds + 2) * 1_000L, millis + " ms");
+    assertTrue(millis < 2_000, millis + " ms");
   }
 
   private List<TileStatus> openTiles() {

@@ -1,0 +1,116 @@
+package io.gridfold.cli.node;
+
+import io.gridfold.cli.node.LoopbackClient.Request;
+import java.time.Instant;
+import java.util.SplittableRandom;
+
+/**
+ * Draws a {@link WarmUp}'s requests: the traffic of one city. Compiled code is thrown away when it
+ * first takes a branch, so they are as varied as real ones. The readings' clock runs fast and
+ * reaches the present at the end, so that the index comes to span minutes. One thread uses it.
+ */
+final class MadeUpRequests {
+  private static final String PATH = "/v1/datasets/" + WarmUp.NAME;
+  private static final long SPAN_MILLIS = 120_000;
+  private static final int CARS = 20_000;
+
+  /** In 1e-7 degree. The city lies within one whole degree of each axis. */
+  private static final int CENTRE = 5_000_000;
+
+  private static final int SPREAD = 600_000;
+  private static final int ONE_DEGREE = 10_000_000;
+
+  private final SplittableRandom random;
+  private final long endNanos;
+  private final long lengthNanos;
+  private Request last = Request.get("/v1/status");
+
+  MadeUpRequests(int seed, long endNanos) {
+    this.random = new SplittableRandom(seed);
+    this.endNanos = endNanos;
+    this.lengthNanos = Math.max(1, endNanos - System.nanoTime());
+  }
+
+  /** Mostly CSV of a thousand rows. Some are small, NDJSON, or sent twice. */
+  Request write() {
+    if (random.nextInt(30) == 0) {
+      return last;
+    }
+    boolean json = random.nextInt(10) == 0;
+    int rows = json || random.nextInt(4) == 0 ? 1 + random.nextInt(40) : 1_000;
+    boolean wide = random.nextInt(100) == 0;
+    var body = new StringBuilder(rows * 80).append(json ? "" : "sensor,time,lat,lon,value\n");
+    String time = "";
+    for (int row = 0; row < rows; row++) {
+      time = row % 100 == 0 ? time(random.nextInt(100)) : time;
+      boolean parked = random.nextInt(10) == 0;
+      body.append(json ? "{\"sensor\":\"" : "").append(wide ? "" : "WARMINGCAR");
+      body.append(1_000_000 + random.nextInt(CARS)).append(json ? "\",\"time\":\"" : ",");
+      body.append(random.nextInt(100) == 0 ? time(random.nextInt(60_000)) : time);
+      degrees(body.append(json ? "\",\"lat\":" : ","), 52, parked ? CENTRE : place(random));
+      degrees(body.append(json ? ",\"lon\":" : ","), 13, parked ? CENTRE : place(random));
+      body.append(json ? ",\"value\":" : ",")
+          .append(parked ? 0 : random.nextInt(wide ? 1 << 24 : 130));
+      body.append('.').append(random.nextInt(wide ? 1_000_000 : 10)).append(json ? "}\n" : "\n");
+    }
+    last =
+        new Request(
+            PATH + "/readings", json ? "application/x-ndjson" : "text/csv", body.toString());
+    return last;
+  }
+
+  /** Mostly one window, some series, and a few of everything else. */
+  Request read() {
+    long behind = behindMillis();
+    int window = 1_000 * random.nextInt(1, 20);
+    String to = random.nextBoolean() ? "now" : "now-" + behind + "ms";
+    String range = "&from=now-" + (behind + 4L * window) + "ms&to=" + to;
+    return Request.get(
+        switch (random.nextInt(400)) {
+          case 0 -> "/v1/status";
+          case 1 -> "/v1/datasets";
+          case 2, 3 -> PATH + "/readings?bbox=" + box(1) + range;
+          case 4, 5 -> PATH + "/grid?cols=32&rows=32&bbox=" + box(9) + range;
+          default ->
+              PATH
+                  + "/aggregate?bbox="
+                  + box(9)
+                  + range
+                  + (random.nextInt(10) == 0
+                      ? "&window=" + 2 * window + "ms&step=" + (window + behind) / 4 + "ms"
+                      : "");
+        });
+  }
+
+  /** Half of the boxes come again and again. */
+  private String box(int sizes) {
+    var draw = random.nextBoolean() ? random : new SplittableRandom(random.nextInt(200));
+    int half = 15_000 << draw.nextInt(1 + draw.nextInt(sizes));
+    int lat = place(draw);
+    int lon = place(draw);
+    var box = new StringBuilder();
+    degrees(box, 13, lon - half).append(',');
+    degrees(box, 52, lat - half).append(',');
+    degrees(box, 13, lon + half).append(',');
+    return degrees(box, 52, lat + half).toString();
+  }
+
+  private long behindMillis() {
+    return Math.max(0, endNanos - System.nanoTime()) * SPAN_MILLIS / lengthNanos;
+  }
+
+  private String time(int lateMillis) {
+    return Instant.ofEpochMilli(System.currentTimeMillis() - behindMillis() - lateMillis)
+        .toString();
+  }
+
+  private static int place(SplittableRandom draw) {
+    return (int) draw.nextGaussian(CENTRE, SPREAD);
+  }
+
+  private static StringBuilder degrees(StringBuilder text, int whole, int fractionE7) {
+    return text.append(whole)
+        .append('.')
+        .append(Math.clamp(fractionE7, ONE_DEGREE / 10, ONE_DEGREE - 1));
+  }
+}
