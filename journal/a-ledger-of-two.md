@@ -18,8 +18,9 @@ it waits for B and X, and the cluster is down until an operator gives `--absent`
 tile is whole on two machines that are up. The voters of the fresh-cut rounds follow in their usual two steps. When X or a
 new machine is up, the same policy adds it as a learner and promotes it.
 
-The timer is not `give-up`, which operators raise to spare a copy. It is 20 s because a new leader counts from zero, so a minute
-leaves room for two such changes.
+The timer is not `give-up`, which operators raise to spare a copy. It is 20 s, which is longer than a restart's silence and leaves
+most of the minute for the other conditions. At first each new leader counted from zero. But a slow leader hands over, and with X
+gone both may be slow, so the count could start again for ever. Now every node counts (`control.DownVoters`).
 
 ## Why it is safe
 
@@ -73,7 +74,7 @@ All were at dc321f8 or fefc465, on one busy machine.
 | eight planted bugs | all caught |
 | `chaos --seed 1 --faults late-restart,early-restart`, five and six times | passed, with 20,147 exact answers. The pair was ready 3.6 to 5.5 s after each late restart. Nobody answered after an early one |
 | `chaos --seed 2 --faults late-restart` with the default timers, 30,000 readings and 300 queries a second; four empty disks and an old one | passed, with 67,144 exact answers. The status showed the pair within 25 s of the loss, and both were ready 8 to 15 s after the restart |
-| `bench --drill second-restart`: 400,000 readings and 2,000 queries a second, one node gone for a minute | the third node missed no query. The restarted one missed 516, and writes failed for 12.2 s. No answer was wrong |
+| `bench --drill second-restart`: 400,000 readings and 2,000 queries a second, one node gone for a minute | the node that stayed up refused 516 queries while the other restarted. Writes failed until 12.2 s after the restart. No answer was wrong |
 
 The test of readiness first kept only appends from the returning voter. A snapshot could then bring it level, so it voted and
 was rightly ready. A planted bug that shifted the timing showed that, and the test now allows no snapshot.

@@ -37,7 +37,11 @@ final class Controller {
   private long turns;
 
   Controller(
-      Context context, Consensus consensus, Supplier<List<NodeId>> voters, Absences absences) {
+      Context context,
+      Consensus consensus,
+      DownVoters down,
+      Supplier<List<NodeId>> voters,
+      Absences absences) {
     this.context = context;
     heartbeats = new LastHeartbeats(context);
     traffic = new Traffic(context);
@@ -54,7 +58,7 @@ final class Controller {
     slow =
         List.of(
             prefixes,
-            new VoterPolicy(context, heartbeats, consensus),
+            new VoterPolicy(context, heartbeats, down, consensus),
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats, absences),
             new Trimmer(context, heartbeats),

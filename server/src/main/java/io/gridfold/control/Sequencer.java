@@ -22,6 +22,7 @@ public final class Sequencer {
 
   private final Context context;
   private final Consensus consensus;
+  private final DownVoters downVoters;
   private final PendingReports reports;
 
   private final Absences absences;
@@ -35,6 +36,7 @@ public final class Sequencer {
   public Sequencer(Context context, Consensus consensus) {
     this.context = context;
     this.consensus = consensus;
+    downVoters = new DownVoters(context);
     reports = new PendingReports(context);
 
     absences = new Absences(context);
@@ -50,7 +52,7 @@ public final class Sequencer {
       reports.clear();
     } else if (controller == null) {
       LOG.info("{} now leads its ledger", context.self());
-      controller = new Controller(context, consensus, () -> voters, absences);
+      controller = new Controller(context, consensus, downVoters, () -> voters, absences);
       ticker.later();
       cutter.soon();
     }

@@ -31,12 +31,14 @@ final class VoterChoice {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final DownVoters down;
   private final Group group;
   private final Placement placement;
 
-  VoterChoice(Context context, LastHeartbeats heartbeats, Group group) {
+  VoterChoice(Context context, LastHeartbeats heartbeats, DownVoters down, Group group) {
     this.context = context;
     this.heartbeats = heartbeats;
+    this.down = down;
     this.group = group;
     placement = new Placement(context, heartbeats);
   }
@@ -72,9 +74,7 @@ final class VoterChoice {
   private boolean isLeftToTwo(List<NodeInfo> voters, List<NodeInfo> stayers) {
     return voters.size() == Placement.COPIES
         && voters.stream()
-            .filter(voter -> !stayers.contains(voter) && !voter.isUp())
-            .anyMatch(
-                voter -> heartbeats.silentNanos(voter.id()) > context.tuning().dropVoterNanos());
+            .anyMatch(voter -> !stayers.contains(voter) && down.isLongGone(voter.id()));
   }
 
   /**

@@ -17,11 +17,13 @@ import java.util.List;
 final class VoterPolicy implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final DownVoters down;
   private final Consensus consensus;
 
-  VoterPolicy(Context context, LastHeartbeats heartbeats, Consensus consensus) {
+  VoterPolicy(Context context, LastHeartbeats heartbeats, DownVoters down, Consensus consensus) {
     this.context = context;
     this.heartbeats = heartbeats;
+    this.down = down;
     this.consensus = consensus;
   }
 
@@ -42,7 +44,8 @@ final class VoterPolicy implements Policy {
     } else if (voters.current().size() > 1) {
       // A lone founder keeps its ledger to itself: with an empty disk it would found another.
       consensus.changeVoters(
-          new VoterChoice(context, heartbeats, group).next(), draft.map.has(Feature.LEDGER_SWAPS));
+          new VoterChoice(context, heartbeats, down, group).next(),
+          draft.map.has(Feature.LEDGER_SWAPS));
     }
   }
 

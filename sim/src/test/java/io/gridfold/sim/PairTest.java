@@ -47,6 +47,19 @@ final class PairTest {
   }
 
   @Test
+  void changesOfLeaderDoNotPutItOff() {
+    start(Scene.oneTile().with("dropVoterNanos", 20 * SECONDS));
+    leave();
+    for (int election = 0; election < 2; election++) {
+      scene.world.runFor(6 * SECONDS);
+      scene.world.network().isolate(List.of(other.host()));
+      scene.world.runFor(2 * SECONDS);
+      scene.world.network().heal();
+    }
+    assertTrue(scene.world.runUntil(() -> health.warns(PAIR), 7 * SECONDS));
+  }
+
+  @Test
   void aVoterStaysWhileAnotherLacksAnAcknowledgedChunk() {
     start(Scene.oneTile().with("giveUpNanos", NEVER).with("checkpointNanos", NEVER));
     scene.swallow((to, message) ->
