@@ -218,12 +218,13 @@ final class Folder {
     deleteUnnamed(manifest);
   }
 
-  /** Deletes the files that a manifest does not name, once its own name is durable. */
+  /**
+   * Makes the manifest's name durable, then deletes the files that it does not name. After a crash
+   * the name may be only in the page cache, and the node is about to vouch for it.
+   */
   void sweep(Manifest manifest) {
-    if (disk.list(path).size() > 1 + manifest.segments().size()) {
-      disk.syncFolder(path);
-      deleteUnnamed(manifest);
-    }
+    disk.syncFolder(path);
+    deleteUnnamed(manifest);
   }
 
   private void deleteUnnamed(Manifest manifest) {
