@@ -38,8 +38,9 @@ final class RemoteRun implements Run {
   @Option(names = "--ca-file", description = "The certificate authority of the nodes.")
   @Nullable Path caFile;
 
+  /** Any more excuses a horizon that falls unasked. */
   @Option(names = "--skew", description = "The most seconds that a node's clock may be off.")
-  int skewSeconds = 1;
+  double skewSeconds = 0.5;
 
   @Option(
       names = "--drain",
@@ -49,7 +50,7 @@ final class RemoteRun implements Run {
 
   @Override
   public long skewMs() {
-    return skewSeconds * 1_000L;
+    return Math.round(skewSeconds * 1_000);
   }
 
   @Override

@@ -3,11 +3,15 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.env.Message;
+import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
+import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
@@ -16,6 +20,7 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -118,6 +123,51 @@ class AdminCommandsTest {
     await(quick, node -> node.delete("ozone")).join();
     assertOutdated(await(slow, node -> node.sentAfter(seen).write("ozone", oneRow())));
     assertEquals(UNTOUCHED, datasetsLater());
+  }
+
+  @Test
+  void aWriteThatWasStoredIsNotCalledOutdated() {
+    await(quick, node -> node.create("ozone")).join();
+    await(slow, node -> node.setRetention("ozone", 60_000)).join();
+    world
+        .network()
+        .setWrapper(
+            (_, message) -> message instanceof IntakeMessage.Appended ? Scene.NOTHING : message);
+    Service gateway = slow.service().orElseThrow();
+    var write = gateway.sentAfter(gateway.adminCut()).write("noise", oneRow());
+    world.runFor(300 * MILLIS);
+
+    await(quick, node -> node.setRetention("ozone", 0)).join();
+    world.runFor(SECONDS);
+    assertOvertaken(write);
+    assertEquals(Refusal.Reason.UNAVAILABLE, ((Refusal) write.exceptionNow()).reason());
+    assertEquals(1, count());
+  }
+
+  @Test
+  void aLateCopyCreatesNothingThroughANodeWhoseSnapshotSkipsTheDeletion() {
+    var scene = new Scene(1, Scene.oneTile().with("memoryBytes", 1L << 17), 4);
+    Member gateway = scene.nodes().getLast();
+    Member other = scene.nodes().getFirst();
+    scene.write(gateway, scene.newReadings(10));
+    Service service = gateway.service().orElseThrow();
+    long seen = service.adminCut();
+    scene.swallow((to, message) ->
+        to.equals(gateway.host())
+            && (message instanceof LedgerMessage.Entries
+                || message instanceof LedgerMessage.LedgerImage));
+    scene.rig.client().delete(other, scene.dataset);
+    scene.passCuts(other, 20);
+    var images = new ArrayList<Message>();
+    scene.swallow(
+        (_, message) -> message instanceof LedgerMessage.LedgerImage && !images.add(message));
+    scene.world.runFor(2 * SECONDS);
+    assertFalse(images.isEmpty());
+
+    var write = service.sentAfter(seen).write(scene.dataset.name(), oneRow());
+    scene.world.runFor(SECONDS);
+    assertOutdated(write);
+    scene.finish();
   }
 
   @Test

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /** A healthy cluster with one dataset, on which a test stages one sequence of events. */
 final class Scene {
-  private static final Message NOTHING = new MergeMessage.Slices(0, List.of());
+  static final Message NOTHING = new MergeMessage.Slices(0, List.of());
 
   final World world;
   final Rig rig;
@@ -34,8 +34,12 @@ final class Scene {
   private final Questions questions;
 
   Scene(long seed, Settings settings, int nodes) {
+    this(seed, settings, nodes, nodes);
+  }
+
+  Scene(long seed, Settings settings, int nodes, int machines) {
     world = new World(seed);
-    rig = Rig.start(world, settings, nodes, nodes);
+    rig = Rig.start(world, settings, nodes, machines);
     rig.health().await();
     dataset = rig.history().dataset("d");
     questions = new Questions(world);

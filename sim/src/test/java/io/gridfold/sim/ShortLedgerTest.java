@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.client.Rig;
@@ -112,6 +113,8 @@ class ShortLedgerTest {
     disk.rollBack(LOG, early);
     disk.rollBack("ledger/reach", early);
     assertTrue(only.await().getFirst().contains("this folder has cut"));
+    // Each start adds cuts, so the ledger is soon as long as the one that was lost.
+    assertFalse(scene.world.runUntil(node::isReady, 300 * SECONDS));
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Message;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.merge.MergeMessage;
@@ -71,6 +72,35 @@ class ThinCopiesTest {
     assertEquals(2, starved.size());
     assertEquals(0, scene.world.meters().count("gridfold_tile_splits_total"));
     scene.finish();
+  }
+
+  /** With the third machine lost, two of each new tile's replicas share one. */
+  @Test
+  void aLayerDoesNotTakeOverWhileOneMachineHasItsRows() {
+    var scene = new Scene(1, Settings.tiny(), 4, 3);
+    List<Member> alone =
+        scene.nodes().stream()
+            .filter(node -> scene.rig.cluster().on(node.machine()).size() == 1)
+            .toList();
+    Member lost = alone.getFirst();
+    Member starved = alone.getLast();
+    scene.rig.cluster().remove(lost);
+    scene.rig.health().await(() -> scene.rig.health().shows(lost, "given_up"), "it is waited for");
+
+    var withheld = new ArrayList<Message>();
+    scene.swallow((to, message) ->
+        message instanceof TileMessage.ScanPage
+            && to.equals(starved.host())
+            && withheld.add(message));
+    scene.feed(starved, 8 * SECONDS);
+    assertFalse(withheld.isEmpty());
+    assertEquals(0, scene.world.meters().count("gridfold_tile_splits_total"));
+
+    scene.swallow((_, _) -> false);
+    scene.feed(starved, 8 * SECONDS);
+    assertTrue(scene.world.meters().count("gridfold_tile_splits_total") > 0);
+    scene.export(starved);
+    scene.rig.history().check();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.gridfold.sim.audit;
 
 import static io.gridfold.env.Tuning.MILLIS;
 
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.LedgerView;
@@ -12,7 +13,9 @@ import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,10 @@ public final class HorizonAudit implements Member.Watcher {
   private final World world;
   private final History history;
   private final Map<String, Known> known = new HashMap<>();
+
+  /** Only their clocks move a horizon. */
+  private final Set<NodeId> everVoted = new HashSet<>();
+
   private long clusterId;
   private long seenCut;
   private long seenAtNanos;
@@ -46,6 +53,7 @@ public final class HorizonAudit implements Member.Watcher {
     if (view.cut() <= seenCut || view.map().header().clusterId() != clusterId) {
       return;
     }
+    everVoted.addAll(view.map().header().voters().current());
     long cut = view.map().header().catalogCut();
     if (cut > seenCut) {
       for (var sent : history.datasets()) {
@@ -90,7 +98,8 @@ public final class HorizonAudit implements Member.Watcher {
     if (risenMillis < 0
         && !isLonger(now, before.dataset)
         && !before.mayBeAhead
-        && world.skewedClocks() < Voters.majority(view.map().header().voters().current().size())) {
+        && world.skewedClocks(everVoted)
+            < Voters.majority(view.map().header().voters().current().size())) {
       return "fell for no reason from " + before.dataset;
     }
     boolean commanded = view.map().header().commandCut() == view.map().header().catalogCut();

@@ -140,9 +140,9 @@ public final class World {
     return nowMillis() + largestSkewMillis;
   }
 
-  /** How many hosts' wall clocks have ever been set wrong. */
-  public int skewedClocks() {
-    return everSkewed.size();
+  /** How many of these nodes have ever had a wall clock that was set wrong. */
+  public long skewedClocks(Set<NodeId> among) {
+    return everSkewed.stream().map(Host::id).distinct().filter(among::contains).count();
   }
 
   public boolean hadWrongClocks() {

@@ -25,6 +25,7 @@ import io.gridfold.sim.world.SimNetwork.Weather;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -157,6 +158,36 @@ class NamesakeTest {
     scene.world.runFor(5 * SECONDS);
     assertFalse(confirmed.isEmpty());
     assertEquals(Collections.nCopies(30, false), acknowledged);
+  }
+
+  /** The peer's new process may not know of this start, and so may still hear an earlier one. */
+  @Test
+  void aStartDoesNotCountOnTheAnswerOfAPeersEarlierProcess() {
+    var scene = new Scene(1, 3);
+    Host emptied = scene.nodes.get(0).host();
+    Host restarted = scene.nodes.get(1).host();
+    Host steady = scene.nodes.get(2).host();
+    var unheard = new HashSet<>(Set.of(steady));
+    scene
+        .world
+        .network()
+        .setFilter((from, to, message) ->
+            !(message instanceof ConsensusMessage.BootAnswer
+                && to.equals(emptied)
+                && unheard.contains(from)));
+    emptied.crash();
+    emptied.disk().wipe();
+    scene.world.runFor(3 * SECONDS);
+
+    unheard.add(restarted);
+    restarted.crash();
+    scene.world.runFor(3 * SECONDS);
+    unheard.remove(steady);
+    assertFalse(scene.world.runUntil(scene.nodes.getFirst()::isReady, 3 * SECONDS));
+
+    unheard.clear();
+    scene.rig.health().await();
+    scene.assertServe(scene.nodes);
   }
 
   static LongStream seeds() {
