@@ -22,7 +22,7 @@ AVX-512 machine:
 The vector sum, for each column of each leaf, so that a query checks only the columns that it uses. Its
 few instructions hide in the wait for memory; it is 5 to 8% of a query's profile. It finds any change
 to a single word, and its seed finds a block in the wrong place, but it has none of a CRC's guarantees
-for bursts across words. Whole files therefore keep a CRC32C, for opening, copying and scrubbing.
+for bursts across words. Whole files therefore keep a CRC32C, for copying and scrubbing.
 
 The check runs on a copy, and the same copy is then scanned. Checking the mapping and reading it again
 would leave a gap.

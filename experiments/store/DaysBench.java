@@ -120,8 +120,9 @@ public final class DaysBench {
     };
     System.out.printf("%-9s%18s%18s%18s%18s   (mean/p99 us of CPU)%n", "", "whole", "one end", "ten minutes", "quarters");
     long digest = 0;
+    boxes(Query.Size.DISTRICT, 5_000, tiles);
     for (Query.Size size : Query.Size.values()) {
-      List<Box> boxes = boxes(size, size.ordinal() < 2 ? 3_000 : 200, tiles);
+      List<Box> boxes = boxes(size, size.ordinal() < 2 ? 3_000 : 60, tiles);
       System.out.printf("%-9s", size);
       for (long[] times : windows) {
         long[] nanos = new long[boxes.size()];
@@ -136,7 +137,7 @@ public final class DaysBench {
       System.out.println();
     }
     System.out.printf("digest of answers %x%n", digest);
-    List<Box> boxes = boxes(Query.Size.DISTRICT, 30, tiles);
+    List<Box> boxes = boxes(Query.Size.DISTRICT, 12, tiles);
     long[] nanos = new long[boxes.size()];
     long[] bytes = new long[boxes.size()];
     for (int i = 0; i < nanos.length; i++) {

@@ -8,13 +8,16 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's bytes: little-endian 64-bit words, in small blocks that each end with a check word. A
  * reader copies a block out and checks the copy, so damage never reaches an answer, whenever it
  * happens. Any thread may read.
+ *
+ * @param cold where to announce reads, if the bytes may well be out of memory
  */
-record Image(String name, MemorySegment bytes, int words, long address) {
+record Image(String name, MemorySegment bytes, int words, long address, Run.@Nullable Source cold) {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -30,9 +33,25 @@ record Image(String name, MemorySegment bytes, int words, long address) {
   }
 
   /** An image on the heap has no address, which is 0. */
-  Image(String name, MemorySegment bytes) {
+  Image(String name, MemorySegment bytes, Run.@Nullable Source cold) {
     this(
-        name, bytes, (int) (bytes.byteSize() / Long.BYTES), bytes.isNative() ? bytes.address() : 0);
+        name,
+        bytes,
+        (int) (bytes.byteSize() / Long.BYTES),
+        bytes.isNative() ? bytes.address() : 0,
+        cold);
+  }
+
+  Image(String name, MemorySegment bytes) {
+    this(name, bytes, null);
+  }
+
+  /** Has the disk fetch these words, and no others, without waiting for them. */
+  void announce(int fromWord, int untilWord) {
+    if (cold != null) {
+      cold.willRead(
+          bytes.asSlice((long) Long.BYTES * fromWord, (long) Long.BYTES * (untilWord - fromWord)));
+    }
   }
 
   /** Copies a block of this many words, not counting its check, into a {@link #buffer}. */

@@ -10,13 +10,17 @@ import jdk.incubator.vector.LongVector;
 /**
  * Brings blocks into the processor's cache together. Java has no prefetch instruction, but loads in
  * a tight loop overlap just as well. The tighter the loop, the more of them overlap, so it reads by
- * address, and keeps the images reachable meanwhile. One thread uses it at a time.
+ * address, and keeps the images reachable meanwhile. The blocks of old segments are announced to
+ * the disk too, neighbours as one. One thread uses it at a time.
  */
 final class Prefetch {
   @SuppressWarnings("restricted")
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private static final int LINE_BYTES = 64;
+
+  /** Reading a gap this long costs less than another request to the disk. */
+  private static final int GAP_WORDS = 4_096;
 
   /** Lines are listed a vector at a time. */
   private static final long[] STEPS =
@@ -27,6 +31,12 @@ final class Prefetch {
 
   /** A mapping that nothing refers to may end at any time. */
   private final ArrayList<Image> images = new ArrayList<>();
+
+  /** The range that is yet to be announced. */
+  private Image cold = Image.NONE;
+
+  private int coldFrom;
+  private int coldUntil;
 
   /** Takes what was read from the heap, so that the compiler keeps the reads. */
   private long seen;
@@ -43,6 +53,9 @@ final class Prefetch {
       return;
     }
 
+    if (image.cold() != null) {
+      addCold(image, fromWord, untilWord);
+    }
     long first = (image.address() + (long) Long.BYTES * fromWord) & -LINE_BYTES;
     long until = image.address() + (long) Long.BYTES * untilWord;
     int count = (int) ((until - first + LINE_BYTES - 1) >> 6);
@@ -58,8 +71,21 @@ final class Prefetch {
     images.add(image);
   }
 
+  private void addCold(Image image, int fromWord, int untilWord) {
+    if (image.address() != cold.address()
+        || fromWord < coldFrom
+        || fromWord > coldUntil + GAP_WORDS) {
+      cold.announce(coldFrom, coldUntil);
+      cold = image;
+      coldFrom = fromWord;
+      coldUntil = fromWord;
+    }
+    coldUntil = Math.max(coldUntil, untilWord);
+  }
+
   /** Reads a byte of every line. Returns a number to keep. */
   long fetch() {
+    cold.announce(coldFrom, coldUntil);
     long sum = seen;
     try {
       for (int line = 0; line < size; line++) {
@@ -75,5 +101,6 @@ final class Prefetch {
   void clear() {
     size = 0;
     images.clear();
+    cold = Image.NONE;
   }
 }

@@ -65,6 +65,9 @@ public final class Run implements Part {
 
     /** May block on the disk. */
     MemorySegment map(Run run);
+
+    /** See {@link io.gridfold.env.Disk#willRead}. */
+    default void willRead(MemorySegment range) {}
   }
 
   private record Fixed(String name, MemorySegment bytes) implements Source {
@@ -88,7 +91,7 @@ public final class Run implements Part {
   }
 
   private Run(Image image) {
-    this(readOutline(image), new Fixed(image.name(), image.bytes()));
+    this(withSensorBytes(readOutline(image), image), new Fixed(image.name(), image.bytes()));
     sensors = dictionary(image, outline[outline.length - OUTLINE_WORDS + 2]);
   }
 
@@ -102,6 +105,7 @@ public final class Run implements Part {
     return new Run(outline, source);
   }
 
+  /** All but the last word, which only serves for estimates. */
   private static long[] readOutline(Image image) {
     long[] trailer = Image.buffer(TRAILER_WORDS);
     image.read(image.words() - TRAILER_WORDS - 1, TRAILER_WORDS, trailer);
@@ -113,7 +117,11 @@ public final class Run implements Part {
     long[] outline =
         new Cells(slabCount).read(image, Pairs.high(trailer[1]), slabCount).copy(OUTLINE_WORDS);
     System.arraycopy(trailer, 0, outline, outline.length - OUTLINE_WORDS, TRAILER_WORDS);
-    outline[outline.length - 1] = dictionary(image, trailer[2]).pageBytes();
+    return outline;
+  }
+
+  private static long[] withSensorBytes(long[] outline, Image image) {
+    outline[outline.length - 1] = dictionary(image, outline[outline.length - 2]).pageBytes();
     return outline;
   }
 
@@ -139,9 +147,10 @@ public final class Run implements Part {
   private synchronized Dictionary map() {
     Dictionary known = kept != null ? kept : sensors;
     if (known == null) {
-      var image = new Image(source.name(), source.map(this));
+      // Segments lose their timelines when they turn old.
+      var image = new Image(source.name(), source.map(this), timelines ? null : source);
+      image.announce(Math.max(0, image.words() - outline.length - 1), image.words());
       long[] found = readOutline(image);
-      // The last word is read unchecked.
       if (!Arrays.equals(found, 0, found.length - 1, outline, 0, outline.length - 1)) {
         throw image.damaged("it is not the segment that was written");
       }

@@ -46,6 +46,12 @@ public interface Disk {
    */
   MemorySegment map(String path);
 
+  /**
+   * Says that part of a mapping is about to be read. Without this, each miss waits for the disk by
+   * itself, and reads up to megabytes around it.
+   */
+  default void willRead(MemorySegment range) {}
+
   long size(String path);
 
   /** The sorted names of the files and folders in a folder; none if it does not exist. */

@@ -27,6 +27,7 @@ public final class ClusterMap {
   private Change.Header header = Change.Header.NONE;
   private long changedAt;
   private long nodesChangedAt;
+  private long tilesChangedAt;
   private boolean onThreeMachines;
 
   ClusterMap() {}
@@ -48,6 +49,11 @@ public final class ClusterMap {
   /** No earlier than the last change to a node or a voter. */
   public long nodesChangedAt() {
     return Math.max(nodesChangedAt, header.voters().changedAt());
+  }
+
+  /** No earlier than the last change to a tile. */
+  public long tilesChangedAt() {
+    return tilesChangedAt;
   }
 
   public Collection<NodeInfo> nodes() {
@@ -185,6 +191,9 @@ public final class ClusterMap {
     for (Dataset dataset : change.datasets()) {
       datasets.put(dataset.id(), dataset);
       datasetsByName.put(dataset.name(), dataset);
+    }
+    if (!change.tiles().isEmpty() || !change.removedTiles().isEmpty()) {
+      tilesChangedAt = changedAt;
     }
     for (Tile tile : change.tiles()) {
       Tile before = tiles.put(tile.id(), tile);

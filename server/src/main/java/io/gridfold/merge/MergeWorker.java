@@ -114,8 +114,8 @@ public final class MergeWorker {
   }
 
   private Set<Integer> ownTiles() {
-    if (ownTilesAt != context.map().changedAt()) {
-      ownTilesAt = context.map().changedAt();
+    if (ownTilesAt != context.map().tilesChangedAt()) {
+      ownTilesAt = context.map().tilesChangedAt();
       ownTiles =
           context.map().tiles().stream()
               .filter(tile -> tile.isHeldBy(context.self()))

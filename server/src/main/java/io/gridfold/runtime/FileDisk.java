@@ -94,6 +94,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void willRead(MemorySegment range) {
+    ReadAdvice.willNeed(range);
+  }
+
+  @Override
   public long size(String path) {
     return reading(path, () -> Files.size(root.resolve(path)));
   }

@@ -47,6 +47,11 @@ final class Mappings {
         admit(run);
         return bytes;
       }
+
+      @Override
+      public void willRead(MemorySegment range) {
+        disk.willRead(range);
+      }
     };
   }
 

@@ -159,8 +159,8 @@ final class Scrubber {
       if (ended.scrub.isDone() && ended.follower.equals(ended.replica.follower)) {
         waiting.removeFirst();
         pass = null;
-        allowedBytes -= leastBytes();
-        unchecked.remove(ended.replica);
+        // Small tiles are hurried through only when they are first read.
+        allowedBytes -= unchecked.remove(ended.replica) ? 0 : leastBytes();
         onWhole.accept(ended.replica);
       } else if (bytes == 0) {
         // The store is damaged, and about to be dropped.

@@ -6,6 +6,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.drill.Fleet.Load;
 import io.gridfold.sim.world.Host;
@@ -43,6 +44,7 @@ public final class HistoryDrill {
       rig.health().await(() -> status(rig).tileCount() > before, "no more tiles are made");
     }
     var report = new Report();
+    report.put("most tile replicas awake on a node", world.meters().peak("gridfold_awake_tiles"));
     fleet.finish(report);
     rig.health().await(() -> status(rig).bufferBytes() == 0, "the buffer is not trimmed");
     report.put("tiles", status(rig).tileCount());
@@ -73,12 +75,19 @@ public final class HistoryDrill {
     report.put(
         "most open files on a node",
         world.hosts().stream().mapToLong(Host::openFiles).max().orElseThrow());
+
     long restartNanos = world.nowNanos();
     world.hosts().forEach(Host::losePower);
-    rig.health().await();
+    rig.health()
+        .await(
+            () -> rig.cluster().members().stream().allMatch(Member::isReady),
+            "the nodes are not ready");
     report.put(
         "milliseconds to ready after a power loss of all",
         (world.nowNanos() - restartNanos) / MILLIS);
+    rig.health().await();
+    report.put(
+        "milliseconds until every file was read again", (world.nowNanos() - restartNanos) / MILLIS);
     long exportNanos = world.nowNanos();
     var outcomes = new ArrayList<Boolean>();
     rig.client().exportAll(rig.anyNode(), outcomes::add);

@@ -22,6 +22,7 @@ class GrowthDrillsTest {
   void aDayOfTilesSpreadsOverAllNodesAndKeepsFewFilesOpen() {
     Report report = HistoryDrill.run(new World(1), 1);
     assertTrue(report.get("fewest tile replicas on a node") > 0, report::toString);
+    assertTrue(report.get("most tile replicas awake on a node") <= 40, report::toString);
     assertTrue(report.get("most open files on a node") <= 4, report::toString);
     assertTrue(report.get("bytes of the largest ledger snapshot") < 200_000, report::toString);
   }
