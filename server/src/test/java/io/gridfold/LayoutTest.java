@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -91,6 +92,18 @@ class LayoutTest {
         .should()
         .beFreeOfCycles()
         .check(SERVER);
+  }
+
+  @Test
+  void noTwoClassesShareAName() {
+    var seen = new HashSet<String>();
+    List<String> repeated =
+        SERVER.stream()
+            .filter(JavaClass::isTopLevelClass)
+            .map(JavaClass::getSimpleName)
+            .filter(name -> !name.equals("package-info") && !seen.add(name))
+            .toList();
+    assertEquals(List.of(), repeated);
   }
 
   @Test

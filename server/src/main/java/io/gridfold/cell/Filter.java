@@ -18,7 +18,7 @@ public final class Filter {
   }
 
   /** Adds a draft's rows from one on. */
-  void add(Draft draft, int from) {
+  void add(UnpackedRows draft, int from) {
     long[] seen = Scratch.get().filterWords;
     for (int first = from; first < draft.size(); first += seen.length) {
       int some = Math.min(seen.length, draft.size() - first);

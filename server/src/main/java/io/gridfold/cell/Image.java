@@ -25,7 +25,7 @@ record Image(String name, MemorySegment bytes, int words, long address, Run.@Nul
 
   private static final long ODD = 0xD1342543DE82EF95L;
   private static final long[] WEIGHTS =
-      LongStream.range(0, Shape.MAX_LEAF_ROWS + 64).map(at -> (2 * at + 1) * ODD).toArray();
+      LongStream.range(0, RunShape.MAX_LEAF_ROWS + 64).map(at -> (2 * at + 1) * ODD).toArray();
 
   /** Room for a block of this many words, its check and the padding that vectors need. */
   static long[] buffer(int words) {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** Sorts a leaf's rows by time and then hash. One thread uses it. */
 final class LeafOrder {
-  private static final long ROW_MASK = Shape.MAX_LEAF_ROWS - 1;
+  private static final long ROW_MASK = RunShape.MAX_LEAF_ROWS - 1;
   private static final int CROWDED = 24;
 
   private final int[] order;

@@ -13,7 +13,7 @@ final class LeafScan {
 
   private static final int[] COLUMNS = {Leaf.LON, Leaf.LAT, Leaf.TIME};
 
-  private final Question question;
+  private final BucketTotals question;
   private final Totals totals;
   private final Axis[] axes;
   private final Scratch scratch = Scratch.get();
@@ -23,7 +23,7 @@ final class LeafScan {
 
   private final int[] lasts = new int[3];
 
-  LeafScan(Question question) {
+  LeafScan(BucketTotals question) {
     this.question = question;
     totals = question.totals;
     axes = new Axis[] {question.lons, question.lats, question.times};

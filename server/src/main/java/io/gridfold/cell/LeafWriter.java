@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes what {@link Leaf} reads. One thread uses it. */
 final class LeafWriter {
   /** The order of a piece's rows, which arrive sorted. */
-  private static final int[] UNMOVED = IntStream.range(0, Shape.MAX_LEAF_ROWS).toArray();
+  private static final int[] UNMOVED = IntStream.range(0, RunShape.MAX_LEAF_ROWS).toArray();
 
-  private final Draft draft;
+  private final UnpackedRows draft;
   private final Image.Writer out;
   private final int sensorBits;
   private final long[][] fields;
@@ -19,7 +19,7 @@ final class LeafWriter {
   private final long[] spare;
   private final long[] planes;
 
-  LeafWriter(Draft draft, Image.Writer out, int leafRows) {
+  LeafWriter(UnpackedRows draft, Image.Writer out, int leafRows) {
     this.draft = draft;
     this.out = out;
     sensorBits = Dictionary.codeBits(draft.sensors().size());

@@ -43,7 +43,7 @@ final class Matches {
     int neighbours = Pairs.low(key.high() + Hashes.reading(cells.offset(0), number - cell, 0, 0));
     if (!known.addKnown(number, name, neighbours, totals, 0)) {
       if (cells.children(cell) == 0) {
-        var question = new Question(Box.ALL, Buckets.of(Box.ALL).selecting(values), totals);
+        var question = new BucketTotals(Box.ALL, Buckets.of(Box.ALL).selecting(values), totals);
         new LeafScan(question).addSelected(run, cells, cell, 0, 1);
         work.addWork(0, totals.rowsScanned(), 0);
       } else {

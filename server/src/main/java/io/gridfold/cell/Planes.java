@@ -29,7 +29,9 @@ final class Planes {
           : IntVector.SPECIES_PREFERRED;
   private static final int[] LANE_BITS = IntStream.range(0, 16).map(lane -> 1 << lane).toArray();
   private static final long[] STRIP_STARTS =
-      LongStream.range(0, strips(Shape.MAX_LEAF_ROWS) + PADDING).map(strip -> 64 * strip).toArray();
+      LongStream.range(0, strips(RunShape.MAX_LEAF_ROWS) + PADDING)
+          .map(strip -> 64 * strip)
+          .toArray();
   private static final long[] LOW_HALVES = {
     0x5555555555555555L, 0x3333333333333333L, 0x0F0F0F0F0F0F0F0FL,
     0x00FF00FF00FF00FFL, 0x0000FFFF0000FFFFL, 0x00000000FFFFFFFFL

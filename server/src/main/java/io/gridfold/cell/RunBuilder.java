@@ -20,15 +20,15 @@ public final class RunBuilder {
 
   private record Usual(long fromMillis, long untilMillis) {}
 
-  private final Draft draft;
-  private final Shape shape;
+  private final UnpackedRows draft;
+  private final RunShape shape;
   private final Splitter splitter;
   private final Image.Writer out;
   private final LeafWriter leaves;
   private final @Nullable Timeline timeline;
   private boolean anyTimeline;
 
-  private RunBuilder(Workspace space, Shape shape) {
+  private RunBuilder(Workspace space, RunShape shape) {
     this.shape = shape;
     draft = space.draft;
     splitter = space.splitter;
@@ -44,7 +44,7 @@ public final class RunBuilder {
 
   /** The parts' rows that lie in a box, or null if there are none. */
   public static @Nullable Run merge(
-      List<? extends Part> parts, Box kept, Shape shape, Workspace space) {
+      List<? extends Part> parts, Box kept, RunShape shape, Workspace space) {
     space.draft.begin(parts, kept);
     return space.draft.rowsLeft() == 0 ? null : new RunBuilder(space, shape).build(null);
   }
@@ -58,7 +58,7 @@ public final class RunBuilder {
     space.draft.begin(runs, kept);
     return space.draft.rowsLeft() == 0
         ? null
-        : new RunBuilder(space, new Shape(leafRows, Integer.MAX_VALUE, false))
+        : new RunBuilder(space, new RunShape(leafRows, Integer.MAX_VALUE, false))
             .build(new Usual(period.fromMillis(), period.untilMillis()));
   }
 

@@ -11,17 +11,17 @@ final class Scratch {
   final Prefetch prefetch = new Prefetch();
   final Leaf leaf = new Leaf();
   final Dictionary.Reader sensor = new Dictionary.Reader();
-  final long[][] masks = new long[5][Planes.strips(Shape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
-  final int[] laneMasks = new int[Shape.MAX_LEAF_ROWS / 2];
+  final long[][] masks = new long[5][Planes.strips(RunShape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
+  final int[] laneMasks = new int[RunShape.MAX_LEAF_ROWS / 2];
   final long[] filterWords = new long[256];
-  final int[] leafRows = new int[Shape.MAX_LEAF_ROWS];
-  final Points points = new Points(Shape.MAX_LEAF_ROWS);
+  final int[] leafRows = new int[RunShape.MAX_LEAF_ROWS];
+  final Points points = new Points(RunShape.MAX_LEAF_ROWS);
 
   /** Takes what was read only to warm the cache, so that the compiler keeps the reads. */
   long touched;
 
   private final List<Cells> levels = new ArrayList<>();
-  private final List<Batch> batches = new ArrayList<>();
+  private final List<CellBatch> batches = new ArrayList<>();
 
   private Scratch() {}
 
@@ -37,9 +37,9 @@ final class Scratch {
     return levels.get(depth);
   }
 
-  Batch batch(int depth) {
+  CellBatch batch(int depth) {
     if (depth == batches.size()) {
-      batches.add(new Batch());
+      batches.add(new CellBatch());
     }
     return batches.get(depth);
   }
@@ -50,7 +50,7 @@ final class Scratch {
 
   /** Ends a search, whole or not. */
   void release() {
-    batches.forEach(Batch::clear);
+    batches.forEach(CellBatch::clear);
     prefetch.clear();
     leaf.close();
   }

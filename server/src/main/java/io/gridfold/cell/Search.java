@@ -20,7 +20,7 @@ public final class Search {
   /** A mask of a run's slabs that edges cross, and one of the places that they are searched for. */
   private record Crossed(Run run, int slabs, long places) {}
 
-  private final Question question;
+  private final BucketTotals question;
   private final LeafScan leaves;
   private final Scratch scratch = Scratch.get();
   private final List<Crossed> crossed = new ArrayList<>();
@@ -38,7 +38,7 @@ public final class Search {
 
   private long repeated;
 
-  private Search(Question question, @Nullable Partials known) {
+  private Search(BucketTotals question, @Nullable Partials known) {
     this.question = question;
     this.known = known;
     leaves = new LeafScan(question);
@@ -52,7 +52,7 @@ public final class Search {
       Buckets buckets,
       Totals totals,
       @Nullable Partials known) {
-    var question = new Question(clip, buckets, totals);
+    var question = new BucketTotals(clip, buckets, totals);
     var search = new Search(question, known);
     search.notePlaces();
     for (Part part : parts) {
@@ -132,7 +132,7 @@ public final class Search {
   private Totals searchAlone(Crossed slab) {
     Buckets whole = Buckets.of(question.box).selecting(question.selection);
     var own = new Totals(whole.count());
-    var search = new Search(new Question(question.box, whole, own), known);
+    var search = new Search(new BucketTotals(question.box, whole, own), known);
     search.crossed.add(slab);
     search.descend();
     return own;
@@ -157,7 +157,7 @@ public final class Search {
   }
 
   private void queue(Run run, Cells siblings, int mask, int depth) {
-    Batch batch = scratch.batch(depth);
+    CellBatch batch = scratch.batch(depth);
     if (selector != null) {
       batch.note(selector, mask);
     }
@@ -170,7 +170,7 @@ public final class Search {
   /** Empties the batch at a depth, into the totals and the next batch. */
   private void enter(int depth) {
     Turn.giveWay();
-    Batch batch = scratch.batch(depth);
+    CellBatch batch = scratch.batch(depth);
     Cells cells = batch.cells;
     for (int cell = 0; cell < cells.size(); cell++) {
       boolean onEdge = selector != null && batch.crossing[cell] != 0;

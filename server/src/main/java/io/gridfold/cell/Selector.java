@@ -20,12 +20,12 @@ final class Selector {
 
   final long[] covering = new long[Integer.SIZE];
 
-  private final Question question;
+  private final BucketTotals question;
   private final Selection selection;
   private final Region[] regions;
   private final @Nullable Matches matches;
 
-  Selector(Question question, @Nullable Partials known) {
+  Selector(BucketTotals question, @Nullable Partials known) {
     this.question = question;
     selection = question.selection;
     regions = selection.regions().toArray(Region[]::new);

@@ -29,14 +29,14 @@ final class Splitter {
   /** Shifting a long by 64 leaves it as it is. */
   private static final int WHOLE = 64;
 
-  private final Draft draft;
+  private final UnpackedRows draft;
   private int[] rows = {};
   private long[] keys = {};
   private int[] laterRows = {};
   private long[] laterKeys = {};
   private final long[] sample = new long[SAMPLE];
 
-  Splitter(Draft draft) {
+  Splitter(UnpackedRows draft) {
     this.draft = draft;
   }
 

@@ -72,7 +72,7 @@ public final class Tail implements Part {
   /** Adds the readings from one row on that lie in both the clip and the buckets. */
   public void aggregate(int firstRow, Box clip, Buckets buckets, Totals totals) {
     if (clip.overlaps(bounds)) {
-      TailScan.add(rows, firstRow, new Question(clip, buckets, totals));
+      TailScan.add(rows, firstRow, new BucketTotals(clip, buckets, totals));
     }
   }
 

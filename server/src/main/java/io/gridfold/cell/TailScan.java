@@ -13,7 +13,7 @@ final class TailScan {
 
   private TailScan() {}
 
-  static void add(Rows rows, int firstRow, Question question) {
+  static void add(Rows rows, int firstRow, BucketTotals question) {
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
     for (int from = firstRow; from < rows.size(); from += found.length) {
@@ -43,7 +43,7 @@ final class TailScan {
     question.totals.addWork(0, rows.size() - firstRow, rows.size() - firstRow);
   }
 
-  private static void addRow(Rows rows, int row, int place, Question question) {
+  private static void addRow(Rows rows, int row, int place, BucketTotals question) {
     question.add(
         place, rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
   }

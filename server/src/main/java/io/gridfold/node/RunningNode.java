@@ -94,7 +94,7 @@ final class RunningNode {
   }
 
   void start() {
-    admission.listen(new Router(context, sequencer, statusDesk, roles));
+    admission.listen(new MessageRouter(context, sequencer, statusDesk, roles));
     context.freshness().start();
     context.feed().start();
     roles.log.load(() -> keeper.read(roles.log.highestStream(), this::register));

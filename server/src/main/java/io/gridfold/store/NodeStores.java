@@ -4,7 +4,7 @@ import io.gridfold.cell.Part;
 import io.gridfold.cell.Partials;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.RunBuilder;
-import io.gridfold.cell.Shape;
+import io.gridfold.cell.RunShape;
 import io.gridfold.cell.Workspace;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
@@ -46,7 +46,7 @@ final class NodeStores implements Stores {
   final AtomicBoolean regrouping = new AtomicBoolean();
 
   /** Counts the weight of the rows that merges have unpacked, which take much memory. */
-  private final Gate merging;
+  private final RoomQueue merging;
 
   /** The folding jobs that found folding paused. */
   private final Set<Job> paused = new LinkedHashSet<>();
@@ -61,7 +61,7 @@ final class NodeStores implements Stores {
     mappings = new Mappings(disk, settings.cacheBytes());
     this.background = background;
     this.settings = settings;
-    merging = new Gate(settings.mergingRows());
+    merging = new RoomQueue(settings.mergingRows());
     policy = new MergePolicy(settings);
     filters = new Filters(settings.cacheBytes() / 4);
     partials = new Partials(settings.cacheBytes() / 4);
@@ -132,7 +132,8 @@ final class NodeStores implements Stores {
 
   private @Nullable Run merge(List<? extends Part> parts, Box kept, Workspace space) {
     boolean old = parts.stream().allMatch(this::isOld);
-    var shape = new Shape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), !old);
+    var shape =
+        new RunShape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), !old);
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(
             () -> RunBuilder.merge(parts, kept, shape, space));

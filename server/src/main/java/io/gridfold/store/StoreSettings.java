@@ -1,6 +1,6 @@
 package io.gridfold.store;
 
-import io.gridfold.cell.Shape;
+import io.gridfold.cell.RunShape;
 import io.gridfold.hot.HotShape;
 
 /**
@@ -35,7 +35,7 @@ public record StoreSettings(
   private static final int CACHE_BYTES_A_ROW = 80;
 
   public StoreSettings {
-    var _ = new Shape(leafRows, slabRows, false);
+    var _ = new RunShape(leafRows, slabRows, false);
     require("segment-rows", segmentRows, 16, MAX_SEGMENT_ROWS);
     require("tail-rows", tailRows, 1, MAX_SEGMENT_ROWS);
     require("bin-rows", binRows, 2, HotShape.MOST_BIN_ROWS);

@@ -10,14 +10,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a connection's bytes into {@link Frame}s, on its event loop. A body moves to the heap as it
- * arrives, so a large one takes no direct memory.
+ * Cuts a connection's bytes into {@link PeerFrame}s, on its event loop. A body moves to the heap as
+ * it arrives, so a large one takes no direct memory.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
   /** The first frame comes from a stranger, and is only a {@link Hello}. */
   private int maxBodyBytes = 4096;
 
-  private @Nullable Frame frame;
+  private @Nullable PeerFrame frame;
   private int filled;
   private int checksum;
 
@@ -44,15 +44,15 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   /** Lifts the limit on a frame's size, once the peer is known. */
   void trust() {
-    maxBodyBytes = Frame.MAX_BODY_BYTES;
+    maxBodyBytes = PeerFrame.MAX_BODY_BYTES;
   }
 
-  private @Nullable Frame readHead(ByteBuf in) {
-    if (in.readableBytes() < Frame.FIXED_BYTES) {
+  private @Nullable PeerFrame readHead(ByteBuf in) {
+    if (in.readableBytes() < PeerFrame.FIXED_BYTES) {
       return null;
     }
-    int tagBytes = in.getUnsignedByte(in.readerIndex() + Frame.FIXED_BYTES - 1);
-    if (in.readableBytes() < Frame.FIXED_BYTES + tagBytes) {
+    int tagBytes = in.getUnsignedByte(in.readerIndex() + PeerFrame.FIXED_BYTES - 1);
+    if (in.readableBytes() < PeerFrame.FIXED_BYTES + tagBytes) {
       return null;
     }
     int bodyBytes = in.readInt();
@@ -60,7 +60,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       throw corrupt(in, "a message may have " + maxBodyBytes + " bytes, but has " + bodyBytes);
     }
     checksum = in.readInt();
-    return new Frame(in.skipBytes(1).readString(tagBytes, US_ASCII), new byte[bodyBytes]);
+    return new PeerFrame(in.skipBytes(1).readString(tagBytes, US_ASCII), new byte[bodyBytes]);
   }
 
   /** Nothing after a bad frame can be trusted to start a frame. */

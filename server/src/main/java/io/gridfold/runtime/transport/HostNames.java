@@ -56,7 +56,7 @@ final class HostNames {
                 address,
                 failure instanceof TimeoutException
                     ? "the name service is slow"
-                    : Connection.describe(failure),
+                    : PeerConnection.describe(failure),
                 known.getAddress().getHostAddress());
           }
           return known;

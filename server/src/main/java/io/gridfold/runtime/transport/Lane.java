@@ -92,7 +92,7 @@ final class Lane {
             .thenAcceptAsync(resolved -> connect(resolved, link), thread)
             .exceptionallyAsync(
                 failure -> {
-                  link.dialFailed(Connection.describe(failure));
+                  link.dialFailed(PeerConnection.describe(failure));
                   return null;
                 },
                 thread);
@@ -114,9 +114,9 @@ final class Lane {
     connecting.addListener(done ->
         thread.execute(() -> {
           if (done.isSuccess()) {
-            Connection.open(connecting.channel(), this, link);
+            PeerConnection.open(connecting.channel(), this, link);
           } else {
-            link.dialFailed(Connection.describe(done.cause()));
+            link.dialFailed(PeerConnection.describe(done.cause()));
           }
         }));
   }

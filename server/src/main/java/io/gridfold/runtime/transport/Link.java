@@ -78,7 +78,7 @@ final class Link {
     if (other == null || other.channel().equals(channel)) {
       queue(toProcess, message);
     } else if (other.channel().isWritable()) {
-      Frame.of(message).writeTo(other.channel());
+      PeerFrame.of(message).writeTo(other.channel());
     }
   }
 

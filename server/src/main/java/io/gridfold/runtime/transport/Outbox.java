@@ -52,10 +52,12 @@ final class Outbox {
     if (message.bulkBytes() > 0) {
       entry =
           new Waiting(
-              process, (long) message.bulkBytes() + OVERHEAD_BYTES, () -> Frame.piecesOf(message));
+              process,
+              (long) message.bulkBytes() + OVERHEAD_BYTES,
+              () -> PeerFrame.piecesOf(message));
     } else {
-      List<ByteBuffer> frame = Frame.piecesOf(message);
-      entry = new Waiting(process, (long) Frame.bytes(frame) + OVERHEAD_BYTES, () -> frame);
+      List<ByteBuffer> frame = PeerFrame.piecesOf(message);
+      entry = new Waiting(process, (long) PeerFrame.bytes(frame) + OVERHEAD_BYTES, () -> frame);
     }
     count(entry.bytes());
     return waiting.add(entry);

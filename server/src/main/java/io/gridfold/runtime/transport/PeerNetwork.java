@@ -33,7 +33,7 @@ public final class PeerNetwork implements Network {
   private final AddressBook addresses;
   private final HostNames hostNames;
   private final Strangers strangers = new Strangers();
-  private final Traffic traffic;
+  private final TransportMeters traffic;
   private final Lane small;
   private final Lane bulk;
   private final Channel port;
@@ -49,10 +49,11 @@ public final class PeerNetwork implements Network {
   public PeerNetwork(PeerSettings settings, PeerThreads threads, Meters meters) throws IOException {
     this.settings = settings;
     main = threads.main();
-    types = settings.messageTypes().stream().collect(toUnmodifiableMap(Frame::tagOf, type -> type));
+    types =
+        settings.messageTypes().stream().collect(toUnmodifiableMap(PeerFrame::tagOf, type -> type));
     addresses = new AddressBook(settings);
     hostNames = new HostNames(address -> HostPort.parse(address).resolve(), threads.resolver());
-    traffic = new Traffic(meters);
+    traffic = new TransportMeters(meters);
     small = new Lane(this, false, threads);
     bulk = new Lane(this, true, threads);
     port = bind();
@@ -78,7 +79,7 @@ public final class PeerNetwork implements Network {
     if (!bound.isSuccess()) {
       var address = new HostPort(settings.bind().getHostString(), settings.bind().getPort());
       throw new IOException(
-          "cannot listen for peers on " + address + ": " + Connection.describe(bound.cause()));
+          "cannot listen for peers on " + address + ": " + PeerConnection.describe(bound.cause()));
     }
     return bound.channel();
   }
@@ -123,7 +124,7 @@ public final class PeerNetwork implements Network {
   }
 
   /** Decodes a frame on the lane's loop, and hands it to the main loop. */
-  void deliver(NodeId from, long fromProcess, Frame frame) {
+  void deliver(NodeId from, long fromProcess, PeerFrame frame) {
     Class<? extends Message> type = types.get(frame.tag());
     int bytes = frame.body().length;
     if (type == null) {
@@ -182,7 +183,7 @@ public final class PeerNetwork implements Network {
     return strangers;
   }
 
-  Traffic traffic() {
+  TransportMeters traffic() {
     return traffic;
   }
 

@@ -41,7 +41,7 @@ final class Preamble extends ByteToMessageDecoder {
             var _ = context.close();
           }
         };
-    var _ = context.executor().schedule(giveUp, Connection.GREETING_SECONDS, TimeUnit.SECONDS);
+    var _ = context.executor().schedule(giveUp, PeerConnection.GREETING_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
@@ -68,7 +68,7 @@ final class Preamble extends ByteToMessageDecoder {
     Runnable resume =
         () -> {
           if (channel.isActive()) {
-            Connection.open(channel, lane, null);
+            PeerConnection.open(channel, lane, null);
             // This passes on the bytes that came after the preamble.
             channel.pipeline().remove(this);
             channel.config().setAutoRead(true);
@@ -81,7 +81,7 @@ final class Preamble extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    network.refused(context.channel(), Connection.describe(cause));
+    network.refused(context.channel(), PeerConnection.describe(cause));
     var _ = context.close();
   }
 }

@@ -14,7 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class FrameDecoderTest {
-  private static byte[] bytes(Frame frame) {
+  private static byte[] bytes(PeerFrame frame) {
     return ByteBufUtil.getBytes(
         Unpooled.wrappedBuffer(frame.head(), ByteBuffer.wrap(frame.body())));
   }
@@ -22,10 +22,10 @@ class FrameDecoderTest {
   @Test
   void framesSurviveAnyCutsInTheStream() {
     var random = new Random(1);
-    var frames = new Frame[500];
+    var frames = new PeerFrame[500];
     var stream = Unpooled.buffer();
     for (int i = 0; i < frames.length; i++) {
-      frames[i] = new Frame("Tag" + i, new byte[1 + random.nextInt(100)]);
+      frames[i] = new PeerFrame("Tag" + i, new byte[1 + random.nextInt(100)]);
       random.nextBytes(frames[i].body());
       stream.writeBytes(bytes(frames[i]));
     }
@@ -34,8 +34,8 @@ class FrameDecoderTest {
       int count = Math.min(stream.readableBytes(), 1 + random.nextInt(1 << random.nextInt(9)));
       channel.writeInbound(Unpooled.copiedBuffer(stream.readSlice(count)));
     }
-    for (Frame sent : frames) {
-      Frame got = channel.readInbound();
+    for (PeerFrame sent : frames) {
+      PeerFrame got = channel.readInbound();
       assertEquals(sent.tag(), got.tag());
       assertArrayEquals(sent.body(), got.body());
     }
@@ -43,7 +43,7 @@ class FrameDecoderTest {
 
   @Test
   void noFlippedBitGivesAFrame() {
-    byte[] sound = bytes(new Frame("Tag", new byte[] {1, 2, 3, 4, 5, 6, 7}));
+    byte[] sound = bytes(new PeerFrame("Tag", new byte[] {1, 2, 3, 4, 5, 6, 7}));
     for (int bit = 0; bit < 8 * sound.length; bit++) {
       byte[] damaged = sound.clone();
       damaged[bit / 8] ^= (byte) (1 << (bit % 8));
@@ -58,7 +58,7 @@ class FrameDecoderTest {
   @Test
   void aStrangerCannotAskForMuchMemory() {
     var channel = new EmbeddedChannel(new FrameDecoder());
-    var head = Unpooled.wrappedBuffer(new Frame("Hello", new byte[5000]).head());
+    var head = Unpooled.wrappedBuffer(new PeerFrame("Hello", new byte[5000]).head());
     assertThrows(CorruptedFrameException.class, () -> channel.writeInbound(head));
   }
 }

@@ -18,12 +18,12 @@ import java.util.zip.CRC32C;
  * @param tag the record's {@link JsonTypeName}, or else the simple name of its class
  * @param body the record as {@link Wire} encodes it
  */
-record Frame(String tag, byte[] body) {
+record PeerFrame(String tag, byte[] body) {
   static final int FIXED_BYTES = 9;
   static final int MAX_BODY_BYTES = 512 << 20;
 
-  static Frame of(Object record) {
-    return new Frame(tagOf(record.getClass()), Wire.encode(record));
+  static PeerFrame of(Object record) {
+    return new PeerFrame(tagOf(record.getClass()), Wire.encode(record));
   }
 
   static String tagOf(Class<?> type) {

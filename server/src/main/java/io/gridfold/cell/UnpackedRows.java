@@ -16,7 +16,7 @@ import java.util.List;
  * unpacked only when asked for, the latest first, so a long run takes little more room than one
  * slab. One thread uses it.
  */
-final class Draft {
+final class UnpackedRows {
   private static final int TIME = 0;
   private static final int PLACE = 1;
   private static final int VALUE = 2;
@@ -35,7 +35,7 @@ final class Draft {
   private long[] words = {};
   private int size;
 
-  Draft(Sensors sensors) {
+  UnpackedRows(Sensors sensors) {
     this.sensors = sensors;
   }
 

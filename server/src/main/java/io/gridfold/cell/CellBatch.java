@@ -5,7 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Cells of any runs that wait at one depth of a search. One thread uses it at a time. */
-final class Batch {
+final class CellBatch {
   static final int CAPACITY = 64;
 
   final Cells cells = new Cells(CAPACITY);

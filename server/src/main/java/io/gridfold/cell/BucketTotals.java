@@ -8,7 +8,7 @@ import io.gridfold.region.Extent;
 import java.util.Objects;
 
 /** A search's buckets, cut down to its clip, and their totals. One thread uses it. */
-final class Question {
+final class BucketTotals {
   final Box box;
   final Axis lons;
   final Axis lats;
@@ -21,7 +21,7 @@ final class Question {
 
   private final boolean oneBucket;
 
-  Question(Box clip, Buckets buckets, Totals totals) {
+  BucketTotals(Box clip, Buckets buckets, Totals totals) {
     this.totals = totals;
     box = clip.intersect(buckets.bounds());
     lons = Axis.of(buckets.lonEdgesE7(), box.lonFromE7(), box.lonUntilE7());

@@ -7,10 +7,10 @@ package io.gridfold.cell;
  * @param slabRows about how many rows, close in time, share one tree
  * @param timelines whether each parent of leaves gets a {@link Timeline}
  */
-public record Shape(int leafRows, int slabRows, boolean timelines) {
+public record RunShape(int leafRows, int slabRows, boolean timelines) {
   static final int MAX_LEAF_ROWS = 4096;
 
-  public Shape {
+  public RunShape {
     if (leafRows < 2 || leafRows > MAX_LEAF_ROWS) {
       throw new IllegalArgumentException(
           "leaf-rows must be from 2 to " + MAX_LEAF_ROWS + " but is " + leafRows);

@@ -4,7 +4,7 @@ import io.gridfold.env.Meters;
 import java.util.function.LongConsumer;
 
 /** The transport's metrics. Any thread may record. */
-final class Traffic {
+final class TransportMeters {
   final LongConsumer sent;
   final LongConsumer received;
   final LongConsumer dropped;
@@ -13,7 +13,7 @@ final class Traffic {
   private final LongConsumer connections;
   private int open;
 
-  Traffic(Meters meters) {
+  TransportMeters(Meters meters) {
     sent = meters.counter("gridfold_peer_messages_sent_total", "Messages queued for other nodes");
     received = meters.counter("gridfold_peer_messages_received_total", "Messages from other nodes");
     dropped =

@@ -15,7 +15,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** One socket to a peer, from its greeting to its end. Its lane's loop owns it. */
-final class Connection extends SimpleChannelInboundHandler<Frame> {
+final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
   static final int GREETING_SECONDS = 10;
   private static final int IDLE_SECONDS = 45;
 
@@ -32,7 +32,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private long process;
   private @Nullable String problem;
 
-  private Connection(Channel channel, Lane lane, @Nullable Link dialler) {
+  private PeerConnection(Channel channel, Lane lane, @Nullable Link dialler) {
     this.channel = channel;
     this.lane = lane;
     this.settings = lane.network().settings();
@@ -41,7 +41,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   /** Takes over a connected socket, which a link dialled or else this node accepted. */
   static void open(Channel channel, Lane lane, @Nullable Link dialler) {
-    new Connection(channel, lane, dialler).start();
+    new PeerConnection(channel, lane, dialler).start();
   }
 
   private void start() {
@@ -68,7 +68,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void greet(NodeId to) {
-    Frame.of(
+    PeerFrame.of(
             new Hello(
                 settings.cluster(),
                 settings.self(),
@@ -79,7 +79,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, Frame frame)
+  protected void channelRead0(ChannelHandlerContext context, PeerFrame frame)
       throws SSLPeerUnverifiedException {
     if (problem != null) {
       return;

@@ -7,11 +7,11 @@ import java.util.List;
  * Shares out room among stores' jobs without blocking a thread: a job that finds too little is
  * woken when some is given back. Any thread may call it.
  */
-final class Gate {
+final class RoomQueue {
   private final LinkedHashSet<Job> waiting = new LinkedHashSet<>();
   private long room;
 
-  Gate(long room) {
+  RoomQueue(long room) {
     this.room = room;
   }
 
