@@ -3,13 +3,14 @@ package io.gridfold.http;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Totals;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JsonGenerator;
 
 /** An {@code aggregate} request, or one tick of a watch. Immutable. */
 final class AggregateQuery {
   static final List<String> PARAMETERS =
-      Scope.withRegions(List.of("bbox", "from", "to", "window", "step", "tz"));
+      Scope.withRegions(List.of("bbox", "from", "to", "window", "step", "tz", "format"));
 
   private static final int TEXT_BYTES_A_WINDOW = 200;
   private static final int HEAP_BYTES_A_WINDOW = 1000;
@@ -17,9 +18,15 @@ final class AggregateQuery {
   private final String dataset;
   private final Scope scope;
   private final Windows windows;
+  private final AggregateFormat format;
   private final long[] edges;
 
   AggregateQuery(String dataset, Scope scope, Windows windows) {
+    this(dataset, scope, windows, AggregateFormat.JSON);
+  }
+
+  private AggregateQuery(String dataset, Scope scope, Windows windows, AggregateFormat format) {
+    this.format = format;
     this.dataset = dataset;
     this.scope = scope;
     this.windows = windows;
@@ -28,7 +35,10 @@ final class AggregateQuery {
 
   static AggregateQuery parse(Parameters parameters, long nowMillis) {
     return new AggregateQuery(
-        parameters.dataset(), Scope.parse(parameters), Windows.parse(parameters, nowMillis));
+        parameters.dataset(),
+        Scope.parse(parameters),
+        Windows.parse(parameters, nowMillis),
+        AggregateFormat.parse(parameters));
   }
 
   /** Serves a POST, whose body has the regions. Its times count from when the request began. */
@@ -37,14 +47,23 @@ final class AggregateQuery {
         exchange,
         windows.ranges().size(),
         features ->
-            new AggregateQuery(dataset, scope.of(features), windows).serve(exchange, service));
+            new AggregateQuery(dataset, scope.of(features), windows, format)
+                .serve(exchange, service));
   }
 
   void serve(Exchange exchange, Service service) {
+    if (format == AggregateFormat.GEOJSON && scope.features() == null) {
+      throw HttpError.badRequest("format=geojson gives back the features that a POST sends");
+    }
     lease(exchange);
     exchange.await(
         ask(service),
-        answer -> Printed.reply(exchange, Json.TYPE, textBytes(), () -> print(answer)));
+        answer -> {
+          if (format == AggregateFormat.CSV) {
+            exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
+          }
+          Printed.reply(exchange, format.type, textBytes() + echoedBytes(), () -> print(answer));
+        });
   }
 
   /** Small queries take no lease, so they go on while writes have filled the budget. */
@@ -52,9 +71,19 @@ final class AggregateQuery {
     if (textBytes() > Shared.INLINE_BYTES) {
       exchange.lease.grow(textBytes() / TEXT_BYTES_A_WINDOW * HEAP_BYTES_A_WINDOW);
     }
+    if (echoedBytes() > Shared.INLINE_BYTES) {
+      exchange.lease.grow(2 * echoedBytes());
+    }
   }
 
-  /** About how long the reply is. */
+  /** How much of the body the reply repeats. */
+  private long echoedBytes() {
+    return format == AggregateFormat.GEOJSON && scope.features() instanceof Features features
+        ? features.text.length
+        : 0;
+  }
+
+  /** About how long the reply's figures are. */
   long textBytes() {
     return (long) scope.places() * windows.ranges().size() * TEXT_BYTES_A_WINDOW;
   }
@@ -73,6 +102,19 @@ final class AggregateQuery {
   }
 
   byte[] print(Service.Answer answer) {
+    return switch (format) {
+      case JSON -> printJson(answer);
+      case CSV -> CsvReply.print(scope.features(), windows.ranges(), at -> totals(answer, at));
+      case GEOJSON ->
+          new GeoJsonReply(
+                  Objects.requireNonNull(scope.features()),
+                  windows.ranges(),
+                  at -> totals(answer, at))
+              .print(answer);
+    };
+  }
+
+  private byte[] printJson(Service.Answer answer) {
     return Json.object(out -> {
       out.writeNumberProperty("cut", answer.cut());
       if (scope.features() instanceof Features features) {

@@ -29,7 +29,7 @@ final class Features {
    *
    * @param id its own as it was written, or else its index
    */
-  record Feature(String id, boolean idIsText, Region region) {
+  record Feature(String id, boolean idIsText, boolean isBareGeometry, Region region) {
     void writeId(JsonGenerator out) {
       out.writeName("id");
       var _ = idIsText ? out.writeString(id) : out.writeNumber(id);

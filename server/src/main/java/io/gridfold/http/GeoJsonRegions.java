@@ -215,7 +215,8 @@ final class GeoJsonRegions {
     var strokes = new ArrayList<Stroke>();
     addStrokes(geometry, feature.radius, strokes);
     String id = Objects.requireNonNullElseGet(feature.id, () -> Integer.toString(features.size()));
-    features.add(new Feature(id, feature.idIsText, Region.of(strokes)));
+    features.add(
+        new Feature(id, feature.idIsText, !feature.type.equals("Feature"), Region.of(strokes)));
   }
 
   private static void addStrokes(Members geometry, @Nullable String radius, List<Stroke> strokes) {

@@ -45,7 +45,7 @@ public final class CsvExport {
       if (isPlain(rows.sensorBytes(), offset, rows.sensorLength(row))) {
         out.put(rows.sensorBytes(), offset, rows.sensorLength(row));
       } else {
-        byte[] cell = cell(rows.sensor(row));
+        byte[] cell = cell(rows.sensor(row)).getBytes(StandardCharsets.UTF_8);
         out.put(cell, 0, cell.length);
       }
       Times.write(out.put(','), rows.timeMillis()[row]);
@@ -69,17 +69,16 @@ public final class CsvExport {
     return plain;
   }
 
-  private static byte[] cell(String sensor) {
+  /** Text as a cell that no spreadsheet runs as a formula. */
+  public static String cell(String text) {
     var line = new StringWriter();
     CsvWriter.builder()
         .lineDelimiter(LineDelimiter.LF)
         .bufferSize(0)
         .quoteStrategy(
-            sensor.startsWith("\ufeff") ? QuoteStrategies.ALWAYS : QuoteStrategies.REQUIRED)
+            text.startsWith("\ufeff") ? QuoteStrategies.ALWAYS : QuoteStrategies.REQUIRED)
         .build(line)
-        .writeRecord(SensorText.needsGuard(sensor) ? "'" + sensor : sensor);
-    return line.getBuffer()
-        .substring(0, line.getBuffer().length() - 1)
-        .getBytes(StandardCharsets.UTF_8);
+        .writeRecord(SensorText.needsGuard(text) ? "'" + text : text);
+    return line.getBuffer().substring(0, line.getBuffer().length() - 1);
   }
 }

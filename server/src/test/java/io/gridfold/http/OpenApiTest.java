@@ -37,6 +37,7 @@ class OpenApiTest {
       aggregate|from=now-3s&to=now&step=1s|
       aggregateRegions|min_value=3|{"type":"Polygon","coordinates":[[[0,0],[9,0],[0,9]]]}
       watchRegions||{}
+      aggregate|format=csv|
       grid||
       grid|format=geojson|
       watch||

@@ -24,7 +24,8 @@ public final class QueryCommand implements Callable<Integer> {
   private enum Format {
     TABLE,
     CSV,
-    JSON
+    JSON,
+    GEOJSON
   }
 
   private static final JsonMapper EXACT_JSON =
@@ -53,7 +54,9 @@ public final class QueryCommand implements Callable<Integer> {
   @Option(names = "--rows", paramLabel = "N", description = "And this many rows.")
   private @Nullable String rows;
 
-  @Option(names = "--format", description = "table (the default), csv or json.")
+  @Option(
+      names = "--format",
+      description = "table (the default), csv, json, or geojson for regions and grids.")
   private Format format = Format.TABLE;
 
   @Mixin private ClusterOptions cluster;
@@ -63,6 +66,12 @@ public final class QueryCommand implements Callable<Integer> {
     boolean grid = cols != null || rows != null;
     Query query = Selection.with(Selection.with(selection.query(), "window", window), "step", step);
     query = Selection.with(Selection.with(query, "cols", cols), "rows", rows);
+    if (format == Format.GEOJSON) {
+      if (regions == null && !grid) {
+        throw new IllegalArgumentException("--format geojson needs --regions, --cols or --rows");
+      }
+      query = query.with("format", "geojson");
+    }
     if (regions == null) {
       print(query, grid);
     } else {
@@ -105,7 +114,7 @@ public final class QueryCommand implements Callable<Integer> {
         List.of(grid ? "col" : "from", grid ? "row" : "to", "count", "sum", "avg", "min", "max");
     JsonNode lines = answer.path(grid ? "cells" : "windows");
     switch (format) {
-      case JSON -> System.out.println(answer);
+      case JSON, GEOJSON -> System.out.println(answer);
       case CSV -> {
         // Times and numbers need no quotes.
         var text = new StringBuilder(String.join(",", header)).append('\n');
