@@ -25,12 +25,16 @@ const faults = [];
 let nodes = [];
 let url = "";
 let elsewhereUrl = "";
+let allowedUrl = "";
 
 before(async () => {
   const port = await freePorts(14);
   elsewhere.listen(port + 13, "127.0.0.1");
   elsewhereUrl = `http://127.0.0.1:${port + 13}`;
-  start("local", "--dir", folder, "--port", `${port}`, "--memory", "512m");
+  // The same server under another name is another origin, and only that one is allowed.
+  allowedUrl = `http://localhost:${port + 13}`;
+  const allow = `--allow-origin=${allowedUrl}`;
+  start("local", "--dir", folder, "--port", `${port}`, "--memory", "512m", allow);
   const list = join(folder, "nodes.json");
   await eventually("the cluster serves", () => existsSync(list));
   nodes = JSON.parse(readFileSync(list, "utf8"));
@@ -237,6 +241,35 @@ test("a page of another origin can neither read nor write", async () => {
   );
   assert.equal((await refused).status(), 403);
   assert.equal((await fetch(`${url}/v1/datasets/foreign/aggregate`)).status, 404);
+});
+
+test("a page of an allowed origin writes, reads and watches", async () => {
+  const page = await visit(allowedUrl);
+  const seen = await page.evaluate(
+    async ({ url, body }) => {
+      const dataset = `${url}/v1/datasets/allowed`;
+      const absent = await (await fetch(`${dataset}/aggregate`)).json();
+      const headers = { "Content-Type": "text/csv", Authorization: "Bearer unused" };
+      const written = await fetch(`${dataset}/readings`, { method: "POST", body, headers });
+      const csv = await fetch(`${dataset}/aggregate?format=csv`, {
+        headers: { "Gridfold-Cluster": written.headers.get("Gridfold-Cluster") ?? "hidden" },
+      });
+      const events = new globalThis.EventSource(`${dataset}/watch?window=1h&step=1s`);
+      const event = await new Promise((resolve) => (events.onmessage = events.onerror = resolve));
+      events.close();
+      const series = await fetch(`${dataset}/aggregate?from=now-1h&step=1s`);
+      const windows = (await series.json()).windows.length;
+      await fetch(dataset, { method: "DELETE" });
+      return [
+        absent.error.code,
+        Number(csv.headers.get("Gridfold-Cut")) >= (await written.json()).cut,
+        JSON.parse(event.data).windows[0].count,
+        `${windows} ${series.headers.get("Content-Encoding")}`,
+      ];
+    },
+    { url, body: `${HEADER}a,${Date.now() - 1000},1,2,3\n` },
+  );
+  assert.deepEqual(seen, ["not_found", true, 1, "3600 gzip"]);
 });
 
 test("it asks for a token where one is needed, and loads the base map", async () => {

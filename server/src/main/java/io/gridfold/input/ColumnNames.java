@@ -34,19 +34,25 @@ final class ColumnNames {
     }
   }
 
+  /** The way to the key that holds a field. */
+  record Path(Field field, KeyPath keys) {}
+
   static final ColumnNames USUAL = new ColumnNames(Map.of());
 
   private final Map<Field, String> given;
   private final Map<String, Match> matches = new HashMap<>();
 
-  /** The given names that may be paths, folded. */
-  private final List<String> paths;
+  private final List<Path> paths;
 
   private ColumnNames(Map<Field, String> given) {
     this.given = given;
     given.forEach(
         (field, name) -> matches.merge(fold(name), new Match(0, field.bit(), 0), Match::and));
-    paths = matches.keySet().stream().filter(name -> name.contains(".")).toList();
+    paths =
+        given.entrySet().stream()
+            .filter(name -> name.getValue().contains("."))
+            .map(name -> new Path(name.getKey(), new KeyPath(name.getValue())))
+            .toList();
     List<Field> usual =
         Field.STORED.stream()
             .filter(field -> !isGiven(field))
@@ -88,18 +94,9 @@ final class ColumnNames {
     return given.containsKey(field);
   }
 
-  /** Whether a given name goes on from this path, to a key inside it. */
-  boolean leadsOn(String path) {
-    if (paths.isEmpty()) {
-      return false;
-    }
-    String prefix = fold(path) + ".";
-    for (String name : paths) {
-      if (name.startsWith(prefix)) {
-        return true;
-      }
-    }
-    return false;
+  /** The given names that may be paths. */
+  List<Path> paths() {
+    return paths;
   }
 
   Match match(String name) {
@@ -155,7 +152,7 @@ final class ColumnNames {
         + "=NAME";
   }
 
-  static String fold(String name) {
+  private static String fold(String name) {
     return name.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT);
   }
 }

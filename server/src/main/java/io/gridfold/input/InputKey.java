@@ -1,6 +1,9 @@
 package io.gridfold.input;
 
 import io.gridfold.input.ColumnNames.Match;
+import io.gridfold.input.ColumnNames.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +37,13 @@ record InputKey(Match match, boolean nested, @Nullable Function<String, InputKey
 
   /** An object that is one reading. */
   static InputKey row(ColumnNames names) {
-    return holding(key -> named(names, key, false, 0));
+    return holding(key -> along(names.paths(), key, names.match(key), false));
   }
 
   /** A GeoJSON feature. Its id never stands in for a misspelt {@code sensor=}. */
   static InputKey feature(ColumnNames names) {
-    InputKey properties = holding(key -> named(names, key, false, PLACE));
+    InputKey properties =
+        holding(key -> along(names.paths(), key, names.match(key).without(PLACE), false));
     boolean idIsSensor = !names.isGiven(Field.SENSOR) || (names.match("id").fields() & SENSOR) != 0;
     return holding(key ->
         switch (key) {
@@ -72,11 +76,20 @@ record InputKey(Match match, boolean nested, @Nullable Function<String, InputKey
     });
   }
 
-  private static InputKey named(ColumnNames names, String path, boolean nested, int leftOut) {
+  /** Takes each of the paths one key further. */
+  private static InputKey along(List<Path> paths, String key, Match flat, boolean nested) {
+    Match match = flat;
+    List<Path> further = new ArrayList<>(0);
+    for (Path path : paths) {
+      if (path.keys().leadsInto(key)) {
+        further.add(new Path(path.field(), path.keys().after(key)));
+      } else if (path.keys().endsWith(key)) {
+        int field = path.field().bit();
+        match = match.and(new Match(path.keys().after(key).exact() ? field : 0, field, 0));
+      }
+    }
     return new InputKey(
-        names.match(path).without(leftOut),
-        nested,
-        names.leadsOn(path) ? key -> named(names, path + "." + key, true, leftOut) : null);
+        match, nested, further.isEmpty() ? null : next -> along(further, next, Match.NONE, true));
   }
 
   private static InputKey of(Match match) {

@@ -81,7 +81,7 @@ final class JsonInput {
 
   /** An object without the array is refused, or a misspelt name would store nothing in silence. */
   private void readOuterObject(JsonParser parser, String rows) throws IOException {
-    int arrays = readArraysNamed(parser, "", ColumnNames.fold(rows));
+    int arrays = readArraysAt(parser, new KeyPath(rows));
     if (arrays != 1) {
       throw new BadInputException(
           (arrays == 0 ? "no array" : "more than one array")
@@ -91,24 +91,23 @@ final class JsonInput {
     }
   }
 
-  /** Looks inside the current value, whose keys' paths have this prefix, and counts the arrays. */
-  private int readArraysNamed(JsonParser parser, String prefix, String wanted) throws IOException {
-    if (!parser.currentToken().isStructStart() || !wanted.startsWith(prefix)) {
-      parser.skipChildren();
+  /** Reads the arrays at a path inside the current value, and counts them. */
+  private int readArraysAt(JsonParser parser, KeyPath path) throws IOException {
+    if (!parser.currentToken().isStructStart()) {
       return 0;
     }
     int arrays = 0;
     for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
-      String path = prefix + index;
-      if (parser.currentToken() == JsonToken.PROPERTY_NAME) {
-        path = prefix + ColumnNames.fold(parser.currentName());
-        parser.nextToken();
-      }
-      if (path.equals(wanted) && parser.currentToken() == JsonToken.START_ARRAY) {
+      boolean named = parser.currentToken() == JsonToken.PROPERTY_NAME;
+      String key = named ? parser.currentName() : Integer.toString(index);
+      JsonToken value = named ? parser.nextToken() : parser.currentToken();
+      if (value == JsonToken.START_ARRAY && path.endsWith(key)) {
         readElements(parser);
         arrays++;
+      } else if (path.leadsInto(key)) {
+        arrays += readArraysAt(parser, path.after(key));
       } else {
-        arrays += readArraysNamed(parser, path + ".", wanted);
+        parser.skipChildren();
       }
     }
     return arrays;

@@ -1,15 +1,16 @@
 package io.gridfold.input;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Reads the pieces of line protocol, takes off their escapes, and counts lines. One thread. */
 final class LineTokens {
   private static final int END = -1;
 
   private final PlainText text;
-  private final ByteArrayOutputStream token = new ByteArrayOutputStream();
+  private byte[] token = new byte[64];
+  private int tokenBytes;
   private long linesEnded;
 
   /** Where the current reading starts. A string in it may hold line ends. */
@@ -52,26 +53,26 @@ final class LineTokens {
    * three. InfluxDB keeps any other, two in a row too, and most clients count on that.
    */
   String name(boolean endsAtEquals) throws IOException {
-    token.reset();
+    tokenBytes = 0;
     while (!isAtEnd() && peek() != ' ' && peek() != ',' && !(endsAtEquals && peek() == '=')) {
       int c = take();
-      token.write(c == '\\' && (peek() == ' ' || peek() == ',' || peek() == '=') ? take() : c);
+      keep(c == '\\' && isEscaped(peek()) ? take() : c);
     }
-    return token.toString(StandardCharsets.UTF_8);
+    return new String(token, 0, tokenBytes, StandardCharsets.UTF_8);
   }
 
   /** Reads from after an opening quote to after the closing one. */
   String string() throws IOException {
-    token.reset();
+    tokenBytes = 0;
     while (!skip('"')) {
       if (peek() == END) {
         throw fatal("a quote is never closed; write a quote inside a string as \\\"");
       }
       int c = take();
       linesEnded += c == '\n' || (c == '\r' && peek() != '\n') ? 1 : 0;
-      token.write(c == '\\' && (peek() == '"' || peek() == '\\') ? take() : c);
+      keep(c == '\\' && (peek() == '"' || peek() == '\\') ? take() : c);
     }
-    return token.toString(StandardCharsets.UTF_8);
+    return new String(token, 0, tokenBytes, StandardCharsets.UTF_8);
   }
 
   boolean skip(char c) throws IOException {
@@ -103,6 +104,18 @@ final class LineTokens {
 
   BadInputException fatal(String reason) {
     return new BadInputException(InputFormat.LINE, firstLine, reason);
+  }
+
+  private void keep(int c) {
+    if (tokenBytes == token.length) {
+      token = Arrays.copyOf(token, 2 * tokenBytes);
+    }
+    token[tokenBytes++] = (byte) c;
+  }
+
+  /** Whether a backslash before this byte, outside quotes, is an escape. */
+  static boolean isEscaped(int c) {
+    return c == ' ' || c == ',' || c == '=';
   }
 
   private void skipBlanks() throws IOException {

@@ -27,7 +27,8 @@ final class PlainLines implements BooleanSupplier {
   public boolean getAsBoolean() {
     keys.beginRow();
     choice.beginRow();
-    if (text.bytes[text.at] == '#' || !text.skipName()) {
+    // A byte-order mark, which is negative, may stand before a comment.
+    if (text.bytes[text.at] <= '#' || !text.skipEscapedName()) {
       return false;
     }
     while (text.skip(',')) {

@@ -1,6 +1,7 @@
 package io.gridfold.input;
 
 import io.gridfold.reading.Rows;
+import java.nio.charset.StandardCharsets;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,6 +29,7 @@ final class PlainRow {
 
   private long minuteTail;
   private long minuteMillis = NONE;
+  private byte[] sensor;
   private int sensorAt;
   private int sensorLength;
   private long timeMillis;
@@ -38,6 +40,7 @@ final class PlainRow {
   PlainRow(
       PlainText text, InputOptions options, char mark, LongSupplier clockMillis, Batches batches) {
     this.text = text;
+    sensor = text.bytes;
     this.times = options.times;
     this.mark = mark;
     this.clockMillis = clockMillis;
@@ -118,11 +121,26 @@ final class PlainRow {
 
   /** As {@link #read}, for the value of a tag in line protocol. */
   boolean readTag(int fields) {
-    int from = text.at;
-    if (fields == 0 || fields == Field.SENSOR.bit()) {
-      return text.skipName() && (fields == 0 || setSensor(from));
+    if (fields != Field.SENSOR.bit()) {
+      return fields == 0 ? text.skipEscapedName() : readBare(Field.first(fields), ',');
     }
-    return readBare(Field.first(fields), ',');
+    int from = text.at;
+    text.skipName();
+    return text.skipEscapedName() ? setEscapedSensor(from) : setSensor(from);
+  }
+
+  /** Each backslash up to the cursor is an escape. */
+  private boolean setEscapedSensor(int from) {
+    sensor = new byte[text.at - from];
+    sensorAt = 0;
+    sensorLength = 0;
+    for (int at = from; at < text.at; at++) {
+      if (text.bytes[at] != '\\') {
+        sensor[sensorLength++] = text.bytes[at];
+      }
+    }
+    return sensorLength <= Rows.MAX_SENSOR_BYTES
+        && new String(sensor, 0, sensorLength, StandardCharsets.UTF_8).indexOf('\ufffd') < 0;
   }
 
   /** As {@link #read}, for the value of a field in line protocol. */
@@ -175,7 +193,7 @@ final class PlainRow {
     }
     batches
         .rows()
-        .add(text.bytes, sensorAt, sensorLength, timeMillis, (int) latE7, (int) lonE7, valueE6);
+        .add(sensor, sensorAt, sensorLength, timeMillis, (int) latE7, (int) lonE7, valueE6);
     batches.handOnIfFull();
     return true;
   }
@@ -259,6 +277,7 @@ final class PlainRow {
   }
 
   private boolean setSensor(int from) {
+    sensor = text.bytes;
     sensorAt = from;
     sensorLength = text.at - from;
     return isTrimmed(from) && sensorLength <= Rows.MAX_SENSOR_BYTES;

@@ -160,6 +160,17 @@ final class PlainText {
     return at > from;
   }
 
+  /** As {@link #skipName}, and over escapes and bytes beyond ASCII too. */
+  boolean skipEscapedName() {
+    int from = at;
+    for (skipName();
+        bytes[at] < 0 || (bytes[at] == '\\' && LineTokens.isEscaped(bytes[at + 1]));
+        skipName()) {
+      at += bytes[at] < 0 ? 1 : 2;
+    }
+    return at > from;
+  }
+
   /** Passes up to eight digits, and returns how many. */
   int skipDigits() {
     long word = word(at);

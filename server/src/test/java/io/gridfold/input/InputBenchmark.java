@@ -6,6 +6,8 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.io.ByteArrayInputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
@@ -17,9 +19,10 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
-/** Times reading and writing on one thread. Run its main with the module's test class path. */
+/** Takes the CPU time of reading and writing. Run its main with the module's test class path. */
 final class InputBenchmark {
   private static final int BODIES = 64;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private static final long[] TENS = LongStream.iterate(1, ten -> 10 * ten).limit(8).toArray();
 
@@ -115,12 +118,12 @@ final class InputBenchmark {
     double[] nanos = new double[9];
     long work = 0;
     for (int pass = 0; pass < nanos.length; pass++) {
-      long start = System.nanoTime();
+      long start = THREADS.getCurrentThreadCpuTime();
       int calls = 0;
-      while (calls % BODIES != 0 || System.nanoTime() - start < 200_000_000) {
+      while (calls % BODIES != 0 || THREADS.getCurrentThreadCpuTime() - start < 200_000_000) {
         work += job.run(calls++ % BODIES);
       }
-      nanos[pass] = (double) (System.nanoTime() - start) / calls;
+      nanos[pass] = (double) (THREADS.getCurrentThreadCpuTime() - start) / calls;
     }
     Arrays.sort(nanos);
     System.out.printf(

@@ -91,6 +91,12 @@ class NestedJsonTest {
   }
 
   @Test
+  void letterCaseSettlesTwoPaths() {
+    String row = TRAM.replace("\"car\"", "\"CAR\":{\"id\":\"other\"},\"car\"");
+    assertEquals(List.of(CLEAN), read(NDJSON, row, named()));
+  }
+
+  @Test
   void theLimitOnNestingHoldsAlongAPath() {
     String deep = "{\"a\":".repeat(100_000);
     assertRefused(1, "limit", JSON, deep, "rows=" + "a.".repeat(2000) + "a");

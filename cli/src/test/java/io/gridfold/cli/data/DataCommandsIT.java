@@ -11,8 +11,11 @@ import io.gridfold.client.Query;
 import io.gridfold.client.RegionAnswers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -132,6 +135,50 @@ class DataCommandsIT {
     assertEquals(
         client.aggregate(roads.polygon(0, 0, 3, 0, 0, 3).minValue(8)).windows(),
         answers.answer(1).windows());
+  }
+
+  @Test
+  void feedsGoInAndLocalDaysComeOut() throws Exception {
+    String url = "--url=" + cluster.urls();
+    // The first and last half hours of Berlin's 25 October 2020, which had 25 hours, and the next.
+    String point =
+        """
+        {"type": "Feature", "id": "p", "geometry": {"type": "Point", "coordinates": [2, 1]},
+         "properties": {"time": "2020-10-24T22:30:00Z", "value": 1, "radius": 5}}
+        """;
+    Path points = Files.writeString(dir.resolve("point.geojson"), point);
+    Path lines =
+        Files.writeString(dir.resolve("a.lp"), "m,id=l lat=1,lon=2,days=20i 1603665000000000000");
+    Gridfold.run("import", url, "--dataset=days", points, lines).succeeded();
+    var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
+    byte[] line = "m,id=l lat=1,lon=2,days=300u 1603668600".getBytes(UTF_8);
+    client.write("days", "text/x-line-protocol", line, Map.of("precision", "s"));
+
+    var first = LocalDate.of(2020, 10, 25);
+    Query days = Query.of("days").days(first, first.plusDays(1), ZoneId.of("Europe/Berlin"));
+    assertEquals(
+        List.of(21, 300),
+        client.aggregate(days).windows().stream().map(day -> day.sum().intValue()).toList());
+    for (String format : List.of("csv", "geojson")) {
+      String out =
+          Gridfold.run(
+                  "query",
+                  url,
+                  "--dataset=days",
+                  "--regions",
+                  points,
+                  "--from=2020-10-25",
+                  "--to=2020-10-26",
+                  "--tz=Europe/Berlin",
+                  "--format=" + format)
+              .succeeded();
+      assertTrue(
+          format.equals("csv")
+              ? out.endsWith(
+                  "\np,2020-10-24T22:00:00.000Z,2020-10-25T23:00:00.000Z,2,21,10.5,1,20\n")
+              : out.contains("\"radius\":5,") && out.contains("\"count\":2,\"sum\":21,"),
+          out);
+    }
   }
 
   @Test

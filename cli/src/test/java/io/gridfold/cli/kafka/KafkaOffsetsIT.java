@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -52,6 +53,29 @@ class KafkaOffsetsIT {
         started.close();
       }
     }
+  }
+
+  @Test
+  void aRecordMayBeAFeatureALineOrAFeed() throws Exception {
+    String row = "\"sensor\":\"s\",\"time\":1600000000000,\"value\":";
+    createTopic("mixed");
+    send(
+        "mixed",
+        Stream.of(
+                "{\"type\":\"Feature\",\n\"geometry\":{\"coordinates\":[2,1]},\"properties\":{"
+                    + row
+                    + "1}}",
+                "cars,id=s lat=1,lon=2,mixed=20u 1600000000000000000\n")
+            .map(text -> text.getBytes(UTF_8))
+            .toList());
+    toEnd(live, "mixed").succeeded();
+    assertEquals(21, live.totals(0, "mixed").get("sum").asInt());
+
+    createTopic("feed");
+    String feed = "{\n\"all\":[{" + row + "300,\"at\":{\"lat\":1,\"lon\":2}}]}";
+    send("feed", List.of(feed.getBytes(UTF_8)));
+    toEnd(live, "feed", "--rows=all", "--lat=at.lat", "--lon=at.lon").succeeded();
+    assertEquals(300, live.totals(0, "feed").get("sum").asInt());
   }
 
   @Test
