@@ -29,8 +29,11 @@ final class PlainRow {
 
   private long minuteTail;
   private long minuteMillis = NONE;
-  private byte[] sensor;
+  private byte[] unescaped = {};
+
+  /** Where the sensor is in the text, or -1 if it is in {@link #unescaped}. */
   private int sensorAt;
+
   private int sensorLength;
   private long timeMillis;
   private long latE7;
@@ -40,7 +43,6 @@ final class PlainRow {
   PlainRow(
       PlainText text, InputOptions options, char mark, LongSupplier clockMillis, Batches batches) {
     this.text = text;
-    sensor = text.bytes;
     this.times = options.times;
     this.mark = mark;
     this.clockMillis = clockMillis;
@@ -131,16 +133,16 @@ final class PlainRow {
 
   /** Each backslash up to the cursor is an escape. */
   private boolean setEscapedSensor(int from) {
-    sensor = new byte[text.at - from];
-    sensorAt = 0;
+    unescaped = new byte[text.at - from];
+    sensorAt = -1;
     sensorLength = 0;
     for (int at = from; at < text.at; at++) {
       if (text.bytes[at] != '\\') {
-        sensor[sensorLength++] = text.bytes[at];
+        unescaped[sensorLength++] = text.bytes[at];
       }
     }
     return sensorLength <= Rows.MAX_SENSOR_BYTES
-        && new String(sensor, 0, sensorLength, StandardCharsets.UTF_8).indexOf('\ufffd') < 0;
+        && new String(unescaped, 0, sensorLength, StandardCharsets.UTF_8).indexOf('\ufffd') < 0;
   }
 
   /** As {@link #read}, for the value of a field in line protocol. */
@@ -193,7 +195,14 @@ final class PlainRow {
     }
     batches
         .rows()
-        .add(sensor, sensorAt, sensorLength, timeMillis, (int) latE7, (int) lonE7, valueE6);
+        .add(
+            sensorAt < 0 ? unescaped : text.bytes,
+            Math.max(0, sensorAt),
+            sensorLength,
+            timeMillis,
+            (int) latE7,
+            (int) lonE7,
+            valueE6);
     batches.handOnIfFull();
     return true;
   }
@@ -277,7 +286,6 @@ final class PlainRow {
   }
 
   private boolean setSensor(int from) {
-    sensor = text.bytes;
     sensorAt = from;
     sensorLength = text.at - from;
     return isTrimmed(from) && sensorLength <= Rows.MAX_SENSOR_BYTES;
