@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
@@ -277,6 +278,7 @@ public final class Run implements Part {
   public void forEach(Box box, Visitor visitor) {
     var leaves = new Leaves(this, box, Selection.ALL);
     for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
+      Turn.giveWay();
       long[] lons = leaf.decode(Leaf.LON);
       long[] values = leaf.decode(Leaf.VALUE);
       long[] lats = leaf.decode(Leaf.LAT);

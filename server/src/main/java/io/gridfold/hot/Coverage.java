@@ -59,13 +59,10 @@ final class Coverage {
   }
 
   HotMemory.Use use() {
-    var counted = new ArrayList<>(all);
-    if (rebuild != null) {
-      counted.add(rebuild.slabs);
-    }
+    HotMemory.Use more = rebuild == null ? HotMemory.Use.NONE : rebuild.use();
     return new HotMemory.Use(
-        counted.stream().mapToLong(Slabs::poolBytes).sum(),
-        counted.stream().mapToLong(Slabs::heapBytes).sum(),
+        all.stream().mapToLong(Slabs::poolBytes).sum() + more.poolBytes(),
+        all.stream().mapToLong(Slabs::heapBytes).sum() + more.heapBytes(),
         all.getFirst().equals(onTime) && oldest() instanceof SlabWriter slab
             ? slab.usedAt
             : begunAt);
@@ -138,32 +135,31 @@ final class Coverage {
    * Takes a step back toward a time that queries ask for, and says whether there was one. The held
    * rows must be exactly those that it has been offered, or that were there before it.
    */
-  boolean rebuild(HeldRows held, BuildScratch scratch) {
+  boolean rebuild(HeldRows held, Runnable wake, BuildScratch scratch) {
     if (rebuild == null) {
-      return beginRebuild(held);
+      beginRebuild(held, wake);
+      return false;
     }
-    switch (rebuild.step(scratch)) {
-      case RUNNING -> {}
-      case TOO_DENSE -> stopRebuilding(scratch);
-      case DONE -> {
-        if (!rebuild.slabs.writers.isEmpty()) {
-          all.addFirst(rebuild.slabs);
-        }
-        fromMillis = rebuild.fromMillis;
-        rebuild = null;
-        memory.endRebuild();
+    Rebuild.State state = rebuild.state();
+    if (state == Rebuild.State.STOPPED) {
+      stopRebuilding(scratch);
+    } else if (state == Rebuild.State.DONE) {
+      if (!rebuild.slabs.writers.isEmpty()) {
+        all.addFirst(rebuild.slabs);
       }
+      fromMillis = rebuild.fromMillis;
+      rebuild = null;
     }
-    return true;
+    return state != Rebuild.State.RUNNING;
   }
 
-  private boolean beginRebuild(HeldRows held) {
+  private void beginRebuild(HeldRows held, Runnable wake) {
     long earliest = Math.max(0, onTime.closedUntilMillis() - shape.spanMillis());
     if (!mayRebuild
         || onTime.writers.isEmpty()
         || Math.max(demand.fromMillis(), earliest) >= fromMillis
         || !memory.mayRebuild()) {
-      return false;
+      return;
     }
     long binMillis = 1L << onTime.writers.getLast().slab.binBits;
     long slabMillis = shape.slabBins() * binMillis;
@@ -173,21 +169,18 @@ final class Coverage {
       until = Math.max(earliest, until - stride);
       stride = Math.min(2 * stride, until - earliest);
     }
-    if (!memory.beginRebuild()) {
-      return false;
+    if (memory.beginRebuild()) {
+      Box range = Box.ALL.during(Math.max(earliest, until - slabMillis), until);
+      rebuild = new Rebuild(shape, memory, readers, held, range, binMillis, wake);
+      rebuild.start();
     }
-    var slabs = new Slabs(shape, memory, readers, 2);
-    rebuild =
-        new Rebuild(shape, slabs, held, Math.max(earliest, until - slabMillis), until, binMillis);
-    return true;
   }
 
   private void stopRebuilding(BuildScratch scratch) {
     mayRebuild = false;
     if (rebuild != null) {
-      rebuild.slabs.dropBefore(Box.FOREVER, scratch);
+      rebuild.stop(scratch);
       rebuild = null;
-      memory.endRebuild();
     }
   }
 }

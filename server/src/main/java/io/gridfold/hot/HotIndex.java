@@ -94,7 +94,8 @@ public final class HotIndex {
         if (!coverage.dropOldest(scratch)) {
           end();
         }
-      } else if (!coverage.rebuild(held, scratch)) {
+      } else if (!coverage.rebuild(held, wake, scratch)) {
+        report();
         return false;
       }
     } catch (BlockPool.FullException e) {

@@ -3,6 +3,7 @@ package io.gridfold.hot;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 
 /**
@@ -16,6 +17,7 @@ public final class HotMemory {
   }
 
   final BlockPool pool;
+  final Executor background;
 
   private final long mostHeapBytes;
   private final LongConsumer bytesGauge;
@@ -26,8 +28,8 @@ public final class HotMemory {
   private long clock;
   private boolean rebuilding;
 
-  public HotMemory(
-      long mostPoolBytes, long mostHeapBytes, LongConsumer bytesGauge, LongConsumer splitsCounter) {
+  public HotMemory(Executor background, long mostPoolBytes, long mostHeapBytes, LongConsumer bytesGauge, LongConsumer splitsCounter) {
+    this.background = background;
     this.mostHeapBytes = mostHeapBytes;
     this.bytesGauge = bytesGauge;
     this.splitsCounter = splitsCounter;

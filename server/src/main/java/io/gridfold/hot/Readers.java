@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps an index's blocks from being freed under a search, and never makes either side wait. A
  * search enters the present epoch. Retiring blocks ends that epoch, and whoever is the last to
- * leave it, and all earlier ones, frees them. One thread at a time retires; any may enter.
+ * leave it, and all earlier ones, frees them. Any thread may call it.
  */
 final class Readers {
   /** It is held by its searches, by the epoch before it, and while it is the present. */
@@ -58,7 +58,7 @@ final class Readers {
   }
 
   /** A search that begins now must have no way to these blocks. */
-  void retire(List<Block> blocks) {
+  synchronized void retire(List<Block> blocks) {
     Epoch ending = present;
     var next = new Epoch(2);
     ending.retired = blocks;

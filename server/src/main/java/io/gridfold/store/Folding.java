@@ -5,7 +5,7 @@ import io.gridfold.hot.HotIndex;
 import java.util.function.Consumer;
 
 /**
- * A store's background work in memory: it gives new rows to the hot index, and lets that tend
+ * A store's work in memory: it gives new rows to the hot index, and lets that tend
  * itself. Any thread may leave a request. Its job owns the index.
  */
 final class Folding {
@@ -23,7 +23,7 @@ final class Folding {
     this.contents = contents;
     this.files = files;
     this.onDamage = onDamage;
-    job = new Job(node.background, this::step);
+    job = new Job(node.foreground, this::step);
     index = new HotIndex(node.settings.hotShape(), node.hotMemory, job);
   }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens stores, and holds what they share. Any thread may call it. */
 final class NodeStores implements Stores {
   final StoreSettings settings;
+  final Executor foreground;
   final Executor background;
   final MergePolicy policy;
   final Filters filters;
@@ -56,7 +57,13 @@ final class NodeStores implements Stores {
   /** The present, as the data shows it. */
   private final AtomicLong newestMillis = new AtomicLong();
 
-  NodeStores(Disk disk, Executor background, Meters meters, StoreSettings settings) {
+  NodeStores(Disk disk, Executor pool, Meters meters, StoreSettings settings) {
+    this(disk, pool, pool, meters, settings);
+  }
+
+  /** New rows are folded in the foreground, since searches get slower while they wait. */
+  NodeStores(Disk disk, Executor foreground, Executor background, Meters meters, StoreSettings settings) {
+    this.foreground = foreground;
     this.disk = disk;
     mappings = new Mappings(disk, settings.cacheBytes());
     this.background = background;
@@ -72,6 +79,7 @@ final class NodeStores implements Stores {
     cellSplits = meters.counter("gridfold_cell_splits_total", "Cells split in two");
     hotMemory =
         new HotMemory(
+            background,
             settings.hotBytes(),
             settings.hotHeapBytes(),
             meters.gauge("gridfold_hot_bytes", "Memory held by the hot indexes"),
