@@ -3,6 +3,7 @@ package io.gridfold.cell;
 /** The intervals along one axis of a search, cut down to its clip. One thread uses it. */
 public final class Axis {
   private final long[] edges;
+  private final double perUnit;
 
   /** The interval last found, which is usually the next one too. */
   private int last;
@@ -12,6 +13,8 @@ public final class Axis {
     for (int i = 0; i < edges.length; i++) {
       edges[i] = Math.min(Math.max(unclipped[i], from), until);
     }
+    perUnit =
+        edges.length < 4 ? 0 : (edges.length - 3.0) / (double) (edges[edges.length - 2] - edges[1]);
   }
 
   public static Axis of(int[] unclipped, long from, long until) {
@@ -40,7 +43,14 @@ public final class Axis {
     return ((number - edges[last]) | (edges[last + 1] - 1 - number)) >= 0 ? last : search(number);
   }
 
+  /** Most axes are divided evenly, so it guesses first. */
   private int search(long number) {
+    int guess =
+        Math.clamp((long) ((double) (number - edges[1]) * perUnit + 1), 0, edges.length - 2);
+    if (((number - edges[guess]) | (edges[guess + 1] - 1 - number)) >= 0) {
+      last = guess;
+      return guess;
+    }
     int found = 0;
     for (int left = edges.length; left > 1; left -= left >>> 1) {
       int half = left >>> 1;

@@ -28,7 +28,12 @@ public final class HotMemory {
   private long clock;
   private boolean rebuilding;
 
-  public HotMemory(Executor background, long mostPoolBytes, long mostHeapBytes, LongConsumer bytesGauge, LongConsumer splitsCounter) {
+  public HotMemory(
+      Executor background,
+      long mostPoolBytes,
+      long mostHeapBytes,
+      LongConsumer bytesGauge,
+      LongConsumer splitsCounter) {
     this.background = background;
     this.mostHeapBytes = mostHeapBytes;
     this.bytesGauge = bytesGauge;

@@ -5,8 +5,8 @@ import io.gridfold.hot.HotIndex;
 import java.util.function.Consumer;
 
 /**
- * A store's work in memory: it gives new rows to the hot index, and lets that tend
- * itself. Any thread may leave a request. Its job owns the index.
+ * A store's work in memory: it gives new rows to the hot index, and lets that tend itself. Any
+ * thread may leave a request. Its job owns the index.
  */
 final class Folding {
   final Job job;

@@ -62,7 +62,8 @@ final class NodeStores implements Stores {
   }
 
   /** New rows are folded in the foreground, since searches get slower while they wait. */
-  NodeStores(Disk disk, Executor foreground, Executor background, Meters meters, StoreSettings settings) {
+  NodeStores(
+      Disk disk, Executor foreground, Executor background, Meters meters, StoreSettings settings) {
     this.foreground = foreground;
     this.disk = disk;
     mappings = new Mappings(disk, settings.cacheBytes());

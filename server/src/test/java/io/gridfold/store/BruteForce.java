@@ -129,8 +129,7 @@ final class BruteForce {
     assertEquals(new HashSet<>(expected), new HashSet<>(found));
   }
 
-  private static void verifyBuckets(
-      TileVersion version, List<Reading> all, Box clip, Buckets buckets) {
+  static void verifyBuckets(TileVersion version, List<Reading> all, Box clip, Buckets buckets) {
     Map<Integer, Answer> expected = new TreeMap<>();
     long[] lons = Arrays.stream(buckets.lonEdgesE7()).asLongStream().toArray();
     long[] lats = Arrays.stream(buckets.latEdgesE7()).asLongStream().toArray();

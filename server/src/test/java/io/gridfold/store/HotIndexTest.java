@@ -9,8 +9,10 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import io.gridfold.store.LiveFeed.Habit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -63,6 +65,47 @@ class HotIndexTest {
     Totals again = ask(box);
     assertEquals(first.count(0), again.count(0));
     assertTrue(again.rowsScanned() < first.rowsScanned() / 8, "scanned " + again.rowsScanned());
+  }
+
+  /** More boxes than there are slots, in turns, so that they displace each other. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES_DRIFT", "HUGE_VALUES"})
+  void savedBoxesStayExactAsTheirWindowsSlide(Habit habit) {
+    start(habit, 128, 3_000, PLENTY, FOR_EVER, 2);
+    add(6_000);
+    for (int turn = 0; turn < 240; turn++) {
+      add(turn % 3 * 50);
+      for (int i = 0; i < 3; i++) {
+        int side = 20_000 + 9_000 * (turn / 24 * 3 + i);
+        long[] edges = new long[turn % 2 * 6 + 2];
+        Arrays.setAll(
+            edges,
+            k -> feed.nowMillis() + 5 - 5_000L * (edges.length - 1 - k) / (edges.length - 1));
+        var buckets =
+            new Buckets(
+                new int[] {-side, side / 2}, new int[] {525_000_000 - side, 525_000_007}, edges);
+        BruteForce.verifyBuckets(rig.store.current(), List.copyOf(rig.held), Box.ALL, buckets);
+      }
+    }
+  }
+
+  @Test
+  void aFloodOnOnePointAndInstantIsCountedOnce() {
+    start(Habit.NONE, 8_192, 4_000, PLENTY, FOR_EVER, 1);
+    add(30_000);
+    long instant = feed.nowMillis();
+    List<Reading> flood =
+        IntStream.range(0, 70_000)
+            .mapToObj(i -> new Reading("s" + i, instant, 525_000_007, -7, 100_000L * (i % 9)))
+            .toList();
+    rig.add(flood);
+    add(40_000);
+    rig.add(flood);
+    add(100);
+    assertTrue(hotFromMillis() < instant);
+    assertTrue(
+        ask(new Box(-7, -6, 525_000_007, 525_000_008, instant, instant + 1)).count(0) >= 70_000);
+    BruteForce.verifyTotals(rig.store.current(), rig.held, Box.ALL, rig.random);
   }
 
   @Test
@@ -134,7 +177,7 @@ class HotIndexTest {
             64 * binRows,
             256 * binRows,
             spanMillis,
-            1 << 20,
+            1 << 26,
             hotBytes);
     rig = new Rig(settings, Feed.Kind.TRAFFIC, seed);
     feed = new LiveFeed(habit, phaseRows, new Random(seed));
