@@ -1,7 +1,7 @@
 # A hot index that lost
 
 **Neither form is in the product.** Both are exact, and both are too slow. Commits c6999d9 and dba5cb0 hold them, in
-the package `hot`, with their tests. The next try should take the prototype's layout, and can take their shell.
+the package `hot`, with their tests. [The next try](the-hot-index.md) took the prototype's layout and their shell.
 
 ## The problem
 
