@@ -15,7 +15,11 @@ final class Census {
   static void take(Era era, List<Claim> claims, Verdict verdict) {
     Arrival[] arrivals = era.arrivals.values().toArray(Arrival[]::new);
     for (Claim claim : claims) {
-      if (!claim.sole() || !claim.listsRows() || !claim.read().query().box().meets(Fleet.BEACONS)) {
+      Query query = claim.read().query();
+      if (!claim.sole()
+          || !claim.listsRows()
+          || query.narrowing() != null
+          || !query.box().meets(Fleet.BEACONS)) {
         continue;
       }
       BitSet listed = listed(claim.read());

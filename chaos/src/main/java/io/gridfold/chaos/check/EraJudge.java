@@ -155,7 +155,10 @@ final class EraJudge {
     for (Row row : rows) {
       if (box.contains(row.lonE7(), row.latE7())) {
         for (int p = 0; p < tallies.length; p++) {
-          if (claim.probes().get(p).contains(row.lonE7(), row.latE7(), row.timeMs())) {
+          if (claim
+              .probes()
+              .get(p)
+              .contains(row.lonE7(), row.latE7(), row.timeMs(), row.valueE6())) {
             tallies[p].add(row);
           }
         }

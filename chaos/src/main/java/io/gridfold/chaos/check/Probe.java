@@ -2,19 +2,22 @@ package io.gridfold.chaos.check;
 
 import io.gridfold.chaos.fleet.Box;
 import io.gridfold.chaos.history.Event.Read;
+import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Part;
 import io.gridfold.chaos.history.Part.Summary;
 import io.gridfold.chaos.history.Query;
 import io.gridfold.chaos.history.Tally;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A box and a span of time, with what a node said that it holds.
  *
  * @param settled the oracle's tally of the batches that were certain before answers were compared
  */
-record Probe(Box box, long fromMs, long toMs, Summary got, Tally settled) {
+record Probe(
+    Box box, @Nullable Narrowing narrowing, long fromMs, long toMs, Summary got, Tally settled) {
   /** One probe for each window, or for each cell of a grid, the empty ones too. */
   static List<Probe> of(Read read, long horizonMs) {
     Query query = read.query();
@@ -23,6 +26,7 @@ record Probe(Box box, long fromMs, long toMs, Summary got, Tally settled) {
           .map(part ->
               new Probe(
                   query.box(),
+                  query.narrowing(),
                   Math.max(part.fromMs(), horizonMs),
                   part.toMs(),
                   part.summary(),
@@ -49,7 +53,14 @@ record Probe(Box box, long fromMs, long toMs, Summary got, Tally settled) {
         // A cell narrower than one unit holds nothing. Its edges are reversed, but it crosses
         // nothing.
         long toMs = inner.crosses() ? 0 : query.toMs();
-        probes.add(new Probe(inner, Math.max(query.fromMs(), horizonMs), toMs, got, new Tally()));
+        probes.add(
+            new Probe(
+                inner,
+                query.narrowing(),
+                Math.max(query.fromMs(), horizonMs),
+                toMs,
+                got,
+                new Tally()));
       }
     }
     return probes;
@@ -62,7 +73,10 @@ record Probe(Box box, long fromMs, long toMs, Summary got, Tally settled) {
         : (int) (low + Math.ceilDiv(((long) high - low) * index, (long) cells));
   }
 
-  boolean contains(int lonE7, int latE7, long timeMs) {
-    return box.contains(lonE7, latE7) && timeMs >= fromMs && timeMs < toMs;
+  boolean contains(int lonE7, int latE7, long timeMs, long valueE6) {
+    return box.contains(lonE7, latE7)
+        && timeMs >= fromMs
+        && timeMs < toMs
+        && (narrowing == null || narrowing.keeps(lonE7, latE7, valueE6));
   }
 }

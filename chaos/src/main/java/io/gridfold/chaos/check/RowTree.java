@@ -68,7 +68,7 @@ final class RowTree {
 
   /** Adds to {@code sum} the rows in {@code probe} that count at {@code cut}. */
   void tally(Probe probe, long cut, Tally sum) {
-    if (!isWithinSpan(root, probe, cut)) {
+    if (probe.narrowing() != null || !isWithinSpan(root, probe, cut)) {
       tally(root, probe, cut, sum);
       return;
     }
@@ -92,7 +92,9 @@ final class RowTree {
         || !probe.box().meets(node.box)) {
       return;
     }
-    if (isWithinSpan(node, probe, cut) && probe.box().covers(node.box)) {
+    if (probe.narrowing() == null
+        && isWithinSpan(node, probe, cut)
+        && probe.box().covers(node.box)) {
       sum.add(node.all);
     } else if (node.halves.length > 0) {
       tally(node.halves[0], probe, cut, sum);
@@ -100,7 +102,8 @@ final class RowTree {
     } else {
       for (int at = node.from; at < node.to; at += WIDTH) {
         if (rows[at + CUT] <= cut
-            && probe.contains((int) rows[at + LON], (int) rows[at + LAT], rows[at + TIME])) {
+            && probe.contains(
+                (int) rows[at + LON], (int) rows[at + LAT], rows[at + TIME], rows[at + VALUE])) {
           sum.add(rows[at + VALUE], rows[at + FINGERPRINT]);
         }
       }

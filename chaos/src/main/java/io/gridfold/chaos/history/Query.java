@@ -1,6 +1,7 @@
 package io.gridfold.chaos.history;
 
 import io.gridfold.chaos.fleet.Box;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client asked.
@@ -10,6 +11,7 @@ import io.gridfold.chaos.fleet.Box;
  *     distance is known
  * @param windowMs 0 unless this is a series
  * @param cols 0 unless this is a grid
+ * @param narrowing null if all the readings in the box count
  */
 public record Query(
     Kind kind,
@@ -21,7 +23,8 @@ public record Query(
     long windowMs,
     long stepMs,
     int cols,
-    int rows) {
+    int rows,
+    @Nullable Narrowing narrowing) {
   public static final long OPEN = Long.MAX_VALUE;
 
   /** The endpoint. A read-back is an export after the last fault. */
@@ -40,18 +43,27 @@ public record Query(
   }
 
   public static Query of(Kind kind, String dataset, Box box, long fromMs, long toMs) {
-    return new Query(kind, dataset, box, fromMs, toMs, false, 0, 0, 0, 0);
+    return new Query(kind, dataset, box, fromMs, toMs, false, 0, 0, 0, 0, null);
   }
 
   public Query endingNow() {
-    return new Query(kind, dataset, box, fromMs, toMs, true, windowMs, stepMs, cols, rows);
+    return new Query(
+        kind, dataset, box, fromMs, toMs, true, windowMs, stepMs, cols, rows, narrowing);
   }
 
   public Query series(long window, long step) {
-    return new Query(Kind.SERIES, dataset, box, fromMs, toMs, relative, window, step, 0, 0);
+    return new Query(
+        Kind.SERIES, dataset, box, fromMs, toMs, relative, window, step, 0, 0, narrowing);
   }
 
   public Query grid(int across, int up) {
-    return new Query(Kind.GRID, dataset, box, fromMs, toMs, false, 0, 0, across, up);
+    return new Query(Kind.GRID, dataset, box, fromMs, toMs, false, 0, 0, across, up, narrowing);
+  }
+
+  /** A region takes the place of the box. */
+  public Query narrowed(Narrowing to) {
+    Box around = to.outline() == null ? box : to.outline().box();
+    return new Query(
+        kind, dataset, around, fromMs, toMs, relative, windowMs, stepMs, cols, rows, to);
   }
 }

@@ -2,22 +2,28 @@ package io.gridfold.chaos.load;
 
 import static io.gridfold.chaos.load.Body.decimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import io.gridfold.chaos.fleet.Box;
+import io.gridfold.chaos.fleet.Outline;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Event;
 import io.gridfold.chaos.history.History;
+import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Part;
 import io.gridfold.chaos.history.Query;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Asks one node one question, and records the answer. Any thread may call it. */
@@ -37,6 +43,63 @@ record Readers(Api api, History history) {
             });
     history.add(new Event.Read(call, query, parts, List.of()));
     return call;
+  }
+
+  /** Posts queries that differ only in their regions, and records an answer for each. */
+  void askTogether(Target node, List<Query> queries) {
+    Query first = queries.getFirst();
+    String features =
+        queries.stream()
+            .map(query -> feature(requireNonNull(requireNonNull(query.narrowing()).outline())))
+            .collect(joining(",", "{\"type\":\"FeatureCollection\",\"features\":[", "]}"));
+    String path =
+        "/v1/datasets/"
+            + first.dataset()
+            + "/aggregate?"
+            + values(requireNonNull(first.narrowing()));
+    List<List<Part>> parts = new ArrayList<>();
+    Call call =
+        api.send(
+            node,
+            api.request(node, path + span(first))
+                .header("Content-Type", "application/geo+json")
+                .POST(HttpRequest.BodyPublishers.ofString(features)),
+            (_, body) -> {
+              JsonNode reply = Api.JSON.readTree(body.readAllBytes());
+              for (int at = 0; at < queries.size(); at++) {
+                parts.add(Replies.parts(first, reply.required("regions").required(at)));
+              }
+              return reply.required("cut").longValue();
+            });
+    for (int at = 0; at < (call.ok() ? queries.size() : 1); at++) {
+      history.add(
+          new Event.Read(call, queries.get(at), call.ok() ? parts.get(at) : List.of(), List.of()));
+    }
+  }
+
+  private static String feature(Outline outline) {
+    String line = "[" + corners(outline, "],[") + "]";
+    String geometry =
+        outline.metres() == 0
+            ? "\"Polygon\",\"coordinates\":[[" + line + "]]"
+            : outline.corners() == 1
+                ? "\"Point\",\"coordinates\":" + line
+                : "\"LineString\",\"coordinates\":[" + line + "]";
+    return "{\"type\":\"Feature\",\"properties\":{\"radius\":%d},\"geometry\":{\"type\":%s}}"
+        .formatted(outline.metres(), geometry);
+  }
+
+  private static String corners(Outline outline, String between) {
+    return IntStream.range(0, outline.corners())
+        .mapToObj(at -> decimal(outline.lonE7(at), 7) + "," + decimal(outline.latE7(at), 7))
+        .collect(joining(between));
+  }
+
+  private static String values(Narrowing narrowing) {
+    return "min_value="
+        + decimal(narrowing.minE6(), 6)
+        + "&max_value="
+        + decimal(narrowing.maxE6(), 6);
   }
 
   Call export(Target node, Query query) {
@@ -154,14 +217,26 @@ record Readers(Api api, History history) {
   }
 
   private static String path(Query query, String endpoint) {
-    Box box = query.box();
+    String path = "/v1/datasets/" + query.dataset() + "/" + endpoint + "?";
+    if (!(query.narrowing() instanceof Narrowing narrowing)) {
+      return path + bbox(query.box());
+    }
+    Outline outline = narrowing.outline();
+    String place =
+        outline == null
+            ? bbox(query.box())
+            : outline.metres() == 0
+                ? "polygon=" + corners(outline, ",")
+                : "circle=" + corners(outline, ",") + "," + outline.metres();
+    return path + place + "&" + values(narrowing);
+  }
+
+  private static String bbox(Box box) {
     // A box that leaves out less than 30 degrees is taken for a slip unless one edge is a turn off.
     long turnE7 = box.crosses() && (long) box.westE7() - box.eastE7() < TURN_E7 / 12 ? TURN_E7 : 0;
     boolean moveWest = box.eastE7() == -TURN_E7 / 2;
-    return "/v1/datasets/%s/%s?bbox=%s,%s,%s,%s"
+    return "bbox=%s,%s,%s,%s"
         .formatted(
-            query.dataset(),
-            endpoint,
             decimal(box.westE7() - (moveWest ? turnE7 : 0), 7),
             decimal(box.southE7(), 7),
             decimal(box.eastE7() + (moveWest ? 0 : turnE7), 7),

@@ -98,6 +98,7 @@ public final class Workload {
         20,
         32,
         (node, random) -> readers.ask(node, draw(anyDataset(random), random)));
+    onAnyNode("region query", 12, 32, this::askNarrowed);
     every(1, this::askEveryNode);
     onAnyNode("census", 8, 4, (node, random) -> readers.export(node, census(random)));
     onAnyNode("export", 1, 2, (node, random) -> readers.export(node, export(random)));
@@ -172,6 +173,25 @@ public final class Workload {
         dataset.equals(TRAFFIC) ? crowd() : null,
         history.nowMs(),
         random);
+  }
+
+  /** Mostly aggregates, one region or several at a time, and now and then an export or a watch. */
+  private void askNarrowed(Target node, SplittableRandom random) {
+    boolean awkward = random.nextBoolean();
+    Query query = draw(awkward ? AWKWARD : TRAFFIC, random);
+    int kind = random.nextInt(40);
+    if (kind == 0) {
+      long fromMs = awkward ? 0 : history.nowMs() - 2_000;
+      Query export = Query.of(Kind.EXPORT, query.dataset(), query.box(), fromMs, Query.OPEN);
+      readers.export(node, Narrowings.one(export, awkward, random));
+    } else if (kind == 1) {
+      Query watch = Query.of(Kind.WATCH, query.dataset(), query.box(), 0, 30_000).endingNow();
+      readers.watch(node, Narrowings.one(watch, awkward, random), 1_000, 2);
+    } else if (kind < 12 && query.cols() == 0) {
+      readers.askTogether(node, Narrowings.several(query, awkward, random));
+    } else {
+      readers.ask(node, Narrowings.one(query, awkward, random));
+    }
   }
 
   private void askEveryNode(SplittableRandom random) {

@@ -1,14 +1,18 @@
 package io.gridfold.sim.check;
 
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ public final class AggregateSeen implements Observation {
   private final long[] lonEdges;
   private final long[] latEdges;
   private final long[] timeEdges;
+  private final Selected selected;
   private final Map<Integer, List<Number>> answered = new HashMap<>();
   private final BitSet shown = new BitSet();
   private final int witnessed;
@@ -54,6 +59,7 @@ public final class AggregateSeen implements Observation {
     lonEdges = Arrays.stream(asked.lonEdgesE7()).asLongStream().toArray();
     latEdges = Arrays.stream(asked.latEdgesE7()).asLongStream().toArray();
     timeEdges = asked.timeEdgesMillis();
+    selected = new Selected(Objects.requireNonNullElse(asked.selection(), Selection.ALL));
     for (int i = 0; i < totals.buckets(); i++) {
       if (totals.count(i) != 0) {
         answered.put(
@@ -86,7 +92,9 @@ public final class AggregateSeen implements Observation {
 
   @Override
   public boolean covers(Reading reading) {
-    return bucketOf(reading) >= 0;
+    return bucketOf(reading) >= 0
+        && IntStream.range(0, selected.places())
+            .anyMatch(place -> selected.judge(place, reading) != Selected.Verdict.OUT);
   }
 
   private int bucketOf(Reading reading) {
@@ -108,14 +116,23 @@ public final class AggregateSeen implements Observation {
   @Override
   public Optional<AssertionError> differenceFrom(Stream<Reading> readings) {
     var tallies = new HashMap<Integer, Tally>();
+    var undecided = new HashSet<Integer>();
+    int bucketsAPlace = (lonEdges.length - 1) * (latEdges.length - 1) * (timeEdges.length - 1);
     readings.forEach(reading -> {
       int bucket = bucketOf(reading);
-      if (bucket >= 0) {
-        tallies.computeIfAbsent(bucket, _ -> new Tally()).add(reading.valueE6());
+      for (int place = 0; bucket >= 0 && place < selected.places(); place++) {
+        int at = place * bucketsAPlace + bucket;
+        switch (selected.judge(place, reading)) {
+          case IN -> tallies.computeIfAbsent(at, _ -> new Tally()).add(reading.valueE6());
+          case EITHER -> undecided.add(at);
+          case OUT -> {}
+        }
       }
     });
     var scanned = new HashMap<Integer, List<Number>>();
     tallies.forEach((bucket, tally) -> scanned.put(bucket, tally.figures()));
+    // A bucket with a reading on a round edge has no one right answer.
+    undecided.forEach(bucket -> scanned.compute(bucket, (_, _) -> answered.get(bucket)));
     return scanned.equals(answered)
         ? Optional.empty()
         : Optional.of(
@@ -124,12 +141,13 @@ public final class AggregateSeen implements Observation {
 
   @Override
   public String toString() {
-    return "%s at cut %d over lon %s lat %s time %s"
+    return "%s at cut %d over lon %s lat %s time %s%s"
         .formatted(
             source,
             cut,
             Arrays.toString(lonEdges),
             Arrays.toString(latEdges),
-            Arrays.toString(timeEdges));
+            Arrays.toString(timeEdges),
+            selected);
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.sim.check;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Selection;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -15,10 +16,17 @@ public final class ExportSeen implements Observation {
   private final String source;
   private final long cut;
   private final List<Box> boxes;
+  private final Selected selected;
   private final Set<Reading> exported = new HashSet<>();
   private final BitSet shown = new BitSet();
 
   public ExportSeen(String source, long cut, List<Box> boxes) {
+    this(source, cut, boxes, Selection.ALL);
+  }
+
+  /** An export of {@link Box#ALL} selects all. */
+  public ExportSeen(String source, long cut, List<Box> boxes, Selection selection) {
+    selected = new Selected(selection);
     this.source = source;
     this.cut = cut;
     this.boxes = boxes;
@@ -66,7 +74,7 @@ public final class ExportSeen implements Observation {
           && reading.latE7() < box.latUntilE7()
           && box.fromMillis() <= reading.timeMillis()
           && reading.timeMillis() < box.untilMillis()) {
-        return true;
+        return selected.judge(0, reading) != Selected.Verdict.OUT;
       }
     }
     return false;
@@ -74,7 +82,10 @@ public final class ExportSeen implements Observation {
 
   @Override
   public Optional<AssertionError> differenceFrom(Stream<Reading> readings) {
-    Set<Reading> scanned = readings.filter(this::covers).collect(Collectors.toSet());
+    Set<Reading> scanned =
+        readings.filter(this::covers).collect(Collectors.toCollection(HashSet::new));
+    scanned.removeIf(reading ->
+        !exported.contains(reading) && selected.judge(0, reading) == Selected.Verdict.EITHER);
     if (scanned.equals(exported)) {
       return Optional.empty();
     }
@@ -90,6 +101,6 @@ public final class ExportSeen implements Observation {
 
   @Override
   public String toString() {
-    return source + " at cut " + cut + (witnessed() == 0 ? " of " + boxes : "");
+    return source + " at cut " + cut + (witnessed() == 0 ? " of " + boxes + selected : "");
   }
 }

@@ -5,6 +5,7 @@ import io.gridfold.api.Service.Answer;
 import io.gridfold.api.Service.Written;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.sim.check.AggregateSeen;
 import io.gridfold.sim.check.Attempt;
@@ -114,11 +115,15 @@ public final class Client {
   }
 
   public void export(Member node, Dataset dataset, List<Box> boxes, Outcome outcome) {
+    export(node, dataset, boxes, Selection.ALL, outcome);
+  }
+
+  void export(Member node, Dataset dataset, List<Box> boxes, Selection selection, Outcome outcome) {
     var request = request("export", dataset, node, outcome);
     request.send(
-        service -> service.export(dataset.name(), boxes),
+        service -> service.export(dataset.name(), boxes, selection),
         export -> export.catalog().cut(),
-        export -> request.read(export, List.of(dataset), boxes),
+        export -> request.read(export, List.of(dataset), boxes, selection),
         () -> request.seeMissing(dataset));
   }
 
@@ -127,7 +132,7 @@ public final class Client {
     request.send(
         Service::exportAll,
         export -> export.catalog().cut(),
-        export -> request.read(export, history.datasets(), List.of(Box.ALL)),
+        export -> request.read(export, history.datasets(), List.of(Box.ALL), Selection.ALL),
         () -> {});
   }
 

@@ -5,6 +5,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Selection;
 import io.gridfold.sim.check.Dataset;
 import io.gridfold.sim.check.ExportSeen;
 import io.gridfold.sim.check.History;
@@ -105,11 +106,11 @@ final class Request {
     datasets.forEach(each -> history.seeCatalog(name, catalog, each));
   }
 
-  void read(Export export, Collection<Dataset> datasets, List<Box> boxes) {
+  void read(Export export, Collection<Dataset> datasets, List<Box> boxes, Selection selection) {
     seeCatalog(export.catalog(), datasets);
     var seen = new TreeMap<String, ExportSeen>();
-    datasets.forEach(
-        each -> seen.put(each.name(), new ExportSeen(name, export.catalog().cut(), boxes)));
+    datasets.forEach(each ->
+        seen.put(each.name(), new ExportSeen(name, export.catalog().cut(), boxes, selection)));
     readPage(export, seen);
   }
 

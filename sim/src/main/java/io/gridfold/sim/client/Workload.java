@@ -29,6 +29,7 @@ public final class Workload {
   private final Client client;
   private final Sensors sensors;
   private final Questions questions;
+  private final Selections selections;
   private final Dataset kept;
   private final Dataset expiring;
   private final Dataset deleted;
@@ -42,6 +43,7 @@ public final class Workload {
     world = cluster.world();
     sensors = new Sensors(world);
     questions = new Questions(world);
+    selections = new Selections(world.seed());
     kept = history.dataset("kept");
     expiring = history.dataset("expiring");
     deleted = history.dataset("deleted");
@@ -90,7 +92,7 @@ public final class Workload {
       ask(node, dataset);
     } else if (draw < 83) {
       List<Box> boxes = world.chance(0.3) ? List.of(Box.ALL) : questions.boxes(dataset);
-      client.export(node, dataset, boxes, Outcome.IGNORE);
+      client.export(node, dataset, boxes, selections.forExport(boxes, dataset), Outcome.IGNORE);
     } else if (draw < 85) {
       client.exportAll(node, Outcome.IGNORE);
     } else if (draw < 87) {
@@ -149,7 +151,7 @@ public final class Workload {
         world.chance(0.1)
             ? List.of(questions.next(dataset), questions.next(dataset))
             : List.of(questions.next(dataset));
-    ask(node, dataset, parts);
+    ask(node, dataset, selections.besides(parts, dataset));
   }
 
   void ask(Dataset dataset, List<Buckets> parts) {
