@@ -108,7 +108,7 @@ public final class StoreBench {
     var threads = new ArrayList<Thread>();
     for (int i = 0; i < THREADS; i++) {
       int thread = i;
-      threads.add(Thread.ofPlatform().start(() -> run(tiles.stream().filter(t -> t.number % THREADS == thread).toList())));
+      threads.add(Thread.ofPlatform().start(() -> run(tiles.stream().filter(t -> t.number / SAMPLE % THREADS == thread).toList())));
     }
     for (Thread thread : threads) {
       thread.join();

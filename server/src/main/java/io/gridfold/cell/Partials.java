@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import java.util.concurrent.Executor;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
@@ -24,6 +25,11 @@ public final class Partials {
   private static final int MAX_SETS = 1 << 19;
   private static final int STRIPES = 64;
 
+  /** How and where {@link TailCells} are built. */
+  final int leafRows;
+
+  final Executor background;
+
   private final int sets;
   private final Object[] locks;
   private final AtomicLong nextSlab = new AtomicLong(1);
@@ -36,7 +42,9 @@ public final class Partials {
   /** Counts new entries, roughly: the clock by which the least used one is found. */
   private long age;
 
-  public Partials(long budgetBytes) {
+  public Partials(long budgetBytes, int leafRows, Executor background) {
+    this.leafRows = leafRows;
+    this.background = background;
     sets = Math.clamp(budgetBytes / (Long.BYTES * WORDS * WAYS), 1, MAX_SETS);
     locks = new Object[Math.min(sets, STRIPES)];
     Arrays.setAll(locks, _ -> new Object());

@@ -59,7 +59,7 @@ public final class Search {
       if (question.box.overlaps(part.bounds())) {
         switch (part) {
           case Run run -> search.addSlabs(run);
-          case Tail tail -> TailScan.add(tail.contents(), 0, question);
+          case Tail tail -> search.addTail(tail);
         }
       }
     }
@@ -76,6 +76,14 @@ public final class Search {
         boolean again = known.isRepeated(keys[Long.numberOfTrailingZeros(rest)]);
         repeated |= again ? Long.lowestOneBit(rest) : 0;
       }
+    }
+  }
+
+  private void addTail(Tail tail) {
+    if (selector == null || known == null) {
+      TailScan.add(tail.contents(), 0, question);
+    } else if (tail.cells.scanUnlessBuilt(tail, question, known) instanceof Run run) {
+      addSlabs(run);
     }
   }
 

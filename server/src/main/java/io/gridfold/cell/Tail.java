@@ -16,6 +16,7 @@ public final class Tail implements Part {
   private final Box bounds;
   private final long indexBytes;
   private final RowSet source;
+  final TailCells cells = new TailCells();
 
   Tail(Rows rows, Box bounds, long indexBytes, RowSet source) {
     this.rows = rows;
@@ -50,6 +51,14 @@ public final class Tail implements Part {
 
   public Rows contents() {
     return rows;
+  }
+
+  /** The same rows, each with an empty sensor, to build from. */
+  Tail withoutSensors() {
+    var nameless =
+        new Rows(
+            rows.size(), rows.timeMillis(), rows.latE7(), rows.lonE7(), rows.valueE6(), new int[rows.size() + 1], new byte[0]);
+    return new Tail(nameless, bounds, 0, source);
   }
 
   @Override

@@ -16,11 +16,13 @@ final class TailScan {
   static void add(Rows rows, int firstRow, BucketTotals question) {
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
+    int inPlace = 0;
     for (int from = firstRow; from < rows.size(); from += found.length) {
       Turn.giveWay();
       int count =
           findInPlace(
               rows, from, Math.min(rows.size(), from + found.length), question.box, scratch);
+      inPlace += count;
       long seen = 0;
       for (int i = 0; i < count; i++) {
         seen += rows.timeMillis()[found[i]] + rows.valueE6()[found[i]];
@@ -41,6 +43,7 @@ final class TailScan {
       }
     }
     question.totals.addWork(0, rows.size() - firstRow, rows.size() - firstRow);
+    return inPlace;
   }
 
   private static void addRow(Rows rows, int row, int place, BucketTotals question) {

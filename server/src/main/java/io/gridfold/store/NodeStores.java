@@ -72,7 +72,7 @@ final class NodeStores implements Stores {
     merging = new RoomQueue(settings.mergingRows());
     policy = new MergePolicy(settings);
     filters = new Filters(settings.cacheBytes() / 4);
-    partials = new Partials(settings.cacheBytes() / 4);
+    partials = new Partials(settings.cacheBytes() / 4, settings.leafRows(), background);
     repeatedRows =
         meters.counter("gridfold_store_repeated_rows_total", "Rows dropped as already held");
     builtRows =

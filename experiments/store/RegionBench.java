@@ -1,0 +1,165 @@
+package io.gridfold.store;
+
+import static io.gridfold.store.StoreBench.FLEET;
+import static io.gridfold.store.StoreBench.ORIGIN;
+import static io.gridfold.store.StoreBench.THREAD;
+import static io.gridfold.store.StoreBench.WORLD;
+
+import io.gridfold.bench.workload.Atlas;
+import io.gridfold.bench.workload.Focus;
+import io.gridfold.bench.workload.Outline;
+import io.gridfold.bench.workload.Query;
+import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
+import io.gridfold.reading.Totals;
+import io.gridfold.region.Region;
+import io.gridfold.region.Stroke;
+import io.gridfold.runtime.FileDisk;
+import io.gridfold.store.StoreBench.Tile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.locationtech.jts.shape.fractal.HilbertCode;
+
+/**
+ * The CPU time of regions and filters, beside that of the same boxes, on one thread. The history is
+ * StoreBench's, and the feed goes on between the queries. See README.md.
+ */
+public final class RegionBench {
+  static final long WINDOW = 600_000;
+  static final int QUERIES_A_STEP = 20;
+  static final int STEP_MILLIS = 10;
+  static final int QUERIES = Integer.getInteger("queries", 20_000);
+  static final List<String> LOADS =
+      List.of(System.getProperty("loads", "boxes,POLYGONS,CIRCLES,CORRIDORS,MOVING,districts,roads").split(","));
+
+  static List<Tile> tiles;
+  static long at = StoreBench.HISTORY - StoreBench.CHECKPOINT;
+  static long upkeepNanos;
+  static long scanned;
+  static long digest;
+
+  public static void main(String[] args) {
+    var stores = new NodeStores(new FileDisk(Path.of(args[0])), task -> StoreBench.TASKS.get().add(task), new Counters(), StoreSettings.standard(384 << 20, 0));
+    var boxes = new ArrayList<Box>();
+    StoreBench.divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), StoreBench.TILES, boxes);
+    tiles = IntStream.range(0, boxes.size()).filter(i -> i % StoreBench.SAMPLE == 0).mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
+    tiles.forEach(tile -> tile.next = at / StoreBench.PERIOD * tile.cars.length);
+    for (int step = 0; step < 300; step++) {
+      feed(100);
+    }
+    var mix = new QueryMix(WORLD, StoreBench.WORKLOAD.queries(), ORIGIN + at);
+    for (String load : LOADS) {
+      switch (load) {
+        case "boxes" -> mix(load, mix, query -> query);
+        case "districts" -> many(load, Atlas.districts(WORLD), 13, 1_000);
+        case "roads" -> many(load, Atlas.roads(WORLD, 50_000), Integer.getInteger("group", Selection.MAX_REGIONS), 5_000);
+        default -> mix(load, mix, Focus.valueOf(load)::of);
+      }
+    }
+    System.out.printf("digest of answers %x%n", digest);
+  }
+
+  static void feed(long millis) {
+    at += millis;
+    for (Tile tile : tiles) {
+      tile.store.add(at, List.of(tile.rowsUntil(ORIGIN + at)));
+      if ((at + StoreBench.CHECKPOINT * tile.number / StoreBench.TILES) % StoreBench.CHECKPOINT < millis) {
+        var _ = tile.store.checkpoint();
+      }
+    }
+    runTasks();
+  }
+
+  static void runTasks() {
+    for (Runnable task; (task = StoreBench.TASKS.get().poll()) != null; ) {
+      task.run();
+    }
+  }
+
+  /** The first half warms the compiler and what is remembered. */
+  static void mix(String name, QueryMix mix, UnaryOperator<Query> change) {
+    var random = new Random(2);
+    var queries = new Query[QUERIES];
+    long[] nanos = new long[QUERIES];
+    for (int i = -QUERIES; i < QUERIES; i++) {
+      if (i % QUERIES_A_STEP == 0) {
+        feed(STEP_MILLIS);
+      }
+      if (i == 0) {
+        upkeepNanos = 0;
+        scanned = 0;
+      }
+      Query query = change.apply(mix.next(ORIGIN + at, random));
+      var box = query.box();
+      var place = new Box(box.westE7(), box.eastE7() + 1, box.southE7(), box.northE7() + 1, 0, Box.FOREVER);
+      List<Region> regions = query.outline() == null ? List.of() : List.of(region(query.outline()));
+      long least = query.minValueE6() == 0 ? Long.MIN_VALUE : query.minValueE6();
+      queries[Math.max(0, i)] = query;
+      nanos[Math.max(0, i)] = ask(place, query.windows(), new Selection(regions, least, Long.MAX_VALUE));
+    }
+    System.out.printf("%-10s mean/p99 us: all %s", name, spread(IntStream.range(0, QUERIES), nanos));
+    System.out.printf(", new %s", spread(IntStream.range(0, QUERIES).filter(i -> !queries[i].saved() && !queries[i].series()), nanos));
+    System.out.printf(", saved %s", spread(IntStream.range(0, QUERIES).filter(i -> queries[i].saved() && !queries[i].series()), nanos));
+    System.out.printf(", series %s", spread(IntStream.range(0, QUERIES).filter(i -> queries[i].series()), nanos));
+    for (Query.Size size : Query.Size.values()) {
+      System.out.printf(", %s %s", size, spread(IntStream.range(0, QUERIES).filter(i -> queries[i].size() == size), nanos));
+    }
+    System.out.printf("; %d rows; in the background %d us%n", StoreBench.SAMPLE * scanned / QUERIES, StoreBench.SAMPLE * upkeepNanos / QUERIES / 1000);
+  }
+
+  static String spread(IntStream chosen, long[] all) {
+    long[] nanos = chosen.mapToLong(i -> all[i]).sorted().toArray();
+    return "%d/%d".formatted(Arrays.stream(nanos).sum() / nanos.length / 1000, nanos[nanos.length * 99 / 100] / 1000);
+  }
+
+  static void many(String name, List<Outline> outlines, int groupSize, long periodMillis) {
+    System.out.printf("%-10s ms of CPU, each time:", name);
+    for (int round = 0; round < 5; round++) {
+      long nanos = 0;
+      var order = Comparator.<Region>comparingInt(region -> HilbertCode.encode(15, region.bounds().middleLon() >> 17, region.bounds().middleLat() >> 17));
+      for (List<Region> group : outlines.stream().map(RegionBench::region).sorted(order).gather(Gatherers.windowFixed(groupSize)).toList()) {
+        Selection selection = Selection.ALL.in(group);
+        nanos += ask(selection.bounds(), 1, selection);
+      }
+      System.out.printf(" %d", nanos / 1_000_000);
+      feed(periodMillis);
+    }
+    System.out.println();
+  }
+
+  static Region region(Outline outline) {
+    return Region.of(List.of(new Stroke(outline.metres() == 0 ? Stroke.Kind.SHELL : Stroke.Kind.LINE, outline.metres(), outline.cornersE7())));
+  }
+
+  static long ask(Box place, int windows, Selection selection) {
+    long[] edges = new long[2 * windows];
+    Arrays.setAll(edges, i -> ORIGIN + at - i / 2 * Query.STEP_MILLIS - i % 2 * WINDOW);
+    Arrays.sort(edges);
+    Buckets whole = Buckets.of(place);
+    Buckets buckets = new Buckets(whole.lonEdgesE7(), whole.latEdgesE7(), edges).selecting(selection);
+    var totals = new Totals(buckets.count());
+    long start = THREAD.getCurrentThreadCpuTime();
+    for (Tile tile : tiles) {
+      if (tile.box.overlaps(place)) {
+        tile.store.current().aggregate(tile.box, buckets, totals);
+      }
+    }
+    long end = THREAD.getCurrentThreadCpuTime();
+    runTasks();
+    upkeepNanos += THREAD.getCurrentThreadCpuTime() - end;
+    scanned += totals.rowsScanned();
+    for (int i = 0; i < totals.buckets(); i++) {
+      digest += (i + 1) * (totals.count(i) + totals.sumE6(i).longValue() + totals.minE6(i) + totals.maxE6(i));
+    }
+    return StoreBench.SAMPLE * (end - start);
+  }
+}
