@@ -48,13 +48,15 @@ public final class RegionBench {
   static long digest;
 
   public static void main(String[] args) {
-    var stores = new NodeStores(new FileDisk(Path.of(args[0])), task -> StoreBench.TASKS.get().add(task), new Counters(), StoreSettings.standard(384 << 20, 0));
+    var stores = new NodeStores(new FileDisk(Path.of(args[0])), task -> StoreBench.TASKS.get().add(task), new Counters(), StoreSettings.standard(384 << 20, Long.getLong("hotBytes", 9L << 30)));
     var boxes = new ArrayList<Box>();
     StoreBench.divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), StoreBench.TILES, boxes);
     tiles = IntStream.range(0, boxes.size()).filter(i -> i % StoreBench.SAMPLE == 0).mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
     tiles.forEach(tile -> tile.next = at / StoreBench.PERIOD * tile.cars.length);
     for (int step = 0; step < 300; step++) {
       feed(100);
+      // The hot index is rebuilt as far back as queries reach.
+      ask(new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER), 10, Selection.ALL);
     }
     var mix = new QueryMix(WORLD, StoreBench.WORKLOAD.queries(), ORIGIN + at);
     for (String load : LOADS) {
@@ -75,6 +77,9 @@ public final class RegionBench {
       if ((at + StoreBench.CHECKPOINT * tile.number / StoreBench.TILES) % StoreBench.CHECKPOINT < millis) {
         var _ = tile.store.checkpoint();
       }
+    }
+    if (at % StoreBench.FOLD_MILLIS < millis) {
+      tiles.forEach(tile -> tile.store.foldTail());
     }
     runTasks();
   }

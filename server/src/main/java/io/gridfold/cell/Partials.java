@@ -1,11 +1,12 @@
 package io.gridfold.cell;
 
-import java.util.concurrent.Executor;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -134,7 +135,24 @@ public final class Partials {
     return Hashes.reading(0, key.high(), key.low(), 0);
   }
 
-  static Digest key(Box place) {
+  /** What the totals of each of a selection's places are remembered by. */
+  static Digest[] keys(Box box, Selection selection) {
+    Digest edges = key(box);
+    if (selection.selectsAll()) {
+      return new Digest[] {edges};
+    }
+    Digest rest = Digest.of(edges.high(), edges.low(), selection.minE6(), selection.maxE6());
+    var keys = new Digest[selection.places()];
+    Arrays.setAll(
+        keys,
+        place ->
+            selection.regions().isEmpty()
+                ? rest
+                : rest.with(selection.regions().get(place).digest()));
+    return keys;
+  }
+
+  private static Digest key(Box place) {
     return new Digest(
         Pairs.of(place.lonFromE7(), place.lonUntilE7()),
         Pairs.of(place.latFromE7(), place.latUntilE7()));

@@ -71,7 +71,7 @@ public final class Search {
       places = selector.places();
     }
     if (known != null && question.onePlace) {
-      keys = selector == null ? new Digest[] {Partials.key(question.box)} : selector.keys();
+      keys = Partials.keys(question.box, question.selection);
       for (long rest = places; rest != 0; rest &= rest - 1) {
         boolean again = known.isRepeated(keys[Long.numberOfTrailingZeros(rest)]);
         repeated |= again ? Long.lowestOneBit(rest) : 0;

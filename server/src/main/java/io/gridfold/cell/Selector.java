@@ -1,9 +1,7 @@
 package io.gridfold.cell;
 
-import io.gridfold.reading.Box;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
-import io.gridfold.region.Digest;
 import io.gridfold.region.Extent;
 import io.gridfold.region.Overlap;
 import io.gridfold.region.Region;
@@ -39,22 +37,6 @@ final class Selector {
       places |= regions[place].bounds().overlaps(question.extent()) ? 1L << place : 0;
     }
     return places;
-  }
-
-  /** What each place's totals are remembered by. */
-  Digest[] keys() {
-    Box box = question.box;
-    Digest rest =
-        Digest.of(
-            Pairs.of(box.lonFromE7(), box.lonUntilE7()),
-            Pairs.of(box.latFromE7(), box.latUntilE7()),
-            selection.minE6(),
-            selection.maxE6());
-    var keys = new Digest[selection.places()];
-    for (int place = 0; place < keys.length; place++) {
-      keys[place] = regions.length == 0 ? rest : rest.with(regions[place].digest());
-    }
-    return keys;
   }
 
   /** As for the children of a cell, for some of a run's slabs and some of the places. */

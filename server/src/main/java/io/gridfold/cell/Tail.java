@@ -57,7 +57,13 @@ public final class Tail implements Part {
   Tail withoutSensors() {
     var nameless =
         new Rows(
-            rows.size(), rows.timeMillis(), rows.latE7(), rows.lonE7(), rows.valueE6(), new int[rows.size() + 1], new byte[0]);
+            rows.size(),
+            rows.timeMillis(),
+            rows.latE7(),
+            rows.lonE7(),
+            rows.valueE6(),
+            new int[rows.size() + 1],
+            new byte[0]);
     return new Tail(nameless, bounds, 0, source);
   }
 

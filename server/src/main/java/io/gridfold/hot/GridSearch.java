@@ -1,7 +1,5 @@
 package io.gridfold.hot;
 
-import static io.gridfold.hot.Extremes.GROUP_BITS;
-
 /**
  * Adds one slab's rows to a grid, a span at a time. Cells within one square are searched as a box's
  * whole cells are. A leaf within one square gives its whole groups of bins from the tables, and one
@@ -17,11 +15,6 @@ final class GridSearch {
   private final Tally tally;
   private final int[] found = new int[2 * MetCells.MOST];
   private final Bounds.Masks masks = new Bounds.Masks();
-
-  /** The ranks of each of a cell's leaves' rows in the span. */
-  private final int[] fromRanks = new int[Slab.CELL_LEAVES];
-
-  private final int[] untilRanks = new int[Slab.CELL_LEAVES];
 
   GridSearch(SearchScratch scratch) {
     this.scratch = scratch;
@@ -71,23 +64,19 @@ final class GridSearch {
   private void addLeaves(Slab slab, int cell, int from, int until, HotQuestion question) {
     slab.leafBounds.compare(cell, question.place, Bounds.CROSSES_BOTH, masks);
     long met = masks.met;
-    int groupBits = GROUP_BITS + slab.binBits;
-    int firstGroup = (from + (1 << groupBits) - 1) >> groupBits;
-    int endGroup = until >> groupBits;
+    CellLeaves leaves = scratch.leaves;
     scratch.scans.begin(slab.code);
-    wantGroups(slab, cell, firstGroup, endGroup);
-    findRanks(slab, cell, from, fromRanks);
-    findRanks(slab, cell, until, untilRanks);
+    leaves.open(slab, cell, from, until, true);
     for (long rest = met; rest != 0; rest &= rest - 1) {
       int i = Long.numberOfTrailingZeros(rest);
       int leaf = Slab.CELL_LEAVES * cell + i;
-      if (fromRanks[i] == untilRanks[i]) {
+      if (leaves.fromRanks[i] == leaves.untilRanks[i]) {
         continue;
       }
       Place bounds = slab.leafBounds.of(leaf);
       int square = question.squareAround(bounds);
-      if (square >= 0 && firstGroup < endGroup) {
-        addGroups(slab, leaf, firstGroup, endGroup, FIRST_BUCKET + square);
+      if (square >= 0 && leaves.hasWholeGroups()) {
+        leaves.addWhole(slab, leaf, FIRST_BUCKET + square);
       } else {
         scan(slab, leaf, bounds, question);
       }
@@ -95,59 +84,9 @@ final class GridSearch {
     scratch.scans.run();
   }
 
-  /** How many rows each of a cell's leaves has before a time. */
-  private void findRanks(Slab slab, int cell, int millis, int[] ranks) {
-    Bins bins = slab.bins;
-    int bin = millis >> slab.binBits;
-    int leaf = Slab.CELL_LEAVES * cell;
-    scratch.lines.want(bins.leafEntry(bin, leaf), bins.leafEntry(bin, leaf + ranks.length + 1));
-    scratch.lines.fetch();
-    for (int i = 0; i < ranks.length; i++) {
-      ranks[i] = bins.rank(bin, leaf + i);
-    }
-    if (slab.inBin(millis) > 0) {
-      int end = bins.rowAt(bin, slab.inBin(millis), cell);
-      for (int row = bins.start(bin, 0, cell); row < end; row++) {
-        ranks[Word.leaf(Word.at(bins.words(bin), row))]++;
-      }
-    }
-  }
-
-  private void wantGroups(Slab slab, int cell, int firstGroup, int endGroup) {
-    int leaf = Slab.CELL_LEAVES * cell;
-    for (int group = firstGroup; group < endGroup; group++) {
-      scratch.lines.want(
-          slab.extremes.leavesAt(cell, 0, group), slab.extremes.leavesAt(cell + 1, 0, group));
-    }
-    for (int group = firstGroup; firstGroup < endGroup && group <= endGroup; ) {
-      int bin = group << GROUP_BITS;
-      scratch.lines.want(
-          slab.bins.leafEntry(bin, leaf), slab.bins.leafEntry(bin, leaf + Slab.CELL_LEAVES + 1));
-      group += endGroup - firstGroup;
-    }
-  }
-
-  private void addGroups(Slab slab, int leaf, int firstGroup, int endGroup, int bucket) {
-    Bins bins = slab.bins;
-    int firstBin = firstGroup << GROUP_BITS;
-    int endBin = endGroup << GROUP_BITS;
-    int i = leaf % Slab.CELL_LEAVES;
-    slab.addLeaves(leaf, leaf + 1, firstBin, endBin, tally, bucket);
-    for (int group = firstGroup; group < endGroup; group++) {
-      for (int side = 0; side < Tally.SIDES; side++) {
-        long leaves = slab.extremes.leavesAt(leaf / Slab.CELL_LEAVES, side, group);
-        tally.offer(bucket, side, Memory.get(leaves, Long.BYTES, i));
-      }
-    }
-    long numbers = slab.stripes.numbers(leaf, slab.stripes.columns(leaf));
-    scratch.scans.rows(numbers, fromRanks[i], bins.rank(firstBin, leaf), bucket);
-    scratch.scans.rows(numbers, bins.rank(endBin, leaf), untilRanks[i], bucket);
-    scratch.summaries++;
-  }
-
   private void scan(Slab slab, int leaf, Place bounds, HotQuestion question) {
-    int from = fromRanks[leaf % Slab.CELL_LEAVES];
-    int until = untilRanks[leaf % Slab.CELL_LEAVES];
+    int from = scratch.leaves.fromRanks[leaf % Slab.CELL_LEAVES];
+    int until = scratch.leaves.untilRanks[leaf % Slab.CELL_LEAVES];
     int firstColumn = Math.max(0, question.lons.interval(bounds.west()));
     int endColumn = Math.min(question.lons.intervals(), question.lons.interval(bounds.east()) + 1);
     int firstRow = Math.max(0, question.lats.interval(bounds.south()));

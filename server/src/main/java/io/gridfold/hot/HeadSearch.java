@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.reading.Totals;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -93,14 +94,7 @@ final class HeadSearch {
     boolean grid = question.squares() > 1;
     int square = grid ? question.squareAround(head.bounds().of(part)) : -axes;
     if (first == last && square >= 0) {
-      ValueCode.PLAIN.addTo(
-          question.totals,
-          first * question.squares() + square,
-          summary[at + Head.COUNT],
-          summary[at + Head.SUM],
-          summary[at + Head.HIGH_HALVES],
-          summary[at + Head.MIN],
-          summary[at + Head.MAX]);
+      addSummary(summary, at, question.totals, first * question.squares() + square);
       scratch.summaries++;
       return;
     }
@@ -118,6 +112,18 @@ final class HeadSearch {
       spans[size] = span;
       edges[size++] = axes | (first == last ? 0 : CROSSES_TIME);
     }
+  }
+
+  /** Adds the part whose summary is at an index. */
+  static void addSummary(long[] parts, int at, Totals totals, int bucket) {
+    ValueCode.PLAIN.addTo(
+        totals,
+        bucket,
+        parts[at + Head.COUNT],
+        parts[at + Head.SUM],
+        parts[at + Head.HIGH_HALVES],
+        parts[at + Head.MIN],
+        parts[at + Head.MAX]);
   }
 
   private void run(Head.View head, HotQuestion question) {

@@ -40,6 +40,11 @@ final class HotQuestion {
         && times.edge(span) < Math.min(beforeMillis, times.edge(times.intervals()));
   }
 
+  /** A span's number among those of all the regions. */
+  int inPlace(int region, int span) {
+    return region * times.intervals() + span;
+  }
+
   int squares() {
     return lons.intervals() * lats.intervals();
   }
@@ -67,10 +72,15 @@ final class HotQuestion {
 
   /** Adds one reading, if it is in the box. */
   void add(int lonE7, int latE7, long timeMillis, long valueE6) {
+    add(0, lonE7, latE7, timeMillis, valueE6);
+  }
+
+  /** The same for one region of a selection. */
+  void add(int region, int lonE7, int latE7, long timeMillis, long valueE6) {
     int square = squareOf(lonE7, latE7);
     int span = times.interval(timeMillis);
     if (square >= 0 && span >= 0 && span < times.intervals()) {
-      totals.add(span * squares() + square, valueE6);
+      totals.add(inPlace(region, span) * squares() + square, valueE6);
     }
   }
 }

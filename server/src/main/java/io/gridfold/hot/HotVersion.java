@@ -2,7 +2,10 @@ package io.gridfold.hot;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Digest;
+import io.gridfold.region.Region;
 import java.util.List;
 
 /**
@@ -36,6 +39,12 @@ public final class HotVersion {
     return Math.max(fromMillis, readers.droppedUntilMillis());
   }
 
+  /** It has no summaries for a range of values, and divides no region into a grid. */
+  public static boolean serves(Buckets buckets) {
+    return !(buckets.selection() instanceof Selection selection)
+        || (selection.in(List.of()).selectsAll() && buckets.columns() * buckets.rows() == 1);
+  }
+
   /**
    * Adds its rows in a box, which lies within the buckets. Returns the part of the box for which it
    * has done so. The caller must find the rows before and after that elsewhere.
@@ -46,12 +55,33 @@ public final class HotVersion {
       Box covered = box.intersect(box.during(fromMillis(), untilMillis));
       if (!covered.isEmpty()) {
         demand.want(box.fromMillis());
-        add(new HotQuestion(covered, buckets, totals));
+        var question = new HotQuestion(covered, buckets, totals);
+        if (buckets.selection() instanceof Selection selection) {
+          add(question, selection.regions());
+        } else {
+          add(question);
+        }
       }
       return covered;
     } finally {
       readers.leave(epoch);
     }
+  }
+
+  private void add(HotQuestion question, List<Region> regions) {
+    SearchScratch scratch = SearchScratch.begin();
+    for (Head.View head : heads) {
+      scratch.regions.add(head, question, regions);
+    }
+    Digest key = question.times.intervals() == 1 ? SavedRegions.key(regions) : null;
+    for (Slab.View slab : slabs) {
+      if (key == null) {
+        scratch.regions.add(slab, question, regions, RegionSearch.NO_SPAN);
+      } else {
+        slab.slab().savedRegions.add(slab, question, regions, key, scratch.regions);
+      }
+    }
+    question.totals.addWork(scratch.summaries, scratch.scans.rows, 0);
   }
 
   private void add(HotQuestion question) {

@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.reading.Box;
+import io.gridfold.region.Extent;
 
 /** A rectangle that includes its edges, in units of 1e-7 degree. */
 record Place(int west, int east, int south, int north) {
@@ -11,6 +12,10 @@ record Place(int west, int east, int south, int north) {
 
   Box box() {
     return new Box(west, east + 1, south, north + 1, 0, Box.FOREVER);
+  }
+
+  Extent extent() {
+    return new Extent(west, south, east, north);
   }
 
   boolean isEmpty() {

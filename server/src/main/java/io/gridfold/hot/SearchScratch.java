@@ -9,6 +9,8 @@ final class SearchScratch {
   final Intervals intervals = new Intervals();
   final MetCells met = new MetCells();
   final RowScans scans = new RowScans(tally);
+  final CellLeaves leaves = new CellLeaves(this);
+  final RegionSearch regions = new RegionSearch(this);
   final SlabSearch slabs = new SlabSearch(this);
   final GridSearch grids = new GridSearch(this);
   final HeadSearch heads = new HeadSearch(this);

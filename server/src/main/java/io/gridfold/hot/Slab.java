@@ -41,6 +41,7 @@ final class Slab {
   final Stripes stripes;
   final Extremes extremes;
   final SavedTotals saved;
+  final SavedRegions savedRegions;
 
   Slab(HotShape shape, long fromMillis, int binBits, Splits splits, ValueCode code) {
     this.fromMillis = fromMillis;
@@ -53,6 +54,7 @@ final class Slab {
     bins = new Bins(shape.slabBins(), binBits, cells, code);
     stripes = new Stripes(splits, code);
     extremes = new Extremes(cells);
+    savedRegions = new SavedRegions(shape.savedBoxes());
     saved = new SavedTotals(shape.savedBoxes(), shape.slabBins(), code);
   }
 

@@ -30,6 +30,11 @@ public record Selection(List<Region> regions, long minE6, long maxE6) {
     return Math.max(1, regions.size());
   }
 
+  /** About how many the regions have together. */
+  public long corners() {
+    return regions.stream().mapToLong(region -> region.words().length / 2).sum();
+  }
+
   public boolean selectsAll() {
     return regions.isEmpty() && takesAll(Long.MIN_VALUE, Long.MAX_VALUE);
   }

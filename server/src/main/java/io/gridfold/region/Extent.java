@@ -44,7 +44,7 @@ public record Extent(int west, int south, int east, int north) {
         Math.max(north, other.north));
   }
 
-  Extent intersect(Extent other) {
+  public Extent intersect(Extent other) {
     return new Extent(
         Math.max(west, other.west),
         Math.max(south, other.south),
@@ -74,7 +74,7 @@ public record Extent(int west, int south, int east, int north) {
   }
 
   /** Drops the masked rows that lie outside, and says whether any is left. */
-  boolean keep(Points points, long[] mask) {
+  public boolean keep(Points points, long[] mask) {
     long left = 0;
     for (int strip = 0; strip < points.strips(); strip++) {
       long inside = 0;

@@ -69,7 +69,7 @@ record Version(
   public void aggregate(Box clip, Buckets buckets, Totals totals) {
     Box box = clip.intersect(buckets.bounds());
     Box covered =
-        hot == null || buckets.selection() != null ? null : hot.aggregate(box, buckets, totals);
+        hot == null || !HotVersion.serves(buckets) ? null : hot.aggregate(box, buckets, totals);
     if (covered == null || covered.isEmpty()) {
       search(box, buckets, totals, partials);
       return;

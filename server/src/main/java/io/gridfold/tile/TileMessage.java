@@ -47,11 +47,13 @@ public sealed interface TileMessage extends Message {
 
     private static final int SMALL_BUCKETS = 256;
     private static final int SMALL_PARTS = 2;
+    private static final int SMALL_CORNERS = 1_000;
 
     /** Whether a read of these parts is sure to take long. */
     public static boolean isLarge(List<Buckets> parts) {
       for (Buckets part : parts) {
-        if (part.count() > SMALL_BUCKETS) {
+        if (part.count() > SMALL_BUCKETS
+            || (part.selection() instanceof Selection some && some.corners() > SMALL_CORNERS)) {
           return true;
         }
       }

@@ -77,8 +77,11 @@ final class BruteForce {
       Box place = i == 0 ? buckets(readings, 1, 1, random).bounds() : selection.bounds();
       for (int spans : new int[] {1, 3, 1, 200}) {
         Buckets around = Buckets.of(place);
-        long[] times = edges(readings, Reading::time, spans, random);
-        var series = new Buckets(around.lonEdgesE7(), around.latEdgesE7(), times);
+        var series =
+            new Buckets(
+                around.lonEdgesE7(),
+                around.latEdgesE7(),
+                edges(readings, Reading::time, spans, random));
         verifyBuckets(version, readings, clip, series.selecting(selection));
       }
       // The same place with other values, and the same values in other places.
@@ -89,6 +92,21 @@ final class BruteForce {
       Buckets grid = buckets(readings, i == 0 ? 20 : 2, 1, random);
       verifyBuckets(version, readings, clip, grid.selecting(selection.in(List.of())));
     }
+  }
+
+  /** Regions with no range of values, as the hot index serves them. */
+  static void verifyRegions(TileVersion version, List<Reading> held, int regions, Random random) {
+    Selection selection = Selection.ALL.in(selection(held, regions, random).regions());
+    Buckets near = Buckets.of(selection.bounds());
+    long[] times =
+        edges(held, Reading::time, random.nextBoolean() ? 1 : random.nextInt(2, 70), random);
+    Box clip = random.nextInt(3) == 0 ? buckets(held, 1, 1, random).bounds() : Box.ALL;
+    var buckets = new Buckets(near.lonEdgesE7(), near.latEdgesE7(), times, selection);
+    // The third time, one window's totals are recalled.
+    for (int before = random.nextInt(4); before > 0; before--) {
+      version.aggregate(clip, buckets, new Totals(buckets.count()));
+    }
+    verifyBuckets(version, held, clip, buckets);
   }
 
   private static Selection selection(List<Reading> all, int regions, Random random) {

@@ -6,7 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Geometry;
+import io.gridfold.region.Region;
+import io.gridfold.region.Stroke;
 import io.gridfold.store.LiveFeed.Habit;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,6 +113,30 @@ class HotIndexTest {
   }
 
   @Test
+  void aRegionScansOnlyItsEdgeAndARepeatedOneLess() {
+    start(Habit.NONE, 1_024, 400_000, PLENTY, FOR_EVER, 1);
+    add(200_000);
+    long[] corners = {-900_000, 524_000_000, 900_000, 524_000_000, 900_000, 526_000_000};
+    Region half = Region.of(List.of(new Stroke(Stroke.Kind.SHELL, 0, corners)));
+    var totals = new Totals(1);
+    Box recent = Box.ALL.during(feed.nowMillis() - 150_001, Box.FOREVER);
+    Buckets everywhere = Buckets.of(recent).selecting(Selection.ALL.in(List.of(half)));
+    rig.store.current().aggregate(Box.ALL, everywhere, totals);
+    assertEquals(
+        rig.held.stream()
+            .filter(row -> row.in(recent) && Geometry.holds(half, row.lon(), row.lat()))
+            .count(),
+        totals.count(0));
+    assertTrue(totals.rowsScanned() < totals.count(0) / 2, "scanned " + totals.rowsScanned());
+    rig.store.current().aggregate(Box.ALL, everywhere, new Totals(1));
+    var again = new Totals(1);
+    rig.store.current().aggregate(Box.ALL, everywhere, again);
+    assertEquals(totals.sumE6(0), again.sumE6(0));
+    assertTrue(again.rowsScanned() < totals.rowsScanned() / 2, "scanned " + again.rowsScanned());
+    BruteForce.verifyRegions(rig.store.current(), List.copyOf(rig.held), 3, rig.random);
+  }
+
+  @Test
   void aSuddenCrowdGetsSplitsOfItsOwn() {
     start(Habit.CROWD_MOVES, 8_192, 100_000, PLENTY, FOR_EVER, 1);
     add(199_000);
@@ -201,6 +229,7 @@ class HotIndexTest {
         verify.run();
         if (i % 12 == 0) {
           pinned.add(verify);
+          pinned.add(() -> BruteForce.verifyRegions(version, held, 2, rig.random));
         }
       }
       if (i == adds * 2 / 3) {

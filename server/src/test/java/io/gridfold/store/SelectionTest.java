@@ -23,12 +23,12 @@ class SelectionTest {
   private static final int SIDE = 200;
   private static final Selection MOVING = new Selection(List.of(), 3, Long.MAX_VALUE);
 
-  @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 24, shrinking = ShrinkingMode.OFF)
   void tiny(@ForAll Feed.Kind kind, @ForAll long seed) {
     verify(new Rig(StoreSettings.tiny(), kind, seed), 12);
   }
 
-  @Property(tries = 8, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 6, shrinking = ShrinkingMode.OFF)
   void medium(@ForAll Feed.Kind kind, @ForAll long seed) {
     verify(new Rig(MEDIUM, kind, seed), 150);
   }
@@ -37,6 +37,32 @@ class SelectionTest {
     rig.add(4 * mostRows);
     rig.grow(20, mostRows);
     BruteForce.verifySelections(rig.store.current(), rig.held, rig.random);
+    // Tails that were scanned often have cells now.
+    rig.settle();
+    BruteForce.verifySelections(rig.store.current(), rig.held, rig.random);
+    BruteForce.verifyRegions(
+        rig.store.current(), List.copyOf(rig.held), Selection.MAX_REGIONS, rig.random);
+  }
+
+  @Example
+  void aTailThatIsOftenFilteredGetsCellsEvenIfOnlyItsSensorsDiffer() {
+    var rig =
+        new Rig(
+            new StoreSettings(100, 1 << 16, 2, 1 << 16, 1 << 20, 1000, 1 << 20, 0),
+            Feed.Kind.TRAFFIC,
+            1);
+    rig.add(
+        IntStream.range(0, 9_000)
+            .mapToObj(i -> new Reading("car-" + i, 1000, 5, 5, i % 2 * 7L))
+            .toList());
+    assertEquals(9_000, ask(rig, Box.ALL, MOVING).rowsBuffered());
+    for (int i = 0; i < 9; i++) {
+      ask(rig, Box.ALL, MOVING);
+      rig.settle();
+    }
+    Totals totals = ask(rig, Box.ALL, MOVING);
+    assertEquals(4_500, totals.count(0));
+    assertEquals(0, totals.rowsScanned());
   }
 
   @Example

@@ -1,5 +1,6 @@
 package io.gridfold.cli.node;
 
+import java.util.StringJoiner;
 import io.gridfold.cli.node.LoopbackClient.Request;
 import java.time.Instant;
 import java.util.SplittableRandom;
@@ -65,6 +66,9 @@ final class MadeUpRequests {
     int window = 1_000 * random.nextInt(1, 20);
     String to = random.nextBoolean() ? "now" : "now-" + behind + "ms";
     String range = "&from=now-" + (behind + 4L * window) + "ms&to=" + to;
+    if (random.nextInt(8) == 0) {
+      return selective(range + (random.nextInt(10) == 0 ? "&step=" + (window + behind) / 2 + "ms" : ""));
+    }
     return Request.get(
         switch (random.nextInt(400)) {
           case 0 -> "/v1/status";
@@ -80,6 +84,41 @@ final class MadeUpRequests {
                       ? "&window=" + 2 * window + "ms&step=" + (window + behind) / 4 + "ms"
                       : "");
         });
+  }
+
+  /** Polygons, circles, corridors and moving cars. Half of the places come again and again. */
+  private Request selective(String range) {
+    var draw = random.nextBoolean() ? random : new SplittableRandom(random.nextInt(40));
+    String path = PATH + "/aggregate?" + (draw.nextInt(3) == 0 ? "min_value=3&" : "");
+    return switch (draw.nextInt(4)) {
+      case 0 -> Request.get(PATH + "/aggregate?min_value=3&bbox=" + box(9) + range);
+      case 1 -> Request.get(path + "polygon=" + corners(draw, draw.nextInt(3, 60), ",") + range);
+      case 2 -> Request.get(path + "circle=" + corners(draw, 1, ",") + "," + (200 << draw.nextInt(6)) + range);
+      default -> {
+        var features = new StringJoiner(",", "{\"type\":\"FeatureCollection\",\"features\":[", "]}");
+        for (int left = draw.nextInt(8) == 0 ? 40 : 1; left > 0; left--) {
+          features.add(
+              "{\"type\":\"Feature\",\"properties\":{\"radius\":20},\"geometry\":"
+                  + ("{\"type\":\"LineString\",\"coordinates\":[[" + corners(draw, draw.nextInt(2, 9), "],[") + "]]}}"));
+        }
+        yield new Request(path + range.substring(1), "application/geo+json", features.toString());
+      }
+    };
+  }
+
+  /** They go once round some place, at an uneven distance. */
+  private static String corners(SplittableRandom draw, int count, String between) {
+    int reach = 15_000 << draw.nextInt(1 + draw.nextInt(7));
+    int lat = place(draw);
+    int lon = place(draw);
+    var text = new StringBuilder();
+    for (int corner = 0; corner < count; corner++) {
+      double angle = 2 * Math.PI * corner / count;
+      double distance = reach * draw.nextDouble(0.8, 1);
+      degrees(text.append(corner == 0 ? "" : between), 13, lon + (int) (distance * Math.cos(angle)));
+      degrees(text.append(','), 52, lat + (int) (distance * Math.sin(angle)));
+    }
+    return text.toString();
   }
 
   /** Half of the boxes come again and again. */
