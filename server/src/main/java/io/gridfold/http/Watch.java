@@ -36,6 +36,10 @@ final class Watch {
   private final Service service;
   private final InstantSource clock;
   private final Shared shared;
+
+  /** One such event alone fills a stream, which then misses ticks until its client has read it. */
+  private final boolean hasLargeEvents;
+
   private final Set<Exchange> streams = new LinkedHashSet<>();
   private final ScheduledFuture<?> ticks;
   private final @Nullable ScheduledFuture<?> keepAlives;
@@ -46,6 +50,7 @@ final class Watch {
     this.service = service;
     this.clock = clock;
     this.shared = shared;
+    hasLargeEvents = key.queryAt(clock.millis()).textBytes() > HttpLimits.UNSENT_BYTES;
     long step = key.sliding().stepMillis();
     // An early first tick, at random, keeps watches that were opened together from asking together.
     long delay = ThreadLocalRandom.current().nextLong(step / 2, step + 1);
@@ -112,7 +117,7 @@ final class Watch {
     for (Exchange stream : audience) {
       if (stream.channel.isWritable()) {
         stream.stream(event, () -> {});
-      } else if (stream.channel.isOpen()) {
+      } else if (stream.channel.isOpen() && !hasLargeEvents) {
         shared.meters.slowClients.accept(1);
         ClientPipeline.drop(stream.channel);
       }

@@ -67,7 +67,8 @@ final class WatchEndpoint {
                   exchange
                       .channel
                       .config()
-                      .setOption(ChannelOption.SO_SNDBUF, HttpLimits.UNSENT_BYTES);
+                      .setOption(
+                          ChannelOption.SO_SNDBUF, Math.max(first.length, HttpLimits.UNSENT_BYTES));
                   exchange.replyHeaders.set("x-accel-buffering", "no");
                   exchange.endless = true;
                   exchange.startStream("text/event-stream");

@@ -267,6 +267,9 @@ class RegionQueryTest {
                   + body)
           .reply();
       assertEquals("data: " + post("from=now-10m&min_value=2", body).text() + "\n", client.chunk());
+      // A client that pauses for many steps misses events, and keeps its stream.
+      int asked = node.service.queries.get();
+      eventually("many ticks", () -> node.service.queries.get() > asked + 25);
       node.write("new,1799136000000,0,0,333\n").ok();
       for (int events = 0; !client.chunk().contains("\"sum\":333"); events++) {
         assertTrue(events < 1000, "the write never showed");

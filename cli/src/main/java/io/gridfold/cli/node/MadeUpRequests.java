@@ -1,9 +1,9 @@
 package io.gridfold.cli.node;
 
-import java.util.StringJoiner;
 import io.gridfold.cli.node.LoopbackClient.Request;
 import java.time.Instant;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 
 /**
  * Draws a {@link WarmUp}'s requests: the traffic of one city. Compiled code is thrown away when it
@@ -67,7 +67,8 @@ final class MadeUpRequests {
     String to = random.nextBoolean() ? "now" : "now-" + behind + "ms";
     String range = "&from=now-" + (behind + 4L * window) + "ms&to=" + to;
     if (random.nextInt(8) == 0) {
-      return selective(range + (random.nextInt(10) == 0 ? "&step=" + (window + behind) / 2 + "ms" : ""));
+      return selective(
+          range + (random.nextInt(10) == 0 ? "&step=" + (window + behind) / 2 + "ms" : ""));
     }
     return Request.get(
         switch (random.nextInt(400)) {
@@ -93,13 +94,18 @@ final class MadeUpRequests {
     return switch (draw.nextInt(4)) {
       case 0 -> Request.get(PATH + "/aggregate?min_value=3&bbox=" + box(9) + range);
       case 1 -> Request.get(path + "polygon=" + corners(draw, draw.nextInt(3, 60), ",") + range);
-      case 2 -> Request.get(path + "circle=" + corners(draw, 1, ",") + "," + (200 << draw.nextInt(6)) + range);
+      case 2 ->
+          Request.get(
+              path + "circle=" + corners(draw, 1, ",") + "," + (200 << draw.nextInt(6)) + range);
       default -> {
-        var features = new StringJoiner(",", "{\"type\":\"FeatureCollection\",\"features\":[", "]}");
+        var features =
+            new StringJoiner(",", "{\"type\":\"FeatureCollection\",\"features\":[", "]}");
         for (int left = draw.nextInt(8) == 0 ? 40 : 1; left > 0; left--) {
           features.add(
               "{\"type\":\"Feature\",\"properties\":{\"radius\":20},\"geometry\":"
-                  + ("{\"type\":\"LineString\",\"coordinates\":[[" + corners(draw, draw.nextInt(2, 9), "],[") + "]]}}"));
+                  + ("{\"type\":\"LineString\",\"coordinates\":[["
+                      + corners(draw, draw.nextInt(2, 9), "],[")
+                      + "]]}}"));
         }
         yield new Request(path + range.substring(1), "application/geo+json", features.toString());
       }
@@ -115,7 +121,8 @@ final class MadeUpRequests {
     for (int corner = 0; corner < count; corner++) {
       double angle = 2 * Math.PI * corner / count;
       double distance = reach * draw.nextDouble(0.8, 1);
-      degrees(text.append(corner == 0 ? "" : between), 13, lon + (int) (distance * Math.cos(angle)));
+      degrees(
+          text.append(corner == 0 ? "" : between), 13, lon + (int) (distance * Math.cos(angle)));
       degrees(text.append(','), 52, lat + (int) (distance * Math.sin(angle)));
     }
     return text.toString();
