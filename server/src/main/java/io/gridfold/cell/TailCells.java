@@ -20,7 +20,7 @@ final class TailCells {
   private volatile @Nullable Run run;
 
   /** Adds the tail's rows to a question, or gives the run to search in its place. */
-  @Nullable Run scanUnlessBuilt(Tail tail, Question question, Partials known) {
+  @Nullable Run scanUnlessBuilt(Tail tail, BucketTotals question, Partials known) {
     Run built = run;
     if (built == null) {
       Rows rows = tail.contents();
@@ -35,7 +35,7 @@ final class TailCells {
   }
 
   private void build(Tail tail, Partials known) {
-    var shape = new Shape(known.leafRows, Integer.MAX_VALUE, false);
+    var shape = new RunShape(known.leafRows, Integer.MAX_VALUE, false);
     Run built = RunBuilder.merge(List.of(tail.withoutSensors()), Box.ALL, shape, new Workspace());
     if (built != null) {
       built.setFilter(null);

@@ -13,7 +13,8 @@ final class TailScan {
 
   private TailScan() {}
 
-  static void add(Rows rows, int firstRow, BucketTotals question) {
+  /** Returns how many rows were in the box's place. */
+  static int add(Rows rows, int firstRow, BucketTotals question) {
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
     int inPlace = 0;
