@@ -22,14 +22,12 @@ final class MadeUpRequests {
   private static final int ONE_DEGREE = 10_000_000;
 
   private final SplittableRandom random;
-  private final long endNanos;
-  private final long lengthNanos;
+  private final WarmUpProgress progress;
   private Request last = Request.get("/v1/status");
 
-  MadeUpRequests(int seed, long endNanos) {
+  MadeUpRequests(int seed, WarmUpProgress progress) {
     this.random = new SplittableRandom(seed);
-    this.endNanos = endNanos;
-    this.lengthNanos = Math.max(1, endNanos - System.nanoTime());
+    this.progress = progress;
   }
 
   /** Mostly CSV of a thousand rows. Some are small, NDJSON, or sent twice. */
@@ -142,7 +140,7 @@ final class MadeUpRequests {
   }
 
   private long behindMillis() {
-    return Math.max(0, endNanos - System.nanoTime()) * SPAN_MILLIS / lengthNanos;
+    return (long) ((1 - progress.share()) * SPAN_MILLIS);
   }
 
   private String time(int lateMillis) {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 
 /** A node's options. Each is also a key of its config file. */
 final class NodeOptions {
-  private static final Duration WARM_UP = Duration.ofSeconds(6);
+  private static final Duration WARM_UP = Duration.ofSeconds(20);
   private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(30);
   private static final Duration SMALL_WARM_UP = Duration.ofSeconds(4);
 
@@ -121,7 +121,7 @@ final class NodeOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "TIME",
-      description = "How long to run made-up requests before joining, up to 30s, or off.")
+      description = "The longest to run made-up requests before joining: up to 30s, or off.")
   @Nullable String warmUp;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a threshold.")

@@ -14,14 +14,12 @@ import io.gridfold.runtime.ScratchEnv;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +42,7 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
   /** With less room, the stand-in could use up what the node needs in order to start. */
   private static final long LEAST_DISK_BYTES = 1L << 30;
 
+  private static final Duration PAUSE = Duration.ofMillis(10);
   private static final int WRITERS = 2;
   private static final int READERS = 12;
 
@@ -57,14 +56,14 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
           "slab-rows", "32768",
           "log-file-bytes", "1m");
 
-  /** Takes about {@code time}. If it cannot be done, real work warms the node. */
-  void run(Duration time, long memoryBytes, long hotBytes) throws InterruptedException {
+  /** Takes about {@code longest} at most. If it cannot be done, real work warms the node. */
+  void run(Duration longest, long memoryBytes, long hotBytes) throws InterruptedException {
     if (real.disk().freeBytes() < LEAST_DISK_BYTES) {
       LOG.info("This node does not warm up, since its disk has under 1 GiB free.");
       return;
     }
     LOG.info("This node warms up on a stand-in, which keeps nothing.");
-    long endNanos = System.nanoTime() + time.toNanos();
+    var progress = new WarmUpProgress(longest);
     String token = UUID.randomUUID().toString();
     try (var scratch = new ScratchEnv(real, dir.resolve(NAME))) {
       Service standIn =
@@ -77,10 +76,10 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
       Tokens tokens = Tokens.parse(List.of("admin " + token));
       HttpSettings settings = http.beside(LoopbackClient.HOST, tokens, scratch.env().meters());
       try (var server = HttpServer.start(settings, standIn)) {
-        while (!standIn.isReady() && System.nanoTime() - endNanos < 0) {
-          Thread.sleep(10);
+        while (!standIn.isReady() && !progress.isDone()) {
+          Thread.sleep(PAUSE);
         }
-        load(() -> new LoopbackClient(server.port(), token), endNanos);
+        load(() -> new LoopbackClient(server.port(), token), progress);
       }
     } catch (IOException | DiskFullException e) {
       LOG.warn("This node could not warm up: {}", e.getMessage());
@@ -97,36 +96,31 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
     return node.service();
   }
 
-  private static void load(Supplier<LoopbackClient> clients, long endNanos)
-      throws InterruptedException {
-    var senders = new ArrayList<Callable<Integer>>();
-    for (int i = 0; i < WRITERS + READERS; i++) {
-      var requests = new MadeUpRequests(i, endNanos);
-      Supplier<LoopbackClient.Request> next = i < WRITERS ? requests::write : requests::read;
-      senders.add(() -> repeat(clients.get(), next, endNanos));
-    }
+  private static void load(Supplier<LoopbackClient> clients, WarmUpProgress progress) {
     try (var threads = Executors.newCachedThreadPool()) {
-      int[] served = threads.invokeAll(senders).stream().mapToInt(Future::resultNow).toArray();
-      LOG.info(
-          "The stand-in served {} writes and {} queries.",
-          Arrays.stream(served, 0, WRITERS).sum(),
-          Arrays.stream(served, WRITERS, served.length).sum());
+      for (int i = 0; i < WRITERS + READERS; i++) {
+        var requests = new MadeUpRequests(i, progress);
+        Supplier<LoopbackClient.Request> next = i < WRITERS ? requests::write : requests::read;
+        AtomicInteger served = i < WRITERS ? progress.writes : progress.queries;
+        threads.execute(() -> repeat(clients.get(), next, served, progress));
+      }
     }
+    LOG.info("The stand-in served {} writes and {} queries.", progress.writes, progress.queries);
   }
 
-  private static int repeat(
-      LoopbackClient client, Supplier<LoopbackClient.Request> next, long endNanos)
-      throws InterruptedException {
-    int served = 0;
+  private static void repeat(
+      LoopbackClient client,
+      Supplier<LoopbackClient.Request> next,
+      AtomicInteger served,
+      WarmUpProgress progress) {
     try (client) {
-      while (System.nanoTime() - endNanos < 0) {
+      while (!progress.isDone()) {
         if (client.send(next.get())) {
-          served++;
+          served.incrementAndGet();
         } else {
-          Thread.sleep(10);
+          LockSupport.parkNanos(PAUSE.toNanos());
         }
       }
     }
-    return served;
   }
 }
