@@ -3,7 +3,8 @@
 A reader who wrote none of the server listed the promises after founding, names, hand-overs, drains and retention had
 changed, gave `chaos` the faults that it lacked, and ran them. No run on 0.4.0 lost a reading or gave a wrong or stale
 answer. Two replaced checks were weaker than the old ones, and were tightened. Every run is listed. One failed on an export's first line,
-which was then mended in the server.
+which was then mended in the server. A second reader repeated the runs at d2997fd, where they passed. **One at 753ca1a broke two
+promises of service after a power loss**, though no answer was wrong.
 
 ## The promises, and what covers each
 
@@ -79,9 +80,56 @@ its own fault until its `/readyz` gave 200; a draining node owed it too. All che
   went from 84 tiles to 118, and it stayed at 75. P1 held, since two copies are synced before an acknowledgement.
   Since 97ffbb0 a drain pauses as soon as such a node is down.
 - A restarting member's first 503s, before it had read its folder, lacked `Gridfold-Cluster`. That too was mended.
-  Neither mend has been tried on separate machines.
+  The runs at d2997fd show both mends.
 - The late faults came 30 s later than planned, so the load ended 14 s after the last restart. The times to be ready are
   therefore partly without load.
+
+## On separate machines again, at d2997fd
+
+The load, the machines and the duties were as above, but the second cluster's first machine had 8 cores. Nodes had `--memory 6g`.
+Both runs kept every check that was tried. Those on namesakes, backups and full disks were not. The horizon of the dataset with a
+fixed retention never fell, in 6,498 listings.
+
+| | seed 440029: the founders' machine | seed 505123: drains |
+| --- | --- | --- |
+| acknowledged readings, none lost | 174,239,444 | 176,383,803 |
+| answers that were exact, undecided, wrong | 802,164, 8, 0 | 865,909, 0, 0 |
+| queries that healthy nodes failed | none of 765,587 | none of 822,104 |
+| writes that they refused | 7 | 456 |
+
+| seed | second | what | seen |
+| --- | --- | --- | --- |
+| 440029 | 39 | the founders' machine, with the leader, is destroyed | no other node failed a request. Three copies again 28 s later; forgotten by second 243 |
+| | 259 | a new machine runs the same commands | all three waited, said why, and answered nothing |
+| | 297 | they get a seed, and `bootstrap` is sent again and again | all 53 replies were 400. Ready in 15 s, in the old cluster |
+| | 354-369 | a ledger member is cut off | it answered none of 1,994 requests. 7 writes got 429 around the healing |
+| | 404 | power loss of all | ready 17 to 27 s after the restart, under load |
+| 505123 | 45 | a drain; the leader is killed as it logs the swap, for 15 s | no query failed. **246 writes got a 429 that blames the rate** |
+| | 124 | a drain; the leader is killed as it logs four voters, for 15 s | no query failed. **134 writes got 503 and 37 got 429 within 6 s, and 30 got 503 as it came back** |
+| | 207 | a node is destroyed a second into a drain | the drain paused after 3 s, and the leaver went from 63 tiles to 85 before the give-up. Three copies 14 s after that. 2 writes got 503 |
+| | 312 | the drain is cancelled, and the lost name starts empty | ready in 16 s |
+| | 365-380 | a ledger member is cut off | it answered none of 2,706 requests. 7 writes got 429 around the healing |
+| | 410 | power loss of all | ready 17 to 28 s after the restart, under load |
+
+An earlier run, seed 440023, **has no verdict**. By the operator's mistake the founders never came back, so nothing was read back. The
+other nodes failed no query or write. The checker had not finished after 45 minutes, probably because the batches in doubt were never settled.
+
+## Three machines at 753ca1a: failed
+
+This commit has the hot index, credits and the ledger of two, but not yet the new warm-up. Seed 331 ran the same load for 310 s, on three
+machines of 4 cores. None of 109,159,464 readings was lost; 494,306 answers were exact, 4 undecided and none wrong.
+
+| second | what | seen |
+| --- | --- | --- |
+| 39-54 | a node is cut off | it answered none of 1,428 requests, and the others failed none |
+| 89 | a node loses power, for 85 s | the others failed no request. It was ready 63 s after its start |
+| 126 | a second one loses power, and starts 2 s later | the third was ready again 4 s after that start, and the restarted one after 18 s. 347 writes then got 429 or 503 |
+| 244 | power loss of all | ready 15 to 25 s after the restart. **Ready nodes refused 1,943 queries as overload until second 288, which broke `queries-go-on`** |
+| 492 | the load has been over for 180 s | **`the-cluster-heals` broke**, though all were up and every tile was healthy |
+
+Neither cause is proved, and neither was mended by this check. [Guarantees](../docs/guarantees.md#beyond-them) allows refusals when all nodes
+have just restarted under load, but the larger clusters above refused none once they were ready. For the second, all that `chaos` can still
+have been waiting for is `unchecked_tiles`. The first round of the scrub reads 10 MiB a second, so it outlasts a fixed limit once a node holds about 2 GB.
 
 ## A rolling upgrade from 0.3.1 to 66ba75b
 
@@ -113,6 +161,7 @@ only those nodes' writes allowed to count early, that record has no such failure
 | 14 | 5 nodes, TLS, 27 kinds of fault, at d7a3535 | **failed `replies-are-well-formed` once**; 32,423 exact, 17 undecided |
 | 14 | the same at 035d846, with a client that allowed such a start | passed: 34,040 exact, 10 undecided |
 | 14 | the same kinds at e9d0205, with the strict client and the default rates; run by an author of the server | passed: 50,932 exact, 7 undecided |
+| 14 | 5 nodes, TLS, 28 kinds of fault, `--seconds 780`, at d2997fd; run by the second reader | passed: 92,439 exact, 2 undecided |
 
 In that failure an export met a flipped bit, and its reply began with an empty line. A node holds back an export's first
 4 KiB, so a small one that fails is only a line end and the documented mark. `chaos` predates the mark, and gave up
@@ -143,5 +192,16 @@ then, since its first round needs those two. So a crash in that moment is a seco
 seats ends the wait.
 
 The changes to tests from 035d846 to 10b56ad were judged sound. `Simulation.loseAMachine` is as strict on copies and stricter on
-serving, but its limit for healing now starts when the machine is given up. The two tightened horizon checks have had no second
-reader. The test that replaced those of `Rows.split` does not cover a batch's split at 4,096 rows.
+serving, but its limit for healing now starts when the machine is given up. The test that replaced those of `Rows.split` does not cover a batch's split at 4,096 rows.
+
+The second reader then judged these.
+
+| change | verdict |
+| --- | --- |
+| `chaos`: the tightened horizon check (c178f7e) | Stricter than the one before, and as strict as 0.3.1's on local runs. **Behind `--url` it was still weaker:** the default skew of 1 s is over half a step, so it excused a fall of up to 11 s. The default is now 0.5 s, which excuses none (cd120fd) |
+| the simulation: the tightened horizon check (66ba75b) | Stricter than the one before. **It still counted wrong clocks on nodes that never voted.** Now it does not (cd120fd), and 1,050 seeds pass. A majority of wrong clocks still excuses falls for the rest of a run, which 0.3.1's check did not |
+| `CrowdDrills.fullWriters` (new in 76ffb8b, changed in 26e7180) | Stricter. The assertions are the same, and a leader's reports to itself are now withheld too. With rows sent in place of a request for room, it failed on 1,473 batches |
+| `Simulation.loseAMachine` (1824c4d) | As strict as before 3dfe6ca on time: 60 s from the loss. Stricter otherwise, since serving and the give-up must fit in them too |
+| the planted bugs changed from 834c7c5 to d2997fd | All three are caught at d2997fd: `follow-the-fastest-clock`, `apply-slice-twice` and the new `hedged-copy-names-no-cut` |
+
+The two tightenings in cd120fd have had no other reader.

@@ -43,3 +43,32 @@ The first count includes one weak catch. `count-an-unsettled-copy-at-the-next-sy
 Eight of the twenty proved to be in the list already, so the tests had been tried against them: `take-a-reply-to-an-old-round`, `acknowledge-an-unconfirmed-cut`, `two-copies-on-one-machine`, `confirm-a-chunk-on-its-way`, `trim-one-cut-too-far`, `overlap-layers-by-a-millisecond`, `forget-filters-of-unsealed-rows` and `keep-totals-across-a-restart`. Of the twelve that were new to it, nine were caught. Besides the four named above, they are `commit-on-one-stayer`, `found-past-a-silent-seed`, `one-kernel-two-machines`, `a-successor-starts-empty`, `remember-a-slab-across-an-edge`, `chunks-share-a-falling-cut`, `salvage-dropped-chunks` and `ignore-a-zones-name-in-a-repeated-hour`.
 
 Two survivors lay outside the simulation, where only examples guard the code. All twenty are caught now, but that is no second measurement: it would take twenty more.
+
+## Twenty more
+
+Another twenty model-written bugs were listed from the source alone, and planted one at a time on d2997fd. **The first count was 18 caught of 20,** against the same aim of 19. None was replaced.
+
+Five proved to be the very edits of listed bugs: `confirm-a-chunk-on-a-full-disk`, `lose-trimmed-touches-in-a-snapshot`, `found-past-a-silent-seed`, `part-of-a-hand-over-counts` and `newer-map-copy`. Two more had the effect of `a-lost-scan-ends-an-export` and `take-a-short-row`. So seven others were chosen, after reading the list's names but no test. **Four of those seven were caught,** which makes 15 of the 20 that were new.
+
+| survivor | from | why it passed | what catches it now |
+| --- | --- | --- | --- |
+| `snapshot-hides-a-deletion` | the twenty | no late write met a node that had skipped the deletion in a snapshot | `AdminCommandsTest` stages that |
+| `switch-on-one-machine` | the twenty | the audit would have seen it, but no test left a planned tile durable on one machine only | `ThinCopiesTest` loses one machine and starves another |
+| `call-a-stored-write-outdated` | the seven | the tests took either refusal, since both begin with the same words | `AdminCommandsTest` loses the writer's reply, and wants the one that leaves the write in doubt |
+| `a-start-forgets-its-verdict` | the seven | no test restarted a node until its short ledger had grown long enough | `ShortLedgerTest` goes on for 300 s |
+| `keep-an-earlier-answer` | the seven | no test looked at a member whose peer restarted between two answers. By argument, harm takes two faults at once | `NamesakeTest` stages the answers |
+
+The other catches:
+
+| test | edits |
+| --- | --- |
+| `SimulationTest` | a write that is queued again forgets its earliest cut; the cut after the confirmed one counts as confirmed; a checkpoint claims later cuts; a horizon rises by the middle clock; a command is acknowledged unconfirmed |
+| `HarmedFilesTest`, `HealingTest` | a damaged chunk is not fetched again; a machine that is down waives the spread of copies |
+| `GuardTest`, `LoneLogTest` | a vote needs only the lowest floor; a sole voter overlooks one lost entry |
+| `FoundingTest`, `NamesakeTest` | only a log shows that a node knows a cluster; a process runs on without its name |
+| `StoreTest`, `ConcurrencyTest`, `RepairTest` | a large add keeps its own repeats; a fold takes marked tails; a manifest vouches for a lost segment |
+| `RoundTripTest` | bytes after a backup's end are ignored |
+
+The first `FoundingTest` catch is weak: it failed on the words of a status, not on a second cluster.
+
+Each survivor passed all of the simulation's tests and the server's package tests. The integration tests were then run without Kafka's and the secrets', and without `ReleaseIT` and `ConfinedNodeIT`, which fail under the planter for any bug. Two failures there were not counted, and ended those runs. `DamagedFolderIT` flipped a last frame that may lawfully have been torn, and `ChaosIT` stalled for 9 s on an overloaded machine. Neither was traced to its bug.
