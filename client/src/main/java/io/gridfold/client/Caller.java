@@ -24,10 +24,11 @@ final class Caller {
   private final Nodes nodes;
   private final Duration retryWritesFor;
   private final Consumer<GridfoldException> onRetry;
-  private final HedgeDelay queries;
+  private final RetryBudget budget = new RetryBudget(System::nanoTime);
+  private final Hedge queries;
 
   /** A second copy of a write, a download or many regions costs far more than that of a query. */
-  private final HedgeDelay bulk = new HedgeDelay(Duration.ofSeconds(1), Duration.ofSeconds(6));
+  private final Hedge bulk;
 
   private volatile boolean surveyed;
 
@@ -41,7 +42,8 @@ final class Caller {
     this.nodes = nodes;
     this.retryWritesFor = retryWritesFor;
     this.onRetry = onRetry;
-    queries = new HedgeDelay(hedgeAfter, hedgeAfter.multipliedBy(3));
+    queries = new HedgeDelay(hedgeAfter, hedgeAfter.multipliedBy(3), budget);
+    bulk = new SilenceHedge(transport);
   }
 
   /** The second round covers a kept connection that its node has closed meanwhile. */
@@ -54,7 +56,7 @@ final class Caller {
               (request.streamed() || request.body().length > LARGE_QUERY_BYTES) ? bulk : queries,
               attempts);
         },
-        rounds -> rounds < 2,
+        rounds -> rounds < 2 && budget.spend(),
         failure -> {});
   }
 
@@ -103,9 +105,9 @@ final class Caller {
     }
   }
 
-  private Body round(Request request, @Nullable HedgeDelay hedge, Attempts attempts)
+  private Body round(Request request, @Nullable Hedge hedge, Attempts attempts)
       throws InterruptedException {
-    return new Round(transport, nodes, request, hedge, attempts).run();
+    return new Round(transport, nodes, request, hedge, budget, attempts).run();
   }
 
   private <T> T persist(Try<T> once) {
@@ -115,9 +117,10 @@ final class Caller {
     return repeat(once, inTime, onRetry);
   }
 
-  private static <T> T repeat(
+  private <T> T repeat(
       Try<T> once, IntPredicate goesOnAfter, Consumer<GridfoldException> listener) {
     var attempts = new Attempts();
+    budget.onCall();
     try {
       for (int rounds = 1; ; rounds++) {
         try {

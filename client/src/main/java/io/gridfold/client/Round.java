@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Offers one request to each node once, or again if it came outdated, until one answers. The next
- * node is asked when an attempt fails, or alongside it when it is slow. The calling thread owns it.
+ * node is asked when an attempt fails, or alongside it when its {@link Hedge} says so. After a
+ * refusal that takes from the budget. The calling thread owns it.
  */
 final class Round {
   /** A node that works answers within 5 seconds, if only to refuse. */
@@ -32,13 +33,18 @@ final class Round {
   private final Transport transport;
   private final Nodes nodes;
   private final Transport.Request request;
-  private final @Nullable HedgeDelay hedge;
+  private final @Nullable Hedge hedge;
+  private final RetryBudget budget;
   private final Attempts attempts;
   private final Deque<URI> untried;
   private final List<Attempt> open = new ArrayList<>();
   private final BlockingQueue<Attempt> ended;
   private GridfoldException failure = new GridfoldException(0, "no node was asked", null);
   private int outdated;
+
+  /** Whether the next attempt takes the place of one that has ended, and so is no hedge. */
+  private boolean replacing;
+
   private long nextStartNanos = System.nanoTime();
 
   /**
@@ -50,12 +56,14 @@ final class Round {
       Transport transport,
       Nodes nodes,
       Transport.Request request,
-      @Nullable HedgeDelay hedge,
+      @Nullable Hedge hedge,
+      RetryBudget budget,
       Attempts attempts) {
     this.transport = transport;
     this.nodes = nodes;
     this.request = request;
     this.hedge = hedge;
+    this.budget = budget;
     this.attempts = attempts;
     untried = nodes.order();
     ended = new ArrayBlockingQueue<>(untried.size());
@@ -66,8 +74,8 @@ final class Round {
       while (!untried.isEmpty() || !open.isEmpty()) {
         long now = System.nanoTime();
         boolean mayStart = !untried.isEmpty() && open.size() < (hedge == null ? 1 : MAX_OPEN);
-        if (mayStart && now - nextStartNanos >= 0) {
-          start(untried.remove(), now);
+        if (mayStart && now - nextStartNanos >= 0 && (open.isEmpty() || ended.isEmpty())) {
+          startOrPutOff();
           continue;
         }
         long patience = open.get(0).startNanos() + ATTEMPT_NANOS - now;
@@ -88,6 +96,18 @@ final class Round {
       throw failure;
     } finally {
       open.forEach(Round::abandon);
+    }
+  }
+
+  private void startOrPutOff() throws InterruptedException {
+    if (hedge == null
+        || open.isEmpty()
+        || replacing
+        || (hedge.isDue(open.get(open.size() - 1).node()) && ended.isEmpty())) {
+      replacing = false;
+      start(untried.remove(), System.nanoTime());
+    } else {
+      nextStartNanos = System.nanoTime() + hedge.nanos();
     }
   }
 
@@ -120,6 +140,7 @@ final class Round {
       // The caller still waits, so the request stands after that command too.
       attempts.hadNoEffect();
       untried.addFirst(attempt.node());
+      replacing = true;
       nextStartNanos = System.nanoTime();
       return null;
     }
@@ -142,6 +163,9 @@ final class Round {
       attempts.askedToWait(1000 * Long.parseLong(seconds));
     }
     passOver(attempt.node());
+    if (!untried.isEmpty() && !budget.spend()) {
+      untried.clear();
+    }
     return null;
   }
 
@@ -168,6 +192,7 @@ final class Round {
 
   private void passOver(URI node) {
     nodes.avoid(node);
+    replacing = true;
     nextStartNanos = System.nanoTime();
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +57,36 @@ class GridfoldTest {
     StubNode.Script dies = (exchange, request) -> exchange.close();
     Gridfold client = cluster(dies, StubNode.PAUSED, BUSY, ACCEPT).build();
     assertEquals(7, client.write("speed", List.of(READING)).cut());
+  }
+
+  @Test
+  void aSlowWriteIsNotSentAgainWhileItsNodeLives() throws IOException {
+    var probes = new CountDownLatch(2);
+    StubNode.Script slow =
+        (exchange, request) -> {
+          if (request.target().equals("/healthz")) {
+            probes.countDown();
+          } else {
+            probes.await();
+          }
+          ACCEPT.answer(exchange, request);
+        };
+    WriteResult result = cluster(slow, ACCEPT).build().write("speed", List.of(READING));
+    assertEquals(1, result.attempts());
+    assertEquals(List.of(), nodes.get(1).seen);
+  }
+
+  @Test
+  void refusalsStopMultiplyingTheLoadOnceTheBudgetIsSpent() throws IOException {
+    Gridfold client = cluster(BUSY, BUSY, BUSY).retryWritesFor(Duration.ZERO).build();
+    var calls = 0;
+    for (int sent = 3; sent > 1; calls++) {
+      assertTrue(calls < 1_000, "every call still tries several nodes");
+      nodes.forEach(node -> node.seen.clear());
+      assertThrows(GridfoldException.class, () -> client.write("speed", List.of(READING)));
+      sent = nodes.stream().mapToInt(node -> node.seen.size()).sum();
+    }
+    assertTrue(calls >= 100);
   }
 
   @Test
