@@ -3,6 +3,7 @@ package io.gridfold.control;
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
+import io.gridfold.intake.BatchGap;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -33,7 +34,7 @@ public final class Sequencer {
   private @Nullable Controller controller;
   private boolean proposing;
 
-  public Sequencer(Context context, Consensus consensus) {
+  public Sequencer(Context context, Consensus consensus, BatchGap gap) {
     this.context = context;
     this.consensus = consensus;
     downVoters = new DownVoters(context);
@@ -41,7 +42,7 @@ public final class Sequencer {
 
     absences = new Absences(context);
     slowLeader = new SlowLeader(context.tuning());
-    cutter = new Pacer(context.loop(), context.view()::cutGapNanos, this::cut);
+    cutter = new Pacer(context.loop(), () -> gap.nanos(context.view().cutGapNanos()), this::cut);
     ticker = new Pacer(context.loop(), () -> Controller.TICK_NANOS, this::tick);
   }
 

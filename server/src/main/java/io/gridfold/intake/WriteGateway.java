@@ -43,14 +43,20 @@ public final class WriteGateway {
   private volatile boolean canCommit;
 
   public WriteGateway(
-      Context context, AdminCommands commands, TrafficSampler sampler, WriteMemory memory) {
+      Context context,
+      AdminCommands commands,
+      TrafficSampler sampler,
+      WriteMemory memory,
+      BatchGap gap) {
     this.context = context;
     this.commands = commands;
     this.sampler = sampler;
     admitted = new AdmittedWrites(memory);
     creator = new DatasetCreator(context.loop(), commands, this::enqueue);
     dispatcher = new Dispatcher(context, commands, new Outcomes());
-    batcher = new Pacer(context.loop(), () -> context.view().cutGapNanos() / 3, this::makeBatches);
+    batcher =
+        new Pacer(
+            context.loop(), () -> gap.nanos(context.view().cutGapNanos() / 3), this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
     rowsCounter =
         context.counter(

@@ -67,7 +67,7 @@ final class Roles {
             context, Stores.of(context.env(), settings), worker, memory, reserve, this::export);
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, reads::isCrowded);
-    writes = new WriteGateway(context, commands, sampler, memory);
+    writes = new WriteGateway(context, commands, sampler, memory, tiles.batchGap());
     copies = new CopyServer(context, tiles);
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);

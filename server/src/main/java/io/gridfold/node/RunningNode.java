@@ -83,11 +83,11 @@ final class RunningNode {
             send -> Consensus.start(env, options, machine, send));
     Consensus consensus = admission.consensus();
     view.onAdvance(this::advance);
-    sequencer = new Sequencer(context, consensus);
-    statusDesk = new StatusDesk(context, sequencer);
     keeper = new FolderKeeper(context, consensus);
     witness = new Witness(context, consensus, machine);
     roles = new Roles(context, settings, relays, witness::hasCaughtUp);
+    sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
+    statusDesk = new StatusDesk(context, sequencer);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
         context.gauge("gridfold_buffer_bytes", "The size of one copy of the intake buffer.");

@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Tuning;
+import io.gridfold.intake.BatchGap;
 import io.gridfold.intake.DiskReserve;
 import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.Change;
@@ -60,6 +61,7 @@ public final class Tiles {
   private final LongConsumer damageCounter;
   private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
+  private final BatchGap batchGap;
   private long seenCut;
   private long seenMapCut;
 
@@ -81,6 +83,7 @@ public final class Tiles {
         context.gauge(
             "gridfold_awake_tiles",
             "Tile replicas that are written, read, moved or looked at just now.");
+    batchGap = new BatchGap(context);
     inbox = new SliceInbox(context, this, puller, memory);
     damageCounter =
         context.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
@@ -97,6 +100,10 @@ public final class Tiles {
 
   public SliceInbox inbox() {
     return inbox;
+  }
+
+  public BatchGap batchGap() {
+    return batchGap;
   }
 
   Checkpointer checkpointer() {
@@ -436,5 +443,6 @@ public final class Tiles {
         awake.stream().map(replica -> replica.follower).filter(Objects::nonNull).toList();
     followers.forEach(Follower::tick);
     inbox.recount(followers);
+    batchGap.onSearching(awake.stream().mapToLong(Replica::newQueryNanos).sum());
   }
 }

@@ -1,0 +1,44 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+
+/**
+ * How long a node that is busy with queries gathers writes into one batch, and as the leader, into
+ * one cut. Each batch and each cut costs messages, syncs and wake-ups whatever its size, so fewer
+ * of them leave more of the cores to the queries, for a later acknowledgement. Owned by the main
+ * loop.
+ */
+public final class BatchGap {
+  private static final long MOST_NANOS = 16 * Tuning.MILLIS;
+
+  /** The shares of the cores spent on searches between which the gap grows from nothing to most. */
+  private static final double EASY_SHARE = 0.1;
+
+  private static final double BUSY_SHARE = 0.25;
+  private static final double MEAN_NANOS = (double) Tuning.SECONDS;
+
+  private final Context context;
+  private double share;
+  private long countedAtNanos;
+
+  public BatchGap(Context context) {
+    this.context = context;
+    countedAtNanos = context.nowNanos();
+  }
+
+  /** Takes the time that searches have taken since the last call. */
+  public void onSearching(long nanos) {
+    int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
+    share *= StrictMath.exp((double) (countedAtNanos - context.nowNanos()) / MEAN_NANOS);
+    share += (double) nanos / MEAN_NANOS / Math.max(1, cores);
+    countedAtNanos = context.nowNanos();
+  }
+
+  /** The gap, which is never under the one that the cluster's size calls for. */
+  public long nanos(long leastNanos) {
+    double busy = Math.min(1, (share - EASY_SHARE) / (BUSY_SHARE - EASY_SHARE));
+    return Math.max(leastNanos, (long) (busy * MOST_NANOS));
+  }
+}
