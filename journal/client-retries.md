@@ -19,6 +19,13 @@ an overloaded machine crawled at 60,000 rows a second and took 65 s. Eight reque
 each took over a second and was sent again. With the delay following the latency it took 19 s, but
 the nodes' code and the machine's load had changed too, so that is not a clean comparison.
 
+## One budget
+
+The client undid the nodes' own limit on retries: in overload it sent each query three times, and each 429 to every node.
+Those attempts now come from one budget. A write was hedged from 1 s, which is just how long an overloaded cluster
+queues it on purpose. It is now hedged only if its node does not answer `/healthz` either, so a paused node still costs 1 s.
+Both come from reading the code, and are tested against stub nodes; their gain under a real overload was not measured.
+
 ## Calls that are not hedged
 
 A dataset is a set, so a write may arrive any number of times. A delete or a change of retention may

@@ -29,3 +29,10 @@ around. A tile with two full replicas still brings 429s until one has moved.
 With four real nodes, `chaos --nodes 4 --disk-size 1g --faults brimming-disk --seconds 60` (seed
 969365941) filled each disk to its last byte in turn. All 3,527 write attempts were served, the
 slowest in 2.5 s, on four cores that the nodes and the load shared.
+
+## Two copies after all
+
+Three machines now go on with two. One rule did for all the troubles foreseen above: a node that is down to its reserve
+stores no chunk, checkpoint or copy (`intake.DiskReserve`). With [credits](credits.md) its full memory slows nobody. In
+the simulation all 1,200 writes of a minute are acknowledged, the reserve stays, and the third copy is back within 5 s of
+making room. `chaos --disk-size 1g --faults brimming-disk,full-disks,kill,pause --seed 11` kept every promise on three nodes.

@@ -64,7 +64,10 @@ public final class Sequencer {
       return;
     }
     switch (message) {
-      case LeaderMessage.Report report -> report.chunks().forEach(reports::add);
+      case LeaderMessage.Report report -> {
+        report.chunks().forEach(reports::add);
+        slowLeader.onChunkSynced(report.syncNanos());
+      }
       case LeaderMessage.Join join -> controller.onJoin(join);
       case LeaderMessage.AdminCommand command -> controller.onCommand(command);
     }

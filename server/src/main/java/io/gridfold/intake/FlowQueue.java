@@ -20,7 +20,10 @@ final class FlowQueue {
   private static final long OVERLOAD_NANOS = Tuning.SECONDS;
 
   private static final long MOST_WAIT_NANOS = 2 * Tuning.SECONDS;
-  private static final long MOST_COMMIT_NANOS = 500 * Tuning.MILLIS;
+  private static final long MOST_COMMIT_NANOS = Tuning.SECONDS;
+
+  /** What a request's time leaves for waiting here and being committed. */
+  private static final long IN_TIME_NANOS = Tuning.REQUEST_NANOS - 750 * Tuning.MILLIS;
 
   /** A batch that has come. */
   record Waiting(Sender sender, Append append, long sinceNanos) {}
@@ -44,7 +47,8 @@ final class FlowQueue {
       uncommitted--;
       committedAtNanos = context.nowNanos();
       commitNanos += (Math.min(committedAtNanos - sinceNanos, MOST_COMMIT_NANOS) - commitNanos) / 8;
-      credit.setQueueNanos(lagNanos + commitNanos);
+      // The extra quarter lets the credit grow even where commits take far longer than tiles.
+      credit.setQueueNanos(lagNanos + commitNanos * 5 / 4);
       return isOverloaded();
     }
   }
@@ -155,12 +159,15 @@ final class FlowQueue {
   /** Times the queue, and gives up the batches that have waited too long. */
   void review(WriterReplies replies) {
     long now = context.nowNanos();
-    // While the ledger stands still, a queue says nothing of the load.
-    if (isWaiting() && (uncommitted == 0 || now - committedAtNanos < MOST_COMMIT_NANOS / 2)) {
+    // A ledger that stands still says nothing of the load, and a slow one may yet be replaced.
+    if (awaitsTiles()) {
       standingNanos += now - reviewedAtNanos;
+    } else if (isWaiting() && now - committedAtNanos < MOST_COMMIT_NANOS) {
+      standingNanos += (now - reviewedAtNanos) / 4;
     }
     reviewedAtNanos = now;
-    long mostNanos = isOverloaded() ? MOST_WAIT_NANOS : Tuning.REQUEST_NANOS;
+    long mostNanos =
+        Math.min(isOverloaded() ? MOST_WAIT_NANOS : Long.MAX_VALUE, IN_TIME_NANOS - commitNanos);
     while (isWaiting() && now - first().sinceNanos > mostNanos) {
       boolean overloaded = isOverloaded();
       Waiting late = waiting.pollFirstEntry().getValue();

@@ -166,6 +166,7 @@ final class StreamWriter {
   /** Tells the leader of the durable chunks that it has not been told of, or of all of them. */
   void report(boolean again) {
     var refs = new ArrayList<ChunkRef>();
+    long syncNanos = 0;
     for (Unconfirmed chunk : uncommitted.values()) {
       if (!isDurable(chunk)) {
         break;
@@ -173,11 +174,12 @@ final class StreamWriter {
       if (again || !chunk.reported) {
         chunk.reported = true;
         refs.add(chunk.ref);
+        syncNanos = context.nowNanos() - chunk.sentAtNanos;
       }
     }
     NodeId leader = context.view().leader();
     if (!refs.isEmpty() && leader != null) {
-      context.send(leader, new Report(refs));
+      context.send(leader, new Report(refs, syncNanos));
     }
   }
 

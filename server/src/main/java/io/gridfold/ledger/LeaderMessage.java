@@ -9,8 +9,12 @@ import java.util.List;
  * repeat.
  */
 public sealed interface LeaderMessage extends Message {
-  /** Chunks that may go into a cut, in the order of their stream. */
-  record Report(List<ChunkRef> chunks) implements LeaderMessage {}
+  /**
+   * Chunks that may go into a cut, in the order of their stream.
+   *
+   * @param syncNanos how long a majority of the replicas took to sync the last of them
+   */
+  record Report(List<ChunkRef> chunks, long syncNanos) implements LeaderMessage {}
 
   /**
    * Registers a start, unless a registration after {@code seenCut} has come first. From a start

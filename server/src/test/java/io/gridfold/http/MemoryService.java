@@ -46,6 +46,7 @@ final class MemoryService implements Service {
   volatile long adminCut;
   volatile long tokensDigest;
   volatile Refusal refusal;
+  volatile String overloaded = "";
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   volatile int failingPage = -1;
   volatile int exportRepeats = 1;
@@ -265,7 +266,7 @@ final class MemoryService implements Service {
 
   @Override
   public boolean isFullOfWrites(String dataset) {
-    return dataset.equals("overloaded");
+    return dataset.equals(overloaded);
   }
 
   @Override

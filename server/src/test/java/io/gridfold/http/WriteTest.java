@@ -144,6 +144,16 @@ class WriteTest {
   }
 
   @Test
+  void anOverloadedDatasetIsRefusedUnreadAndNoOtherIs() {
+    node.service.overloaded = "speed";
+    TestNode.Reply reply = node.write("no reading at all");
+    reply.refused(429, "faster than the cluster can store");
+    assertEquals("1", reply.header("retry-after"));
+    node.service.overloaded = "other";
+    node.write(ROW).ok();
+  }
+
+  @Test
   void passesOnTheServicesRefusals() {
     node.service.refusal = new Refusal(Refusal.Reason.OVERLOADED, "the disk is full");
     TestNode.Reply reply = node.write(ROW);

@@ -38,7 +38,7 @@ class WriteCreditTest {
     long queryMillis = slowestQueryMillis(4);
     assertTrue(feed.acknowledgedRows() >= 0.9 * 4 * LIMIT_ROWS_PER_SECOND, feed::toString);
     assertTrue(feed.millis(1) < 2_000, feed::toString);
-    assertTrue(queryMillis <= (nodes == 3 ? 200 : 300), () -> "a query took " + queryMillis);
+    assertTrue(queryMillis <= 200, () -> "a query took " + queryMillis);
     finish(feed);
   }
 
@@ -99,6 +99,62 @@ class WriteCreditTest {
     new Swamp(scene.world, scene.world.hosts(), LIMIT_ROWS_PER_SECOND);
     scene.world.runFor(4 * SECONDS);
     assertEquals(0, feed.refused(), feed::toString);
+    finish(feed);
+  }
+
+  @Test
+  void aLeaderThatDiesAmidAHandOverCostsNoWrite() {
+    scene = new Scene(1, Feed.settings(), 4);
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    Member leaver = scene.rig.health().inLedger("member").getFirst();
+    var others = scene.nodes().stream().filter(node -> !node.equals(leader)).toList();
+    var feed = new Feed(scene.rig, "d", others, Feed.USUAL_ROWS_PER_SECOND, 0);
+    scene.world.runFor(2 * SECONDS);
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(leaver, leaver, outcome));
+    scene.world.runFor(300 * MILLIS);
+    scene.rig.cluster().holdDown(leader);
+    leader.host().crash();
+    scene.world.runFor(4 * SECONDS);
+    feed.stop();
+    assertEquals(0, feed.refused(), feed::toString);
+  }
+
+  /** To be level within five minutes, it must go at three times its usual rate. */
+  @Test
+  void aFeedThatResumesTenMinutesLateGetsAllThatTheTilesCanTake() {
+    startWithLimit(3);
+    Feed feed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, 10 * MINUTE_MILLIS);
+    scene.world.runFor(3 * SECONDS);
+    feed.startCounting();
+    assertTrue(slowestQueryMillis(2) <= 200);
+    assertTrue(feed.acknowledgedRows() >= 0.9 * 2 * LIMIT_ROWS_PER_SECOND, feed::toString);
+    finish(feed);
+  }
+
+  /** Left behind, it would have to be copied afresh at the end of every long import. */
+  @Test
+  void aBackfillWaitsForAReplicaThatIsNearlyAsQuick() {
+    scene = new Scene(1, Feed.settings(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    new Swamp(scene.world, List.of(scene.nodes().getLast().host()), LIMIT_ROWS_PER_SECOND / 2);
+    Feed feed = feed("d", LIMIT_ROWS_PER_SECOND, 10 * MINUTE_MILLIS);
+    scene.world.runFor(4 * SECONDS);
+    assertTrue(scene.status().mergeLagMs() < 1_000, () -> scene.status().mergeLagMs() + " ms");
+    finish(feed);
+  }
+
+  /** A commit then takes most of a second, and an election several. */
+  @Test
+  void slowDisksOnEveryNodeStillStoreTheUsualFeed() {
+    scene = new Scene(1, Feed.settings(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
+    Feed feed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, 0);
+    scene.world.runFor(8 * SECONDS);
+    feed.startCounting();
+    scene.world.runFor(4 * SECONDS);
+    assertTrue(feed.acknowledgedRows() >= 4L * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
+    scene.world.hosts().forEach(host -> host.setSyncNanos(0));
     finish(feed);
   }
 

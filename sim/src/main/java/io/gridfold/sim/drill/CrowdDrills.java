@@ -116,7 +116,7 @@ public final class CrowdDrills {
         .network()
         .setWrapper((_, message) ->
             message instanceof LeaderMessage.Report
-                ? new LeaderMessage.Report(List.of())
+                ? new LeaderMessage.Report(List.of(), 0)
                 : message);
     world.runFor(7 * SECONDS);
     batches.set(0);
