@@ -75,14 +75,15 @@ class StoredFormatTest {
   }
 
   @Test
-  void anUnknownFieldIsRefusedInAFileAndSkippedInAMessage() {
+  void anUnknownFieldIsRefusedInAFileAndInAMessage() {
     var later = new LaterKey(3, 4, 5);
     var refusal =
         assertThrows(
             IllegalArgumentException.class,
             () -> Stored.decode(Stored.encode(later), ChunkKey.class));
     assertTrue(refusal.getMessage().contains("unknown field filter"), refusal.getMessage());
-    assertEquals(new ChunkKey(3, 4), Wire.decode(Wire.encode(later), ChunkKey.class));
+    assertThrows(
+        IllegalArgumentException.class, () -> Wire.decode(Wire.encode(later), ChunkKey.class));
   }
 
   @Test

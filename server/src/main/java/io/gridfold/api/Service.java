@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster, as seen through one node. Any thread may call, and no call blocks. Each future ends
- * within 5 seconds, usually on the node's main loop, so what follows it must move to another
+ * within 5 seconds, on the node's main loop or a query loop, so long work must move to another
  * thread. A future fails only with a {@link Refusal}. Cancelling a query's future stops its work.
  */
 public interface Service extends Changes {
@@ -62,8 +62,15 @@ public interface Service extends Changes {
   /** Whether any write to the dataset would now be refused as overload, so is not worth reading. */
   boolean isFullOfWrites(String dataset);
 
-  /** Answers at a fresh cut. A box across the antimeridian is two parts. */
-  CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts);
+  /**
+   * Answers at a fresh cut. A box across the antimeridian is two parts. The deadline counts from
+   * the request's arrival, {@code waitedNanos} ago.
+   */
+  CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts, long waitedNanos);
+
+  default CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts) {
+    return aggregate(dataset, parts, 0);
+  }
 
   /** Opens the selected readings in some disjoint boxes, at a fresh cut, for one region at most. */
   CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection);

@@ -2,7 +2,7 @@ package io.gridfold.env;
 
 /**
  * An immutable record sent between nodes. Each package lists its own in one sealed interface, and
- * their simple names are their tags on the wire, unless a {@code JsonTypeName} fixes another.
+ * their simple names are their tags on the wire.
  */
 public interface Message {
   /**

@@ -5,8 +5,8 @@ package io.gridfold.env;
  * altered. Any thread may send, and sending never blocks.
  */
 public interface Network {
-  /** Stands for any process of a release that does not give its processes ids. */
-  long UNKNOWN_PROCESS = 0;
+  /** Stands for whichever process has the name. No process has this id. */
+  long ANY_PROCESS = 0;
 
   /** Takes the messages that arrive, on the node's main loop. */
   interface Receiver {

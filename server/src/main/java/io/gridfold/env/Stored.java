@@ -1,7 +1,6 @@
 package io.gridfold.env;
 
 import java.io.OutputStream;
-import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
  * Turns the records that outlive a release into bytes and back. Each of their fields has a fixed
@@ -15,7 +14,7 @@ public final class Stored {
   /** The same encoding, for a record that no reader may half understand. */
   public static final int STRICT_VERSION = 2;
 
-  private static final VersionedCbor CBOR = VersionedCbor.refusingUnknownFields(STRICT_VERSION);
+  private static final VersionedCbor CBOR = new VersionedCbor(STRICT_VERSION);
 
   private Stored() {}
 
@@ -24,9 +23,7 @@ public final class Stored {
   }
 
   public static byte[] encode(Object value, int version) {
-    var bytes = new ByteArrayBuilder(512);
-    CBOR.write(version, value, bytes);
-    return bytes.toByteArray();
+    return CBOR.encode(version, value);
   }
 
   /** Appends to a buffer in memory, which the caller may use again. */

@@ -4,9 +4,10 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Type;
+import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
-import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** A byte with the format's version, and then a record as CBOR with named fields. */
@@ -15,23 +16,20 @@ final class VersionedCbor {
   private final int newestVersion;
   private final CBORMapper mapper;
 
-  private VersionedCbor(int newestVersion, boolean refusesUnknownFields) {
+  VersionedCbor(int newestVersion) {
     this.newestVersion = newestVersion;
     mapper =
         CBORMapper.builder()
             .changeDefaultVisibility(visible -> visible.withIsGetterVisibility(Visibility.NONE))
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .configure(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, refusesUnknownFields)
-            .addModule(new SimpleModule().addSerializer(byte[].class, new Pieces.Sharing()))
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
   }
 
-  static VersionedCbor skippingUnknownFields(int newestVersion) {
-    return new VersionedCbor(newestVersion, false);
-  }
-
-  static VersionedCbor refusingUnknownFields(int newestVersion) {
-    return new VersionedCbor(newestVersion, true);
+  byte[] encode(int version, Object value) {
+    var bytes = new ByteArrayBuilder(512);
+    write(version, value, bytes);
+    return bytes.toByteArray();
   }
 
   void write(int version, Object value, OutputStream bytes) {
@@ -44,6 +42,10 @@ final class VersionedCbor {
   }
 
   <T> T read(byte[] bytes, int from, Class<T> type) {
+    return type.cast(read(bytes, from, (Type) type));
+  }
+
+  Object read(byte[] bytes, int from, Type type) {
     int version = bytes.length == from ? 0 : bytes[from];
     if (version < 1 || version > newestVersion) {
       String problem =
@@ -53,7 +55,7 @@ final class VersionedCbor {
           : new IllegalArgumentException(problem);
     }
     try {
-      return mapper.readValue(bytes, from + 1, bytes.length - from - 1, type);
+      return mapper.readValue(bytes, from + 1, bytes.length - from - 1, mapper.constructType(type));
     } catch (UnrecognizedPropertyException unknown) {
       throw UnusableFolderException.ofLaterRelease(
           "a stored record has the unknown field " + unknown.getPropertyName());

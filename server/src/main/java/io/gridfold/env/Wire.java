@@ -2,33 +2,35 @@ package io.gridfold.env;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
- * Turns messages into bytes and back. Unknown fields are skipped and absent ones are zero, so two
- * releases can talk. A field that changes a result therefore waits for the cluster's feature level.
+ * Turns messages into bytes and back, by their {@link Layout}. The bytes have no names in them, so
+ * a change to a message needs a new version of the transport, and all nodes must have it.
  */
 public final class Wire {
-  private static final int VERSION = 1;
-  private static final VersionedCbor CBOR = VersionedCbor.skippingUnknownFields(VERSION);
-
   private Wire() {}
 
   public static byte[] encode(Object value) {
-    var bytes =
-        new ByteArrayBuilder(value instanceof Message message ? message.bulkBytes() + 512 : 512);
-    CBOR.write(VERSION, value, bytes);
-    return bytes.toByteArray();
+    List<ByteBuffer> pieces = encodeInPieces(value);
+    var whole = ByteBuffer.allocate(pieces.stream().mapToInt(ByteBuffer::remaining).sum());
+    pieces.forEach(whole::put);
+    return whole.array();
   }
 
   /** The same bytes as {@link #encode} gives, in buffers that share the value's long arrays. */
   public static List<ByteBuffer> encodeInPieces(Object value) {
     var pieces = new Pieces();
-    CBOR.write(VERSION, value, pieces);
+    Layout.of(value.getClass()).write(value, pieces);
     return pieces.finish();
   }
 
+  /** Throws a runtime exception unless the bytes are exactly one such value. */
   public static <T> T decode(byte[] bytes, Class<T> type) {
-    return CBOR.read(bytes, 0, type);
+    var in = ByteBuffer.wrap(bytes);
+    Object value = Layout.of(type).read(in);
+    if (value == null || in.hasRemaining()) {
+      throw new IllegalArgumentException("the bytes are not one " + type.getSimpleName());
+    }
+    return type.cast(value);
   }
 }

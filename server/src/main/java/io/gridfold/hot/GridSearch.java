@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+
+import io.gridfold.env.Turn;
 /**
  * Adds one slab's rows to a grid, a span at a time. Cells within one square are searched as a box's
  * whole cells are. A leaf within one square gives its whole groups of bins from the tables, and one
@@ -35,6 +37,7 @@ final class GridSearch {
         tally.clear(FIRST_BUCKET + square);
       }
       for (int i = 0; i < count && from < until; i++) {
+        Turn.giveWay();
         int cell = found[i] >> 2;
         int square = question.squareAround(slab.cellBounds.of(cell));
         if (square >= 0) {

@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
@@ -97,6 +98,7 @@ public final class HotVersion {
       scratch.heads.add(heads[i], question, box, i);
     }
     for (Slab.View slab : slabs) {
+      Turn.giveWay();
       if (grid) {
         scratch.grids.add(slab, question);
       } else {

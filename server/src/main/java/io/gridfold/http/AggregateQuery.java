@@ -57,7 +57,7 @@ final class AggregateQuery {
     }
     lease(exchange);
     exchange.await(
-        ask(service),
+        ask(service, exchange.waitedNanos()),
         answer -> {
           if (format == AggregateFormat.CSV) {
             exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
@@ -88,8 +88,8 @@ final class AggregateQuery {
     return (long) scope.places() * windows.ranges().size() * TEXT_BYTES_A_WINDOW;
   }
 
-  CompletableFuture<Service.Answer> ask(Service service) {
-    return service.aggregate(dataset, scope.during(edges));
+  CompletableFuture<Service.Answer> ask(Service service, long waitedNanos) {
+    return service.aggregate(dataset, scope.during(edges), waitedNanos);
   }
 
   /** A bucket for each window, for one feature of the body or for the URL's one place. */

@@ -65,6 +65,7 @@ final class Exchange {
   private @Nullable Runnable cleanUp;
   private @Nullable LongConsumer timer;
   private byte[] brokenEnd = new byte[0];
+  private long arrivedAtNanos = startNanos;
   private long bodyBytes;
   private boolean keepAlive;
   private boolean read;
@@ -102,7 +103,8 @@ final class Exchange {
     awaited = future;
     // A small query ends on this very loop, and its reply then leaves before the next search.
     EventLoop loop = channel.eventLoop();
-    future.whenCompleteAsync(
+    // Unlike whenComplete, this makes no stack trace for each refusal.
+    future.handleAsync(
         (result, failure) -> {
           awaited = null;
           if (ended) {
@@ -112,6 +114,7 @@ final class Exchange {
           } else {
             attempt(() -> next.accept(result));
           }
+          return this;
         },
         step -> {
           if (loop.inEventLoop()) {
@@ -143,6 +146,14 @@ final class Exchange {
   /** Runs an action when the exchange ends, however it does. */
   void onEnd(Runnable action) {
     cleanUp = action;
+  }
+
+  /**
+   * The time since the request's head arrived, or since its body did: an upload is the client's
+   * time.
+   */
+  long waitedNanos() {
+    return System.nanoTime() - arrivedAtNanos;
   }
 
   /** Records the time that a successful reply took. */
@@ -326,6 +337,7 @@ final class Exchange {
     }
     Consumer<HttpContent> collector = body;
     if (collector != null) {
+      arrivedAtNanos = System.nanoTime();
       attempt(() -> collector.accept(content));
     } else if (!read && bodyBytes > 4L * HttpLimits.BODY_BYTES) {
       abandon(Body.tooLarge(HttpLimits.BODY_BYTES));

@@ -49,7 +49,8 @@ record GridQuery(
   void serve(Exchange exchange, Service service) {
     exchange.lease.resize((long) columns * rows * TOTALS_BYTES_A_CELL);
     exchange.await(
-        service.aggregate(dataset, scope.divide(columns, rows, range.edges())),
+        service.aggregate(
+            dataset, scope.divide(columns, rows, range.edges()), exchange.waitedNanos()),
         answer -> {
           long filled = 0;
           for (Totals part : answer.totals()) {

@@ -95,7 +95,7 @@ final class Watch {
     // One that joins later may have seen a newer cut than this query gets.
     List<Exchange> audience = List.copyOf(streams);
     AggregateQuery query = key.queryAt(clock.millis());
-    asked = query.ask(service);
+    asked = query.ask(service, 0);
     Executor printer = Objects.requireNonNullElse(shared.poolFor(query.textBytes()), key.loop());
     asked
         .thenApplyAsync(answer -> event("data: ", query.print(answer)), printer)

@@ -58,7 +58,7 @@ final class WatchEndpoint {
     AggregateQuery query = key.queryAt(clock.millis());
     query.lease(exchange);
     exchange.await(
-        query.ask(service),
+        query.ask(service, exchange.waitedNanos()),
         answer ->
             exchange.compute(
                 query.textBytes(),

@@ -15,7 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Which process this node listens to, and talks to, under each name. When another appears, both are
@@ -32,17 +32,14 @@ final class NameHolders {
   private final OwnCluster cluster;
   private final Network network;
   private final Network.Receiver receiver;
-  private final ObjLongConsumer<NodeId> onChange;
+  private final Consumer<NodeId> onChange;
   private final Map<NodeId, Holder> holders = new LinkedHashMap<>();
   private final Map<NodeId, Contest> contests = new LinkedHashMap<>();
   private final Pacer asker;
 
   /** The receiver gets what the holders send, and {@code onChange} hears of each new holder. */
   NameHolders(
-      Context context,
-      OwnCluster cluster,
-      Network.Receiver receiver,
-      ObjLongConsumer<NodeId> onChange) {
+      Context context, OwnCluster cluster, Network.Receiver receiver, Consumer<NodeId> onChange) {
     this.context = context;
     this.cluster = cluster;
     this.receiver = receiver;
@@ -73,10 +70,7 @@ final class NameHolders {
         && registered.incarnation() > (holder == null ? 0 : holder.incarnation)) {
       holder = grant(name, registered.bootNonce());
     }
-    if (holder == null
-        || holder.process == process
-        || holder.process == Network.UNKNOWN_PROCESS
-        || process == Network.UNKNOWN_PROCESS) {
+    if (holder == null || holder.process == process) {
       grant(name, process);
       return true;
     }
@@ -89,7 +83,7 @@ final class NameHolders {
     Holder before = holders.put(name, holder);
     if (before == null || before.process != process) {
       network.prefer(name, process);
-      onChange.accept(name, process);
+      onChange.accept(name);
     }
     return holder;
   }
@@ -109,7 +103,7 @@ final class NameHolders {
       if (contests.get(name) instanceof Contest contest
           && holders.get(name) instanceof Holder holder) {
         List<Long> processes = contest.nextRound(holder.process);
-        if (processes.size() == 1 || holder.process == Network.UNKNOWN_PROCESS) {
+        if (processes.size() == 1) {
           contests.remove(name);
         } else {
           var question = new WhoAreYou(contest.round(), cluster.id());

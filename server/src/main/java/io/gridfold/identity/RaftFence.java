@@ -2,12 +2,10 @@ package io.gridfold.identity;
 
 import io.gridfold.consensus.Consensus;
 import io.gridfold.consensus.ConsensusMessage;
-import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.IdentityMessage.Greeting;
 import io.gridfold.ledger.Context;
-import io.gridfold.peer.PeerMessage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,9 +84,7 @@ final class RaftFence {
     if (peer != null) {
       context.env().network().send(to, peer.process, message);
     }
-    if (peer == null
-        || (peer.process != Network.UNKNOWN_PROCESS
-            && context.nowNanos() - peer.heardNanos > SILENT_NANOS)) {
+    if (peer == null || context.nowNanos() - peer.heardNanos > SILENT_NANOS) {
       context.loop().execute(() -> greet(to));
     }
   }
@@ -103,13 +99,9 @@ final class RaftFence {
   }
 
   /** Takes news that this node now listens to another process under a name. */
-  void onHolder(NodeId node, long process) {
+  void onHolder(NodeId node) {
     accepting.remove(node);
     open.remove(node);
-    if (process == Network.UNKNOWN_PROCESS) {
-      // Its release knows no greetings.
-      open.put(node, new Open(process, context.nowNanos()));
-    }
   }
 
   private void greet(NodeId to) {
@@ -118,8 +110,6 @@ final class RaftFence {
         && (last == null || context.nowNanos() - last >= GREET_AGAIN_NANOS)) {
       greetedNanos.put(to, context.nowNanos());
       context.send(to, greeting(to));
-      // Any release answers this, which shows whether it knows greetings.
-      context.send(to, new PeerMessage.Ping());
     }
   }
 
@@ -157,14 +147,13 @@ final class RaftFence {
       if (start.isAfter(own)) {
         own = new Start(node, start.number() + 1, own.process());
         accepting.clear();
-        open.values().removeIf(peer -> peer.process != Network.UNKNOWN_PROCESS);
+        open.clear();
         consensus.startOver();
       }
     } else if (!(newest.get(node) instanceof Start known) || start.isAfter(known)) {
       newest.put(node, start);
       accepting.remove(node);
-      open.computeIfPresent(
-          node, (_, peer) -> peer.process == Network.UNKNOWN_PROCESS ? peer : null);
+      open.remove(node);
       consensus.forget(node);
     }
   }

@@ -5,6 +5,7 @@ import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
+import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskCut;
 import io.gridfold.ledger.LedgerMessage.TellCut;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class Freshness {
   private static final long IN_TOUCH_NANOS = 2_500 * Tuning.MILLIS;
   private static final long MOST_PATIENCE_NANOS = 500 * Tuning.MILLIS;
+
+  /** Queries that wait this long for a core anyway are better served by fewer rounds. */
+  private static final long CROWDED_GAP_NANOS = 2 * Tuning.MILLIS;
+
   private static final Backoff RELAY_AGAIN = new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS);
   private static final Backoff VOTERS_AGAIN =
       new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS / 5);
@@ -34,6 +39,7 @@ public final class Freshness {
   private record Waiter(long deadlineNanos, boolean relayed, Runnable onBegin, LongConsumer then) {}
 
   private final Loop loop;
+  private final QueryLoops queryLoops;
   private final Peers peers;
   private final LedgerView view;
   private final EntryFeed feed;
@@ -60,6 +66,7 @@ public final class Freshness {
   public Freshness(
       Env env, Peers peers, LedgerView view, EntryFeed feed, Relays relays, List<NodeId> absent) {
     this.loop = env.loop();
+    this.queryLoops = env.queryLoops();
     this.peers = peers;
     this.view = view;
     this.feed = feed;
@@ -180,7 +187,8 @@ public final class Freshness {
   }
 
   private long gapNanos() {
-    return Math.min((view.map().nodes().size() - 1) * 200_000L, 10 * Tuning.MILLIS);
+    long nanos = Math.min((view.map().nodes().size() - 1) * 200_000L, 10 * Tuning.MILLIS);
+    return queryLoops.isCrowded() ? Math.max(nanos, CROWDED_GAP_NANOS) : nanos;
   }
 
   private void enqueue(boolean relayed, Runnable onBegin, LongConsumer then) {

@@ -1,6 +1,5 @@
 package io.gridfold.ledger;
 
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.gridfold.env.Message;
 import java.util.List;
 
@@ -31,7 +30,6 @@ public sealed interface LeaderMessage extends Message {
    *
    * @param name of the dataset or the node
    */
-  @JsonTypeName("Wish")
   record AdminCommand(Kind kind, String name, long retentionMillis, long seenCut)
       implements LeaderMessage {
     /** What is wanted. */

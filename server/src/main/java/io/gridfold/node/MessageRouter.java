@@ -25,8 +25,7 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
   @Override
   public void receive(NodeId from, long process, Message message) {
     boolean registered =
-        context.map().node(from) instanceof NodeInfo node
-            && (node.bootNonce() == process || process == Network.UNKNOWN_PROCESS);
+        context.map().node(from) instanceof NodeInfo node && node.bootNonce() == process;
     boolean amongMembers = registered && context.view().isRegistered();
     switch (message) {
       case LedgerMessage.AskCut ask -> {

@@ -88,10 +88,11 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Answer> aggregate(String dataset, List<Buckets> buckets) {
+  public CompletableFuture<Answer> aggregate(
+      String dataset, List<Buckets> buckets, long waitedNanos) {
     return running instanceof RunningNode node
         ? node.roles.aggregates.aggregate(
-            dataset, buckets, env.loop().nanoTime() + Tuning.REQUEST_NANOS)
+            dataset, buckets, env.loop().nanoTime() - waitedNanos + Tuning.REQUEST_NANOS)
         : CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, STARTING));
   }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class PiecesTest {
   @Test
   @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"}) // sharing is what is tested
-  void piecesAreTheLibrarysOwnBytesAndShareLongArrays() {
+  void piecesAreTheWholeBytesAndShareLongArrays() {
     var random = new Random(1);
     var parts = new ArrayList<Chunk.Part>();
     for (int length : new int[] {0, 1023, 1024, 7, 65_535, 65_536, 300_000, 30}) {
@@ -29,6 +29,10 @@ class PiecesTest {
     var joined = new ByteArrayOutputStream();
     pieces.forEach(piece -> joined.write(piece.array(), 0, piece.remaining()));
     assertArrayEquals(Wire.encode(message), joined.toByteArray());
+    List<Chunk.Part> back = Wire.decode(joined.toByteArray(), StoreChunk.class).chunk().parts();
+    for (int i = 0; i < parts.size(); i++) {
+      assertArrayEquals(parts.get(i).rows(), back.get(i).rows());
+    }
     assertEquals(
         List.of(1024, 65_535, 65_536, 300_000),
         parts.stream()

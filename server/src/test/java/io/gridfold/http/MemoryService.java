@@ -95,7 +95,8 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts) {
+  public CompletableFuture<Answer> aggregate(
+      String dataset, List<Buckets> parts, long waitedNanos) {
     queries.incrementAndGet();
     return answer(
         () -> new Answer(cut, parts.stream().map(part -> scan(find(dataset), part)).toList(), 1));

@@ -59,7 +59,7 @@ final class Link {
   }
 
   boolean send(long toProcess, Message message) {
-    if (toProcess == process || toProcess == Network.UNKNOWN_PROCESS) {
+    if (toProcess == process || toProcess == Network.ANY_PROCESS) {
       return queue(toProcess, message);
     }
     lane.tasks().execute(() -> sendAside(toProcess, message));
@@ -85,7 +85,7 @@ final class Link {
   /** Any thread may call. */
   void prefer(long itsProcess) {
     // Until the loop has chosen, each message for one process takes the way through the loop.
-    process = Network.UNKNOWN_PROCESS;
+    process = Network.ANY_PROCESS;
     lane.tasks()
         .execute(() -> {
           connections.prefer(itsProcess);

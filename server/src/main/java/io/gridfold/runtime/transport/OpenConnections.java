@@ -15,7 +15,7 @@ final class OpenConnections {
   record Open(Channel channel, long process, String address) {}
 
   private final Map<Long, Open> byProcess = new HashMap<>();
-  private long preferred = Network.UNKNOWN_PROCESS;
+  private long preferred = Network.ANY_PROCESS;
 
   /** Who answered at the peer's address or, while none is preferred, who came last. */
   private @Nullable Long fallback;
@@ -25,7 +25,7 @@ final class OpenConnections {
     if (replaces || !byProcess.containsKey(fresh.process)) {
       byProcess.put(fresh.process, fresh);
     }
-    if (dialled || preferred == Network.UNKNOWN_PROCESS) {
+    if (dialled || preferred == Network.ANY_PROCESS) {
       fallback = fresh.process;
     }
   }

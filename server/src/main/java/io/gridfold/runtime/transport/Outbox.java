@@ -77,7 +77,7 @@ final class Outbox {
     while (step.readableBytes() < mostBytes && !isEmpty()) {
       if (unsent.isEmpty()) {
         Waiting entry = next();
-        if (entry.process() != process && entry.process() != Network.UNKNOWN_PROCESS) {
+        if (entry.process() != process && entry.process() != Network.ANY_PROCESS) {
           continue;
         }
         unsent.addAll(entry.frame().get());

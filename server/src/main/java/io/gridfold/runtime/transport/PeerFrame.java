@@ -2,7 +2,6 @@ package io.gridfold.runtime.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.gridfold.env.Wire;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -15,7 +14,7 @@ import java.util.zip.CRC32C;
  * One record on a connection: the body's length (4 bytes), a CRC-32C of the tag and the body (4),
  * the tag's length (1), the tag, and the body.
  *
- * @param tag the record's {@link JsonTypeName}, or else the simple name of its class
+ * @param tag the simple name of the record's class
  * @param body the record as {@link Wire} encodes it
  */
 record PeerFrame(String tag, byte[] body) {
@@ -27,8 +26,7 @@ record PeerFrame(String tag, byte[] body) {
   }
 
   static String tagOf(Class<?> type) {
-    JsonTypeName fixed = type.getAnnotation(JsonTypeName.class);
-    return fixed == null ? type.getSimpleName() : fixed.value();
+    return type.getSimpleName();
   }
 
   /** A record's whole frame, in buffers that share the record's long arrays. */

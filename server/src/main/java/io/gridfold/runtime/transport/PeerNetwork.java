@@ -97,7 +97,7 @@ public final class PeerNetwork implements Network {
 
   @Override
   public void send(NodeId to, Message message) {
-    send(to, UNKNOWN_PROCESS, message);
+    send(to, ANY_PROCESS, message);
   }
 
   @Override

@@ -160,7 +160,7 @@ public final class SimNetwork {
   private static void arrive(SimProcess sender, Host to, long toProcess, Message message) {
     Host from = sender.host;
     SimProcess process = to.process;
-    if (process != null && (toProcess == Network.UNKNOWN_PROCESS || toProcess == process.port.id)) {
+    if (process != null && (toProcess == Network.ANY_PROCESS || toProcess == process.port.id)) {
       to.traffic().countReceived(from);
       process.port.heard.set(from.index);
       process.loop.execute(() -> process.port.receive(sender, message));
@@ -196,7 +196,7 @@ public final class SimNetwork {
 
     @Override
     public void send(NodeId to, Message message) {
-      send(to, UNKNOWN_PROCESS, message);
+      send(to, ANY_PROCESS, message);
     }
 
     @Override
@@ -213,7 +213,7 @@ public final class SimNetwork {
 
     /** Of the hosts with the name that it can dial: the wanted process's, or else one that runs. */
     private @Nullable Host find(NodeId to, long toProcess) {
-      long wanted = toProcess == UNKNOWN_PROCESS ? preferred.getOrDefault(to, 0L) : toProcess;
+      long wanted = toProcess == ANY_PROCESS ? preferred.getOrDefault(to, 0L) : toProcess;
       Host found = byAddress.get(to.name());
       for (Host host : byName.getOrDefault(to, List.of())) {
         if (canDial(host)) {
