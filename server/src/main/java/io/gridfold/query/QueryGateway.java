@@ -151,6 +151,7 @@ public final class QueryGateway {
             || admittedBytes + read.bytes > context.tuning().memoryBytes() / 16;
     // Opening a scan is cheap, and hand-overs must go on under overload.
     if (full && !reads.isEmpty() && !question.parts().isEmpty()) {
+      aggregator.load(large).onReplicaFull();
       question
           .future()
           .completeExceptionally(

@@ -167,8 +167,8 @@ final class Scatter {
         pending.working.forEach(peers::probe);
       }
       boolean refused = pending.outdated || !pending.absent.isEmpty();
-      if ((isObsolete(pending.share) && (refused || !mayStillWin(pending)))
-          || (pending.outdated && !mayStillWin(pending))) {
+      boolean hopeless = (slow || refused) && !mayStillWin(pending);
+      if (((refused || hopeless) && isObsolete(pending.share)) || (pending.outdated && hopeless)) {
         stuck = true;
       } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending))
           || (now - pending.retryAtNanos > 0 && peers.mayRetry())) {

@@ -33,13 +33,6 @@ final class ClientLoops implements QueryLoops {
   /** A search that has waited this long makes the node crowded, for as long again. */
   private static final long CROWDED_NANOS = 2 * MILLIS;
 
-  /** Unwinds a search that has had its time. */
-  private static final class Overrun extends RuntimeException {
-    Overrun() {
-      super(null, null, false, false);
-    }
-  }
-
   private record Search(Runnable work, long queuedAtNanos) {}
 
   final EventLoopGroup group;
@@ -65,7 +58,6 @@ final class ClientLoops implements QueryLoops {
       loop.execute(() -> {
         Nice.set(nice);
         own.set(loop);
-        Turn.follow(loop::checkTime);
       });
     }
   }
@@ -108,16 +100,7 @@ final class ClientLoops implements QueryLoops {
 
   @Override
   public boolean runBriefly(Runnable part) {
-    ClientLoop loop = Objects.requireNonNull(own.get());
-    loop.searching = true;
-    try {
-      part.run();
-      return true;
-    } catch (Overrun overrun) {
-      return false;
-    } finally {
-      loop.searching = false;
-    }
+    return Turn.runUntil(Objects.requireNonNull(own.get())::hasOverrun, part);
   }
 
   @Override
@@ -128,7 +111,7 @@ final class ClientLoops implements QueryLoops {
   /** Its own thread owns the plain fields. */
   private final class ClientLoop extends SingleThreadIoEventLoop {
     final Queue<Search> searches = new ConcurrentLinkedQueue<>();
-    boolean searching;
+
     private long checkedAtNanos;
     private long spentNanos;
 
@@ -172,15 +155,11 @@ final class ClientLoops implements QueryLoops {
     }
 
     /** One long gap may be a collection, or time without a core. Several are reads of the disk. */
-    void checkTime() {
-      if (searching) {
-        long now = System.nanoTime();
-        spentNanos += Math.min(now - checkedAtNanos, BRIEF_NANOS / 3);
-        checkedAtNanos = now;
-        if (spentNanos > BRIEF_NANOS) {
-          throw new Overrun();
-        }
-      }
+    boolean hasOverrun() {
+      long now = System.nanoTime();
+      spentNanos += Math.min(now - checkedAtNanos, BRIEF_NANOS / 3);
+      checkedAtNanos = now;
+      return spentNanos > BRIEF_NANOS;
     }
   }
 }

@@ -4,6 +4,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Tuning;
+import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -164,12 +165,13 @@ public final class Aggregator {
         if (next >= shares.size()) {
           break;
         }
-        results.add(compute(shares.get(next), read.parts()));
+        Turn.runUntil(
+            () -> !hasTime(0), () -> results.add(compute(shares.get(next), read.parts())));
       }
+      load.charge(context.nowNanos() - startedAtNanos);
       if (results.isEmpty()) {
         return;
       }
-      load.charge(context.nowNanos() - startedAtNanos);
       reply(results);
       if (finished.addAndGet(results.size()) == shares.size()) {
         // Behind the reply, so that a repeat of the read meets one or the other.

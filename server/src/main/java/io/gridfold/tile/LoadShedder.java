@@ -47,7 +47,7 @@ public final class LoadShedder {
   /** The arrivals since the wait was last short. */
   private final AtomicInteger lateArrivals = new AtomicInteger();
 
-  private volatile long judgedWaitNanos;
+  private volatile int judgedCount;
 
   private volatile long judgedAtNanos;
   private volatile long refusedAtNanos;
@@ -114,23 +114,23 @@ public final class LoadShedder {
         now - refusedAtNanos < INTERVAL_NANOS
             || count >= limits.most
             || waitNanos > limits.burstNanos
-            || isLasting(waitNanos, now);
+            || isLasting(count, now);
     if (full) {
       refusedAtNanos = now;
     }
     return full;
   }
 
-  private boolean isLasting(long waitNanos, long now) {
+  private boolean isLasting(int count, long now) {
     int arrivals = lateArrivals.incrementAndGet();
     if (arrivals == 1) {
       // The first interval lets a burst arrive.
       judgedAtNanos = now;
-      judgedWaitNanos = limits.burstNanos;
+      judgedCount = limits.most;
     } else if (now - judgedAtNanos >= INTERVAL_NANOS) {
-      boolean steep = waitNanos - judgedWaitNanos > now - judgedAtNanos;
+      boolean steep = (count - judgedCount) * meanCostNanos / cores > now - judgedAtNanos;
       judgedAtNanos = now;
-      judgedWaitNanos = waitNanos;
+      judgedCount = count;
       if (steep) {
         return true;
       }

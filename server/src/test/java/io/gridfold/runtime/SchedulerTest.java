@@ -51,6 +51,22 @@ class SchedulerTest {
   }
 
   @Test
+  void aSearchThatIsOverIsBrokenOffOnAnyThread() {
+    int[] steps = {0};
+    assertFalse(
+        Turn.runUntil(
+            () -> steps[0] == 3,
+            () -> {
+              for (; steps[0] < 10; steps[0]++) {
+                Turn.giveWay();
+              }
+            }));
+    assertEquals(3, steps[0]);
+    Turn.giveWay();
+    assertTrue(Turn.runUntil(() -> false, Turn::giveWay));
+  }
+
+  @Test
   void aFreeLoopTakesTheSearchesOfABusyOne() {
     var searcher = new CompletableFuture<Thread>();
     var owner = new CompletableFuture<Thread>();
