@@ -1,7 +1,7 @@
 package io.gridfold.hot;
 
-
 import io.gridfold.env.Turn;
+
 /**
  * Adds one slab's rows to a grid, a span at a time. Cells within one square are searched as a box's
  * whole cells are. A leaf within one square gives its whole groups of bins from the tables, and one

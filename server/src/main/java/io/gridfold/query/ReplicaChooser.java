@@ -116,7 +116,7 @@ final class ReplicaChooser {
     Standing best = Standing.SILENT;
     Tile tile = context.map().tile(share.tile());
     for (NodeId node : tile == null ? List.<NodeId>of() : tile.replicas()) {
-      Standing standing = standing(node, share.tile());
+      Standing standing = standing(node, share.tile(), large);
       if (asked.contains(node) || standing.compareTo(best) > 0) {
         continue;
       }
@@ -130,8 +130,11 @@ final class ReplicaChooser {
     return candidates;
   }
 
-  private Standing standing(NodeId node, int tile) {
+  private Standing standing(NodeId node, int tile, boolean large) {
     if (node.equals(context.self())) {
+      if (aggregator.load(large).isShedding()) {
+        return Standing.AVOIDED;
+      }
       return tiles.isCurrent(tile) ? Standing.WELL : Standing.HERE_BUT_BEHIND;
     }
     if (context.peers().isOutOfReach(node) || !context.map().isUp(node)) {

@@ -90,6 +90,11 @@ public final class LoadShedder {
     return inHand.get() * meanCostNanos / cores;
   }
 
+  /** Whether it has just refused a query. */
+  public boolean isShedding() {
+    return clock.getAsLong() - refusedAtNanos < INTERVAL_NANOS;
+  }
+
   /** Notes that the replicas have refused such a query. */
   public void onReplicaFull() {
     othersFullAtNanos = clock.getAsLong();
