@@ -38,8 +38,10 @@ gap that is left is JSON with escapes or text beyond ASCII, which Jackson reads.
 
 - **A constant was overwritten.** With `constant=`, a plain row that had a value was given up, but left its value behind. That had
   been harmless while plain rows never resumed. The test that compares the two readers found it at once.
+- **A CRLF across two reads** moved the cursor by a whole buffer, since `at += hasMore() ...` reads `at` before the refill changes
+  it. The 5,000 trials of `FeedFuzzTest` missed it, and a longer run found it. CSV's header was passed by the same code.
 - **Paths were joined for each key.** A path of 7 KB over an array of 16 million numbers took 184 s. `KeyPath` steps through the
-  given path instead, at the cost of the key alone.
+  given path instead, at the cost of the key alone: 1.2 s.
 - A field named `time` in line protocol was read as the time, and refused the line.
 
 ## Choices where input could mean two things

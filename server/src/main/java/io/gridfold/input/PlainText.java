@@ -63,7 +63,9 @@ final class PlainText {
   void skipLine() throws IOException {
     while (hasMore() && !skip('\n')) {
       if (bytes[at++] == '\r') {
-        at += hasMore() && bytes[at] == '\n' ? 1 : 0;
+        if (hasMore()) {
+          skip('\n');
+        }
         return;
       }
     }

@@ -69,6 +69,19 @@ class PlainRowsTest {
     }
   }
 
+  @Test
+  void aLineEndAcrossTwoReadsLosesNoRow() throws IOException {
+    String rows = "a,1799136000000,1,2,3\r\n".repeat(2000);
+    for (int title = 16_340; title < 16_400; title++) {
+      String csv = "#".repeat(title) + "\r\n" + CsvExport.HEADER + "\r\n" + rows;
+      assertEquals(2000, Inputs.read(InputFormat.CSV, csv).size(), "a title of " + title);
+    }
+    String lines = "# a comment\r\nm,id=a lat=1e0,lon=2,value=3 1799136000000000000\r\n".repeat(9);
+    for (int most = 1; most < 200; most++) {
+      assertEquals(9, Inputs.outcome(InputFormat.LINE, lines, InputOptions.DEFAULTS, most).size());
+    }
+  }
+
   private static PlainJson json(PlainText text, Batches batches) {
     return new PlainJson(
         text, row(text, batches), InputOptions.DEFAULTS, InputKey.row(ColumnNames.USUAL));
