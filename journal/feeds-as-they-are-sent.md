@@ -34,6 +34,21 @@ third between runs.
 The worst gap was a sensor such as `Bus 12`, whose space is escaped. The plain reader now takes escapes and UTF-8 in tags. The
 gap that is left is JSON with escapes or text beyond ASCII, which Jackson reads.
 
+Against the reader before it, alternately in one JVM and three times over, CSV took 0.97 to 1.03 times as long for 1,000 rows, 1.02
+to 1.06 for 16, and 1.00 to 1.16 for one. Flat JSON and NDJSON pay for the ranks and the nesting: 1.06 to 1.17, and up to 1.43 for one
+line of NDJSON.
+
+For 50,000 corridors on one node, the best of four requests, over loopback:
+
+| reply | plain | gzipped |
+| --- | --- | --- |
+| JSON | 370 ms, 6.5 MB | 259 ms, 1.1 MB |
+| CSV | 296 ms, 3.0 MB | 242 ms, 0.8 MB |
+| GeoJSON | 388 ms, 12.7 MB | 440 ms, 2.1 MB |
+
+Fourteen writers sent 9.6 million readings in seven forms to three nodes for 40 s, with retries, while one node was killed and started
+again. The count and sum were exact, and each of 747 answers in CSV or GeoJSON held whole requests and all that had been acknowledged.
+
 ## What failed
 
 - **A constant was overwritten.** With `constant=`, a plain row that had a value was given up, but left its value behind. That had

@@ -17,6 +17,10 @@ const elsewhere = createServer((request, response) => {
   asked.push(request.url ?? "");
   response.setHeader("Content-Type", "text/html").end("<p>elsewhere</p>");
 });
+/** A third origin, which the cluster is told to allow. */
+const allowed = createServer((_, response) => {
+  response.setHeader("Content-Type", "text/html").end("<p>allowed</p>");
+});
 /** @type {string[]} */
 const asked = [];
 /** @type {string[]} */
@@ -28,11 +32,11 @@ let elsewhereUrl = "";
 let allowedUrl = "";
 
 before(async () => {
-  const port = await freePorts(14);
+  const port = await freePorts(15);
   elsewhere.listen(port + 13, "127.0.0.1");
   elsewhereUrl = `http://127.0.0.1:${port + 13}`;
-  // The same server under another name is another origin, and only that one is allowed.
-  allowedUrl = `http://localhost:${port + 13}`;
+  allowed.listen(port + 14, "127.0.0.1");
+  allowedUrl = `http://127.0.0.1:${port + 14}`;
   const allow = `--allow-origin=${allowedUrl}`;
   start("local", "--dir", folder, "--port", `${port}`, "--memory", "512m", allow);
   const list = join(folder, "nodes.json");
@@ -48,6 +52,7 @@ afterEach(async () => {
 
 after(async () => {
   elsewhere.close();
+  allowed.close();
   await browser.close();
   await stopAll();
 });
