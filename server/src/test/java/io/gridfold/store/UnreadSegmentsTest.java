@@ -102,4 +102,27 @@ class UnreadSegmentsTest {
     rig.scrub(new Scrub(), Long.MAX_VALUE);
     assertEquals(List.of(), rig.damage);
   }
+
+  /**
+   * A crash between a manifest's rename and the folder's sync leaves the name in the cache alone.
+   */
+  @Test
+  void whatAStartFindsSurvivesALaterPowerLoss() {
+    for (int calls = 0; calls < 40; calls++) {
+      rig.store.add(rig.store.durable().cut() + 1, List.of());
+      var _ = rig.store.checkpoint();
+      rig.disk.callsUntilPowerLoss = calls % 20;
+      try {
+        rig.settle();
+      } catch (MemoryDisk.PowerLost _) {
+        // Only the process ends here.
+      }
+      rig.disk.callsUntilPowerLoss = Long.MAX_VALUE;
+      reopen();
+      long found = rig.store.durable().cut();
+      rig.disk.powerUp(rig.random);
+      reopen();
+      assertEquals(found, rig.store.durable().cut());
+    }
+  }
 }

@@ -138,7 +138,10 @@ class ClosedTilesTest {
     stop(scene, replicas.get(0));
     scene.world.runFor(3 * SECONDS);
     assertEquals(0, scene.world.meters().count("gridfold_copied_bytes_total"));
-    stop(scene, replicas.get(1));
+    scene.rig.cluster().remove(replicas.get(1));
+    await(scene, "it is not down", () -> scene.rig.health().shows(replicas.get(1), "down"));
+    scene.world.runFor(SECONDS);
+    assertTrue(scene.rig.health().shows(replicas.get(1), "down"));
     assertTrue(scene.world.meters().count("gridfold_copied_bytes_total") > 0);
   }
 
