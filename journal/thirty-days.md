@@ -47,6 +47,7 @@ which was safe only while a run held its mapping.
 
 `up` used to mean that every byte had been read, and a drop rested on that. So the leader now asks the nodes that stay to read their copies through. Starting that from the map alone needs no
 message, but would read a hot tile when readers are added, and not when they go. The simulation and `chaos` harm the next disk only when the last has been read, which the status now shows.
+At the least pace that took over the three minutes that `chaos` allows, for 109 million readings a node. So a first round hurries for five minutes.
 
 ## Reboots
 

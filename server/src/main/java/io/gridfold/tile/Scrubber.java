@@ -23,6 +23,9 @@ final class Scrubber {
   /** A round is never slower than this share of the pace of copying. */
   private static final int LEAST_PACE_DIVISOR = 20;
 
+  /** Damage is likeliest after a stop, so a first round keeps the pace of copying for this long. */
+  private static final long HURRIED_TICKS = 300 * Tuning.SECONDS / Tiles.TICK_NANOS;
+
   /** A move has two staying copies to verify for each that it makes. */
   private static final int VERIFY_PACE_FACTOR = 2;
 
@@ -39,6 +42,7 @@ final class Scrubber {
   private final Lane round = new Lane(_ -> {});
   private final Lane verifying;
   private long roundBytesPerTick;
+  private long ticks;
   private boolean looking;
 
   Scrubber(Context context, Tiles tiles) {
@@ -75,7 +79,8 @@ final class Scrubber {
       Collections.shuffle(all, context.env().random());
       round.waiting.addAll(all);
     }
-    round.allow(roundBytesPerTick);
+    boolean hurried = ticks++ < HURRIED_TICKS && !unchecked.isEmpty();
+    round.allow(Math.max(roundBytesPerTick, hurried ? copyBytesPerTick : 0));
     verifying.allow(VERIFY_PACE_FACTOR * copyBytesPerTick);
   }
 
@@ -97,8 +102,8 @@ final class Scrubber {
         bytes += leastBytes() + follower.store.size().sealedBytes();
       }
     }
-    long ticks = Math.max(1, context.tuning().scrubNanos() / Tiles.TICK_NANOS);
-    roundBytesPerTick = Math.max(leastBytes(), Math.ceilDiv(bytes, ticks));
+    long roundTicks = Math.max(1, context.tuning().scrubNanos() / Tiles.TICK_NANOS);
+    roundBytesPerTick = Math.max(leastBytes(), Math.ceilDiv(bytes, roundTicks));
   }
 
   /** What a tick reads at least, and what beginning a tile counts as. */

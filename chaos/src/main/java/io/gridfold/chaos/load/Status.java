@@ -58,7 +58,15 @@ public record Status(JsonNode body) {
         + isFresh()
         + ", "
         + nodes().stream()
-            .map(node -> node.path("name") + ":" + node.path("health") + ":" + node.path("ledger"))
+            .map(node ->
+                node.path("name")
+                    + ":"
+                    + node.path("health")
+                    + ":"
+                    + node.path("ledger")
+                    + ":"
+                    + node.path("unchecked_tiles")
+                    + " unchecked")
             .toList()
         + " "
         + body.path("warnings")
