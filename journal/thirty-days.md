@@ -79,4 +79,8 @@ Regrouping only after a day is untried; `recent` delays it, but lengthens the ho
 
 The cold figures were a surprise. This disk reads 8 MB around each fault, so the layout hardly decided what was read. `madvise` on the blocks of each batch reads only those, and all at once. It makes a warm search up to twice as dear, so recent segments go without.
 
+On three real nodes of 2 GiB, with 254 million readings over six hours and `segment-rows=500000`, 20 new boxes of 1-5 km a second over all of them had a p99 of 9 to 13 ms. The 42 answers that
+were checked, also through restarts, were exact. Each node was ready 9 to 10 s after its restart, most of it the warm-up, and read its 2.1 GB through in 12 s more. Ten billion readings have not been run.
+Thirty days project to 0.3 s of CPU for such a box, 1.1 s at p99, and 1.3 GB from cold disks, shared among the nodes.
+
 Ids stay a column of their own, no total is stored outside the segment that has its rows, and each segment still stands alone. A backup of what is new will see each hour twice.
