@@ -5,12 +5,14 @@ import io.gridfold.env.Message;
 import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Wire;
+import java.util.SplittableRandom;
 
 /**
  * The network of a node that has no peers. It hands the node its own messages, by way of the bytes
  * that a peer would get.
  */
 final class Echo implements Network {
+  private final long process = new SplittableRandom().nextLong(1, Long.MAX_VALUE);
   private final Loop loop;
   private volatile Receiver receiver = (_, _, _) -> {};
 
@@ -20,7 +22,7 @@ final class Echo implements Network {
 
   @Override
   public long process() {
-    return 1;
+    return process;
   }
 
   @Override

@@ -12,7 +12,7 @@ import java.util.concurrent.Phaser;
 /**
  * The world of a lone node that is thrown away: loops of its own, a folder, no peers, and the pools
  * of a real node. It is made of the real one's classes, since compiled code is bound to the classes
- * that it has seen. Closing it ends its work and deletes the folder. Any thread may call it.
+ * that it has seen. Closing it ends its work and closes its files. Any thread may call it.
  */
 public final class ScratchEnv implements AutoCloseable {
   private final NettyLoop main = new NettyLoop("scratch");
@@ -69,6 +69,5 @@ public final class ScratchEnv implements AutoCloseable {
     consensus.close();
     tasks.awaitAdvance(tasks.arriveAndDeregister());
     files.forEach(Disk.Output::close);
-    env.disk().delete("");
   }
 }

@@ -1,7 +1,6 @@
 package io.gridfold.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -10,7 +9,6 @@ import io.gridfold.env.Env;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
@@ -38,7 +36,6 @@ class ScratchEnvTest {
     var failure =
         assertThrows(UncheckedIOException.class, () -> log.append(ByteBuffer.allocate(1)));
     assertInstanceOf(ClosedChannelException.class, failure.getCause());
-    assertFalse(Files.exists(folder));
   }
 
   @Test

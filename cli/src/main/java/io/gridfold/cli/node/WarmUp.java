@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,12 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
 
   /** With less room, the stand-in could use up what the node needs in order to start. */
   private static final long LEAST_DISK_BYTES = 1L << 30;
+
+  /**
+   * A node that has restarted searches its files until its hot index is rebuilt. So the stand-in
+   * has no index for this share of the work, and then restarts with one.
+   */
+  private static final double BEFORE_THE_RESTART = 0.5;
 
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final int WRITERS = 2;
@@ -64,25 +71,34 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
     }
     LOG.info("This node warms up on a stand-in, which keeps nothing.");
     var progress = new WarmUpProgress(longest);
-    String token = UUID.randomUUID().toString();
-    try (var scratch = new ScratchEnv(real, dir.resolve(NAME))) {
-      Service standIn =
-          start(
-              scratch.env(),
-              Thresholds.of(
-                  Math.min(memoryBytes, MOST_MEMORY_BYTES),
-                  Math.min(hotBytes, MOST_MEMORY_BYTES),
-                  THRESHOLDS));
-      Tokens tokens = Tokens.parse(List.of("admin " + token));
-      HttpSettings settings = http.beside(LoopbackClient.HOST, tokens, scratch.env().meters());
-      try (var server = HttpServer.start(settings, standIn)) {
-        while (!standIn.isReady() && !progress.isDone()) {
-          Thread.sleep(PAUSE);
-        }
-        load(() -> new LoopbackClient(server.port(), token), progress);
-      }
+    long heapBytes = Math.min(memoryBytes, MOST_MEMORY_BYTES);
+    long indexBytes = Math.min(hotBytes, MOST_MEMORY_BYTES);
+    try {
+      serve(Thresholds.of(heapBytes, 0, THRESHOLDS), progress, BEFORE_THE_RESTART);
+      serve(Thresholds.of(heapBytes, indexBytes, THRESHOLDS), progress, 1);
+      LOG.info("The stand-in served {} writes and {} queries.", progress.writes, progress.queries);
     } catch (IOException | DiskFullException e) {
       LOG.warn("This node could not warm up: {}", e.getMessage());
+    } finally {
+      real.disk().delete(NAME);
+    }
+  }
+
+  /** One life of the stand-in, which lasts until this share of the warm-up is done. */
+  private void serve(Thresholds thresholds, WarmUpProgress progress, double untilShare)
+      throws IOException, InterruptedException {
+    BooleanSupplier goesOn = () -> progress.share() < untilShare;
+    String token = UUID.randomUUID().toString();
+    Tokens tokens = Tokens.parse(List.of("admin " + token));
+    try (var scratch = new ScratchEnv(real, dir.resolve(NAME))) {
+      Service standIn = start(scratch.env(), thresholds);
+      HttpSettings settings = http.beside(LoopbackClient.HOST, tokens, scratch.env().meters());
+      try (var server = HttpServer.start(settings, standIn)) {
+        while (!standIn.isReady() && goesOn.getAsBoolean()) {
+          Thread.sleep(PAUSE);
+        }
+        load(() -> new LoopbackClient(server.port(), token), progress, goesOn);
+      }
     }
   }
 
@@ -96,25 +112,25 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
     return node.service();
   }
 
-  private static void load(Supplier<LoopbackClient> clients, WarmUpProgress progress) {
+  private static void load(
+      Supplier<LoopbackClient> clients, WarmUpProgress progress, BooleanSupplier goesOn) {
     try (var threads = Executors.newCachedThreadPool()) {
       for (int i = 0; i < WRITERS + READERS; i++) {
         var requests = new MadeUpRequests(i, progress);
         Supplier<LoopbackClient.Request> next = i < WRITERS ? requests::write : requests::read;
         AtomicInteger served = i < WRITERS ? progress.writes : progress.queries;
-        threads.execute(() -> repeat(clients.get(), next, served, progress));
+        threads.execute(() -> repeat(clients.get(), next, served, goesOn));
       }
     }
-    LOG.info("The stand-in served {} writes and {} queries.", progress.writes, progress.queries);
   }
 
   private static void repeat(
       LoopbackClient client,
       Supplier<LoopbackClient.Request> next,
       AtomicInteger served,
-      WarmUpProgress progress) {
+      BooleanSupplier goesOn) {
     try (client) {
-      while (!progress.isDone()) {
+      while (goesOn.getAsBoolean()) {
         if (client.send(next.get())) {
           served.incrementAndGet();
         } else {

@@ -28,8 +28,4 @@ final class WarmUpProgress {
     double work = Math.min(writes.get() / WRITES, queries.get() / QUERIES);
     return Math.min(1, Math.max(work, (double) (System.nanoTime() - startNanos) / longestNanos));
   }
-
-  boolean isDone() {
-    return share() >= 1;
-  }
 }
