@@ -20,6 +20,10 @@ import java.util.function.LongConsumer;
  */
 final class Checkpointer {
   private static final int AT_ONCE = 3;
+
+  /** The heap that a drill's backlog may take. Sealing begins a tenth below it. */
+  private static final int PAUSED_TENTHS = 5;
+
   private static final int SLICE_BYTES_A_ROW = 25;
 
   private final Context context;
@@ -48,7 +52,8 @@ final class Checkpointer {
    * kept version and scan holds those of its moment even after they are folded.
    */
   boolean hasRoom() {
-    return memoryBytes < context.tuning().memoryBytes() * 3 / 10 && !hasTooManyTails();
+    long tenths = foldingPaused ? PAUSED_TENTHS : 3;
+    return memoryBytes < context.tuning().memoryBytes() * tenths / 10 && !hasTooManyTails();
   }
 
   private boolean hasTooManyTails() {
@@ -122,7 +127,7 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
-    if (foldingPaused && !urgent && memoryBytes < tuning.memoryBytes() / 4) {
+    if (foldingPaused && !urgent && memoryBytes < tuning.memoryBytes() * (PAUSED_TENTHS - 1) / 10) {
       // Sealing would fold the drill's backlog.
       return;
     }
