@@ -33,6 +33,12 @@ With the hot index, where every refusal that was looked at was a write with no r
 | the same, with less inlining | 1,650, 4,290 | 318 | 12-18 | 13-20 |
 | a fixed amount of work, on the busiest cores | 1,930, 5,050 | 782 | 35-38 | 29-45 |
 | the same, with less inlining | 668, 2,240 | 47 | 14-18 | 16-20 |
+| **the same work with a restart halfway, usual inlining: what ships** | 844, 4,010 | 63 | 17-22 | 31-44 |
+
+**So "none refused" is not shown with the hot index.** In that last run, each node was slow for the first 1 to 4 s after it
+became ready, and 63 of about 30,000 writes to it were sent again after 2 s. Between those moments p99 was 15 to 200 ms. The cause is not
+known. Suspects are code that is thrown away when it meets real files, the index's rebuild, and client loops that
+run at a lower priority than the compilers on cores that were half taken. Run it on free cores first.
 
 ### The ahead-of-time cache
 
@@ -69,8 +75,8 @@ knows only the HTTP API, so it warms whichever index and request path there are.
 - **It ends by its work.** In 6 s it served 14,000 queries on free cores and 900 on busy ones, just where warming matters most.
   The rate jumps once the vector code is compiled: 2,200 queries in 6 s, and 37,000 in 12.
 - **It restarts halfway.** A wrong guess was that the stand-in would follow any index by itself. The hot index answered nearly all of its
-  queries, so no method of `Search` or `LeafScan` was fully compiled (19 are now), and a restarted node needs just that until its index is rebuilt. Each
-  node stalled for 2 s as its clients came back. The first half now runs with no index.
+  queries, so no method of `Search` or `LeafScan` was fully compiled (19 are now), and a restarted node needs just that until its index is rebuilt. The
+  first half now runs with no index. That did not end the stalls above.
 
 The price is that a node is away for longer, also after a power loss, when nobody serves meanwhile. The transport between
 nodes and TLS are not warmed. Small nodes warm up only at their first start and for 4 s, and a cold start of hundreds
