@@ -153,18 +153,18 @@ final class Contents {
 
   /** Returns how many of the rows were new. */
   private int append(Arrivals batch, List<Tail> closed) {
+    int tailRows = node.settings.tailRows();
+    if (open != null && open.size() > 0 && open.size() + batch.size() > tailRows) {
+      closed.add(open.tail());
+      open = null;
+      expectedRows = tailRows;
+    }
     closed.forEach(tail -> tail.markHeld(batch));
     RowSet rows = open != null ? open : new RowSet(Math.max(expectedRows, batch.size()));
     int before = rows.size();
     rows.addNew(batch);
     node.repeatedRows.accept(batch.size() - (rows.size() - before));
     open = rows;
-    int tailRows = node.settings.tailRows();
-    if (rows.size() >= tailRows) {
-      closed.add(rows.tail());
-      open = null;
-      expectedRows = tailRows + Math.min(tailRows, 2 * batch.size());
-    }
     return rows.size() - before;
   }
 
@@ -184,7 +184,8 @@ final class Contents {
     Tail tail = version.open();
     version = version.withTails(tail == null ? List.of() : List.of(tail), null, 0);
     open = null;
-    expectedRows = tail == null ? 0 : tail.rows() + tail.rows() / 4;
+    long rows = version.closed().stream().mapToLong(Tail::rows).sum();
+    expectedRows = (int) Math.min(node.settings.tailRows(), rows + rows / 4);
     mark = new Mark(cut, version.closed(), sieve.offered(), false, wanted);
     wanted = null;
   }

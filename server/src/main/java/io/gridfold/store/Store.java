@@ -37,7 +37,7 @@ final class Store implements TileStore {
     } finally {
       Contents.Snapshot now = contents.snapshot();
       if ((now.mark() != null && !now.mark().settled())
-          || now.version().unfoldedRows() >= node.settings.tailRows()) {
+          || now.version().unfoldedRows() >= node.settings.tailRows() / 4) {
         folding.run();
       }
     }

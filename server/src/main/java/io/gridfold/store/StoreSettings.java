@@ -7,7 +7,7 @@ import io.gridfold.hot.HotShape;
  * The sizes that shape a node's stores. None affects what an answer is.
  *
  * @param leafRows a leaf cell with more rows than this splits
- * @param tailRows a tail with this many rows is closed, and folded at once
+ * @param tailRows the most rows in a tail. A quarter of it is folded at once
  * @param binRows about how many rows a bin of the hot index holds
  * @param slabRows about how many rows, close in time, share one tree
  * @param segmentRows the most rows that are merged into one run
@@ -32,6 +32,12 @@ public record StoreSettings(
   /** The hot index serves windows of a quarter of an hour, and series of them. */
   private static final long HOT_MILLIS = 25 * 60_000;
 
+  /**
+   * Each column of such a tail fills whole regions of the collector, so it is never copied, and is
+   * freed at once. Smaller ones leave the old generation full of holes.
+   */
+  private static final int LARGE_TAIL_ROWS = (1 << 18) - 8;
+
   private static final int CACHE_BYTES_A_ROW = 80;
 
   public StoreSettings {
@@ -46,11 +52,12 @@ public record StoreSettings(
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes, long hotBytes) {
     int segmentRows = Math.clamp(cacheBytes / CACHE_BYTES_A_ROW, 1 << 18, 1 << 22);
+    int tailRows = segmentRows < 1 << 22 ? segmentRows / 64 : LARGE_TAIL_ROWS;
     int binRows =
         Integer.highestOneBit(
             Math.clamp(hotBytes / HOT_BYTES_A_BIN_ROW, 1 << 10, HotShape.MOST_BIN_ROWS));
     return new StoreSettings(
-        1024, segmentRows / 64, binRows, 1 << 20, segmentRows, 3_600_000, cacheBytes, hotBytes);
+        1024, tailRows, binRows, 1 << 20, segmentRows, 3_600_000, cacheBytes, hotBytes);
   }
 
   HotShape hotShape() {

@@ -135,7 +135,7 @@ final class Checkpointer {
     // Tiles that are born together drift apart, because each falls due at an age of its own.
     long dueNanos =
         tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
-    if (memoryBytes > tuning.memoryBytes() / 9) {
+    if (memoryBytes > tuning.memoryBytes() / 7) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
     } else if (oldest.nanos > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
       start(oldest.replica);

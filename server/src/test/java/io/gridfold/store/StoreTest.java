@@ -16,12 +16,18 @@ import net.jqwik.api.Property;
 /** A store answers as brute force does, whatever its rows and however they are arranged. */
 class StoreTest {
   private static final Box EAST = new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER);
+
+  /** With no hot index, so that the tails and segments answer. */
+  private static final StoreSettings TINY_AND_COLD =
+      new StoreSettings(4, 8, 4, 16, 96, 2_000, 4096, 0);
+
   private static final StoreSettings MEDIUM =
       new StoreSettings(100, 150, 3, 1500, 4000, 1000, 1 << 14, 0);
 
   @Property(tries = 200)
   void tiny(@ForAll Feed.Kind kind, @ForAll long seed) {
     verifyWhileGrowing(new Rig(StoreSettings.tiny(), kind, seed), 12);
+    verifyWhileGrowing(new Rig(TINY_AND_COLD, kind, seed), 12);
   }
 
   @Property(tries = 18)
