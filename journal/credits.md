@@ -32,6 +32,7 @@ In the simulation, at a hundredth of the rows, with tiles that take 2.5 times th
 | the same, 13 nodes | 86%; 599 | 99%; 167 | one rule at every size |
 | the live feed beside a backfill of twice the limit: refused; p99 | 1,063 of 2,800; 2,144 | none; 12. The backfill gets 93% of the rest | a credit for each urgency |
 | another dataset, beside a tile that is stuck | 452 of 800 refused | none; p99 10 | a credit for each dataset |
+| the `slow_tile` drill, 48 nodes: the first tile's lag; queries refused | 6,600; 147 | 1,511; 16 | no news goes through relays |
 | the ledger stands still for 2 s | 6 refused | none | only writers declare overload |
 | a slow follower: p99 | 1,601 | 11 | a batch that is overtaken moves on |
 | a leader with a slow network: p99 | 490 | 11 | the same, and the hand-over |
@@ -49,6 +50,9 @@ minutes late, and a backfill with one slower replica. So the first of those does
 - **A slow leader handed over where all were slow.** With 150 ms syncs an election took 3 to 5 s, and each new leader left in
   turn: 170 rows a second were acknowledged. The first guess was the credit's cap on a commit's time. A leader now leaves only if
   writers report that chunks are synced quickly.
+- **It still handed over on starved machines.** In `chaos --nodes 4 --seed 12`, just after all nodes had restarted on a machine with
+  twice as much work as cores, a hand-over began 9 s without an acknowledgement, and broke `writes-go-on`. A third of the chunks being quick
+  had been enough, and a chunk that was sent again looked quick. It now takes nine in ten, of other writers, timed from their making.
 - **A slow ledger counted as overload,** so the backlog after a hand-over brought 429s. A queue now counts in full only while it waits
   for tiles, and by a quarter while it waits for commits.
 
@@ -81,3 +85,16 @@ measure it alone, it was forced on at 2,000 queries a second, in one pair of run
 That is a quarter of the core that was hoped for. It also bounds what fewer hand-offs for each batch could gain, so those were left.
 Recycled log files were not built: a prototype saved 0.1 cores and some of the tail with them, but old records behind the new
 would need another format and another model of a torn write. The acknowledgement's p99 of 15 ms was not reached in any of these runs.
+
+## On real nodes
+
+All of these are single runs on a machine with more work than cores, and the load generator was late in most. They settle little.
+
+| run | result |
+| --- | --- |
+| all three lose power under the feed | queries failed for 14.7 s after the restart, and writes for 16.9 s. About 7 s went on starting, and 10 on applying the buffer with cold code, which earns no credit. The warm-up before joining came later |
+| 5 million readings a second offered, to nodes that got 7.6 of their 12 cores | 1.29 million stored, as in that run's bulk load. But query p99 was 4.5 s, and a search took 26 times as long as usual |
+| a slow node, and then a power loss, with that flood's backlog still to send and 2 cores in all for the nodes | most queries were missed, and it was not level 45 s after the restart |
+
+The second is open. Credits bound the rows that are not applied, but those that are not yet indexed only by memory, at 1.5 million a node. Queries
+may have been scanning them. Giving no credit back for a tile whose index is half a second behind is untried.

@@ -9,6 +9,7 @@ import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Entry;
 import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.ledger.StreamInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,14 +65,21 @@ public final class Sequencer {
       return;
     }
     switch (message) {
-      case LeaderMessage.Report report -> {
-        report.chunks().forEach(reports::add);
-        slowLeader.onChunkSynced(report.syncNanos());
-      }
+      case LeaderMessage.Report report -> onReport(report);
       case LeaderMessage.Join join -> controller.onJoin(join);
       case LeaderMessage.AdminCommand command -> controller.onCommand(command);
     }
     wake();
+  }
+
+  private void onReport(LeaderMessage.Report report) {
+    report.chunks().forEach(reports::add);
+    if (!report.chunks().isEmpty()
+        && context.map().stream(report.chunks().getFirst().key().stream())
+            instanceof StreamInfo stream
+        && !stream.writer().equals(context.self())) {
+      slowLeader.onChunkSynced(report.syncNanos());
+    }
   }
 
   public void onHeartbeats(List<Heartbeat> beats) {

@@ -4,14 +4,15 @@ import io.gridfold.env.Tuning;
 
 /**
  * Tells when this node should hand the ledger's lead to another: every cut in a second was slow,
- * while chunks were synced quickly, so its own disk or network is the likely cause. Where all are
- * slow, an election would only stop the writes for seconds. In case the next leader is no better,
- * each hand-over makes it wait eight times as long. Owned by the main loop.
+ * while other writers' chunks were synced quickly, so its own disk or network is the likely cause.
+ * Where all are slow, an election would only stop the writes for seconds. In case the next leader
+ * is no better, each hand-over makes it wait eight times as long. Owned by the main loop.
  */
 final class SlowLeader {
   private static final long FIRST_PATIENCE_NANOS = Tuning.SECONDS;
   private static final long MOST_PATIENCE_NANOS = 3_600 * Tuning.SECONDS;
   private static final int LEAST_CUTS = 3;
+  private static final int LEAST_CHUNKS = 10;
   private static final int QUICK_CUTS_TO_FORGIVE = 1_000;
 
   private final long slowNanos;
@@ -23,38 +24,45 @@ final class SlowLeader {
   private int slowCuts;
   private int quickCuts;
 
-  /** Positive if over a third of the chunks that were reported during those cuts were quick. */
-  private int quickChunks;
+  /** The chunks that other writers have reported during those cuts, and the slow ones of them. */
+  private int chunks;
+
+  private int slowChunks;
 
   SlowLeader(Tuning tuning) {
     slowNanos = tuning.behindNanos() / 3 * 2;
   }
 
   void onChunkSynced(long tookNanos) {
-    quickChunks += tookNanos < slowNanos / 2 ? 2 : -1;
+    chunks++;
+    slowChunks += tookNanos < slowNanos / 4 ? 0 : 1;
   }
 
   /** Takes the time from a proposal to its commit, and says whether to hand over now. */
   boolean shouldHandOver(long tookNanos) {
     if (tookNanos < slowNanos) {
-      spentNanos = 0;
-      slowCuts = 0;
-      quickChunks = 0;
+      forget();
       patienceNanos = ++quickCuts >= QUICK_CUTS_TO_FORGIVE ? FIRST_PATIENCE_NANOS : patienceNanos;
       return false;
     }
     spentNanos += tookNanos;
-    if (++slowCuts < LEAST_CUTS || spentNanos < patienceNanos) {
+    if (++slowCuts < LEAST_CUTS || spentNanos < patienceNanos || chunks < LEAST_CHUNKS) {
       return false;
     }
-    boolean alone = quickChunks > 0;
-    spentNanos = 0;
-    slowCuts = 0;
-    quickChunks = 0;
+    // On machines that are short of cores, some chunks are quick by chance.
+    boolean alone = slowChunks <= chunks / 10;
+    forget();
     if (alone) {
       patienceNanos = Math.min(8 * patienceNanos, MOST_PATIENCE_NANOS);
       quickCuts = 0;
     }
     return alone;
+  }
+
+  private void forget() {
+    spentNanos = 0;
+    slowCuts = 0;
+    chunks = 0;
+    slowChunks = 0;
   }
 }

@@ -39,8 +39,9 @@ final class StreamWriter {
     final Chunk chunk;
     final Map<Sender, FlowQueue.Debt> senders;
     final Set<NodeId> synced = new HashSet<>();
+    long madeAtNanos;
     long sentAtNanos;
-
+    long syncNanos;
     boolean reported;
 
     Unconfirmed(ChunkRef ref, Chunk chunk, Map<Sender, FlowQueue.Debt> senders) {
@@ -141,7 +142,8 @@ final class StreamWriter {
                 unknownFromTile),
             chunk,
             senders);
-    made.sentAtNanos = context.nowNanos();
+    made.madeAtNanos = context.nowNanos();
+    made.sentAtNanos = made.madeAtNanos;
     uncommitted.put(nextIndex++, made);
     send(made, context.map()::isUp);
     repeater.later();
@@ -172,9 +174,10 @@ final class StreamWriter {
         break;
       }
       if (again || !chunk.reported) {
+        chunk.syncNanos = chunk.reported ? chunk.syncNanos : context.nowNanos() - chunk.madeAtNanos;
         chunk.reported = true;
         refs.add(chunk.ref);
-        syncNanos = context.nowNanos() - chunk.sentAtNanos;
+        syncNanos = chunk.syncNanos;
       }
     }
     NodeId leader = context.view().leader();

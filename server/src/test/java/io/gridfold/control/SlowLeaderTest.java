@@ -32,7 +32,16 @@ class SlowLeaderTest {
     }
   }
 
+  @Test
+  void itStaysWhereOnlySomeChunksAreQuick() {
+    for (int cut = 0; cut < 100; cut++) {
+      leader.onChunkSynced(cut % 4 == 0 ? 30 * Tuning.MILLIS : Tuning.MILLIS);
+      assertFalse(leader.shouldHandOver(100 * Tuning.MILLIS));
+    }
+  }
+
   private int cutsUntilHandOver() {
+    leader.onChunkSynced(Tuning.MILLIS);
     int cuts = 1;
     while (!leader.shouldHandOver(100 * Tuning.MILLIS)) {
       leader.onChunkSynced(Tuning.MILLIS);
