@@ -5,6 +5,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.sim.check.Markers;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
@@ -21,6 +22,24 @@ class DamagedPagesTest {
   @Test
   void aQueryGoesToAnotherReplica() {
     meetDamage(Scene::ask);
+  }
+
+  /** With no hot index in front of them, a large query and a small one read the segments. */
+  @Test
+  void aSearchOfSegmentsGoesToAnotherReplica() {
+    Settings cold = Scene.oneTile().with("hotBytes", 0L);
+    meetDamage(cold, Scene::ask);
+    var across = List.of(Buckets.of(new Box(123_456, 876_543, 123_456, 876_543, 0, Box.FOREVER)));
+    meetDamage(
+        cold,
+        (scene, node) ->
+            scene.rig.insist(
+                "a small query",
+                outcome ->
+                    scene
+                        .rig
+                        .client()
+                        .aggregate(node, scene.dataset, across, Scrutiny.SCAN, _ -> {}, outcome)));
   }
 
   @Test
@@ -90,8 +109,12 @@ class DamagedPagesTest {
   }
 
   private static void meetDamage(BiConsumer<Scene, Member> reader) {
+    meetDamage(Scene.oneTile(), reader);
+  }
+
+  private static void meetDamage(Settings settings, BiConsumer<Scene, Member> reader) {
     for (int seed = 1; seed <= SEEDS; seed++) {
-      var scene = new Scene(seed, Scene.oneTile(), 3);
+      var scene = new Scene(seed, settings, 3);
       fill(scene);
       Member node = scene.rig.anyNode();
       SimDisk disk = node.host().disk();
