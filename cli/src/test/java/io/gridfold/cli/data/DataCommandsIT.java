@@ -120,6 +120,10 @@ class DataCommandsIT {
         Samples.HEADER + "parked,2020-09-13T12:26:40.000Z,1,1,0\n",
         Gridfold.run("export", url, "--dataset=roads", "--circle=1,1,5", "--max-value=2")
             .succeeded());
+    String csv =
+        Gridfold.run("query", url, "--dataset=roads", "--regions", file, "--format=csv")
+            .succeeded();
+    assertTrue(csv.startsWith("region,from,") && csv.strip().endsWith(",1,9,9.0,9,9"), csv);
     String ring =
         Gridfold.run("query", url, "--dataset=roads", "--polygon", "-6,4,-4,4,-5,6", "--format=csv")
             .succeeded();
