@@ -61,6 +61,10 @@ machine at a load of 70 to 80, so that the nodes got under half of their cores. 
 
 So the first two targets are not shown. Before the warm-up sent regions, the first polygons took 2 s at the median.
 
+**Memory.** A request first leased five times its text. Half a million points in one `MultiPoint` are 12 MB of text and
+hundreds once prepared, and they ended a node of 512 MiB. The lease now counts corners and pieces as they are read. Only
+the gateway leases: the replicas prepare their own copies, which its lease bounds only if the nodes are alike.
+
 ## Checking
 
 An answer near a round edge has no one right value, and each checker treats that in its own way. The property tests take

@@ -21,9 +21,6 @@ final class Features {
 
   private static final List<String> TYPES = List.of("application/geo+json", "application/json");
 
-  /** A corner is held as text, as numbers, in messages and in the trees that searches use. */
-  private static final int HEAP_BYTES_A_BODY_BYTE = 5;
-
   /**
    * One feature, or a bare geometry.
    *
@@ -44,9 +41,9 @@ final class Features {
 
   final RegionGroups groups;
 
-  private Features(byte[] text, int windows) {
+  private Features(byte[] text, int windows, MemoryBudget.Lease lease) {
     this.text = text;
-    all = new GeoJsonRegions(windows).read(text);
+    all = new GeoJsonRegions(windows, lease).read(text);
     groups = new RegionGroups(all.stream().map(Feature::region).toList());
   }
 
@@ -72,8 +69,8 @@ final class Features {
                           gzip
                               ? unzip(bytes, length, exchange.lease)
                               : Arrays.copyOf(bytes, length);
-                      exchange.lease.resize((long) HEAP_BYTES_A_BODY_BYTE * text.length);
-                      return new Features(text, windows);
+                      exchange.lease.resize((long) length + text.length);
+                      return new Features(text, windows, exchange.lease);
                     },
                     next)));
   }

@@ -4,6 +4,7 @@ import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.http.Features.Feature;
 import io.gridfold.input.BadInputException;
+import io.gridfold.region.Extent;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
 import java.util.ArrayList;
@@ -22,6 +23,10 @@ import tools.jackson.core.JsonToken;
 final class GeoJsonRegions {
   static final int MOST_CORNERS = 500_000;
 
+  // Each is held as numbers, in messages, and in the trees that searches prepare.
+  private static final int HEAP_BYTES_A_CORNER = 130;
+  private static final int HEAP_BYTES_A_STROKE = 700;
+
   /** The {@code coordinates} at some depth: a position at 1, a line at 2, and lists above. */
   private record Nest(int depth, long[] cornersE7, List<Nest> inner) {}
 
@@ -38,12 +43,14 @@ final class GeoJsonRegions {
   }
 
   private final int windows;
+  private final MemoryBudget.Lease lease;
   private final List<Feature> features = new ArrayList<>();
   private long[] line = new long[16];
   private int corners;
   private boolean inFeature;
 
-  GeoJsonRegions(int windows) {
+  GeoJsonRegions(int windows, MemoryBudget.Lease lease) {
+    this.lease = lease;
     this.windows = Math.max(1, windows);
   }
 
@@ -187,6 +194,7 @@ final class GeoJsonRegions {
     boolean closed = count > 2 && Arrays.equals(line, 0, 2, line, 2 * count - 2, 2 * count);
     corners += closed ? count - 1 : count;
     requireRoomFor(0);
+    lease.grow((long) HEAP_BYTES_A_CORNER * count);
     return Arrays.copyOf(line, 2 * count);
   }
 
@@ -219,7 +227,7 @@ final class GeoJsonRegions {
         new Feature(id, feature.idIsText, !feature.type.equals("Feature"), Region.of(strokes)));
   }
 
-  private static void addStrokes(Members geometry, @Nullable String radius, List<Stroke> strokes) {
+  private void addStrokes(Members geometry, @Nullable String radius, List<Stroke> strokes) {
     switch (geometry.type) {
       case "Point", "MultiPoint" -> {
         long[] centres =
@@ -227,19 +235,21 @@ final class GeoJsonRegions {
                 .cornersE7;
         for (int at = 0; at < centres.length; at += 2) {
           strokes.add(
-              Outlines.line(Arrays.copyOfRange(centres, at, at + 2), metres(geometry, radius)));
+              leased(
+                  Outlines.line(
+                      Arrays.copyOfRange(centres, at, at + 2), metres(geometry, radius))));
         }
       }
       case "LineString", "MultiLineString" -> {
         for (Nest line : each(geometry, 2)) {
-          strokes.add(Outlines.line(line.cornersE7, metres(geometry, radius)));
+          strokes.add(leased(Outlines.line(line.cornersE7, metres(geometry, radius))));
         }
       }
       case "Polygon", "MultiPolygon" -> {
         for (Nest polygon : each(geometry, 3)) {
           Stroke.Kind kind = Stroke.Kind.SHELL;
           for (Nest ring : polygon.inner) {
-            strokes.add(Outlines.ring(kind, atDepth(ring, 2, geometry).cornersE7));
+            strokes.add(leased(Outlines.ring(kind, atDepth(ring, 2, geometry).cornersE7)));
             kind = Stroke.Kind.HOLE;
           }
         }
@@ -251,6 +261,14 @@ final class GeoJsonRegions {
               "the type must be that of a GeoJSON geometry, such as Polygon, but is "
                   + quote(geometry.type));
     }
+  }
+
+  /** A ring is prepared once more for each antimeridian that it crosses. */
+  private Stroke leased(Stroke stroke) {
+    long copies = Extent.turns(stroke.east()) - Extent.turns(stroke.west());
+    long cornerBytes = (long) HEAP_BYTES_A_CORNER * stroke.cornersE7().length / 2;
+    lease.grow(HEAP_BYTES_A_STROKE + copies * (HEAP_BYTES_A_STROKE + cornerBytes));
+    return stroke;
   }
 
   /** The one piece of a geometry, or the several of its Multi kind. */

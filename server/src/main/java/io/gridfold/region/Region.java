@@ -100,6 +100,12 @@ public final class Region {
 
   private Figure figure() {
     Figure known = figure;
+    return known != null ? known : prepareOnce();
+  }
+
+  /** Searches of several tiles begin together, and a large region takes much memory. */
+  private synchronized Figure prepareOnce() {
+    Figure known = figure;
     if (known == null) {
       known = prepare(strokes());
       figure = known;

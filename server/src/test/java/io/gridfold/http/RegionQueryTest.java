@@ -231,7 +231,8 @@ class RegionQueryTest {
       }
       try {
         var features =
-            new GeoJsonRegions(1).read(body.toString().replace('\'', '"').getBytes(UTF_8));
+            new GeoJsonRegions(1, new MemoryBudget(1 << 20).new Lease())
+                .read(body.toString().replace('\'', '"').getBytes(UTF_8));
         features.forEach(one -> one.region().overlap(one.region().bounds()));
       } catch (HttpError refusal) {
         assertEquals(400, refusal.code.status, body::toString);
@@ -249,6 +250,13 @@ class RegionQueryTest {
     post("", ring + "[50,50]]]}").ok();
     post("", ring + "[50,51]]]}").refused(400, "500000 corners");
     post("", ring + "[50,51],[50,52], is never read").refused(400, "500000 corners");
+  }
+
+  @Test
+  void aShortBodyOfVeryManyPiecesIsRefusedByTheMemoryThatItWouldTake() {
+    String points = "{'type':'MultiPoint','coordinates':[" + "[1,1],".repeat(499_999) + "[2,2]]}";
+    post("", "{'type':'Feature','properties':{'radius':9},'geometry':" + points + "}")
+        .refused(413, "--memory");
   }
 
   @Test
