@@ -46,20 +46,23 @@ The first two rows have no hot index for boxes either.
 
 ## On a cluster
 
-Three nodes of four cores took the full feed, with five minutes stored, for six seconds a load. Other work kept the
-machine at a load of 70 to 80, so that the nodes got under half of their cores. All 102 checked answers were right.
+Three nodes of four cores took the full feed, in two runs of six and eight seconds a load. Other work kept the machine at a
+load of 50 to 80, so the nodes got about half of their cores, and the plain boxes' p99 was several times its usual one. Less
+than the window's ten minutes was stored. Of 189 checked answers, 180 were exact and the others within bounds.
 
-| load | p50 / p99, ms |
-| --- | --- |
-| boxes, 2,000 a second | 8 / 63 |
-| polygons, the first regions that the nodes were asked for | 25 / 1,130 |
-| circles | 6 / 42 |
-| corridors | 13 / 103 |
-| `min_value=3` | 6 / 150 |
-| 200 districts, each second | 62, and 128 at worst; the boxes beside them 2 / 22 |
-| 50,000 roads | 980; the boxes beside them 2 / 33 |
+| p50 / p99, ms | seed 7, five minutes stored | seed 11, seven minutes |
+| --- | --- | --- |
+| boxes, 2,000 a second | 8 / 63 | 5 / 37 |
+| polygons, the first regions that the nodes were asked for | 25 / 1,130 | 6 / 48 |
+| circles | 6 / 42 | 7 / 64 |
+| corridors | 13 / 103 | 6 / 67 |
+| `min_value=3` | 6 / 150 | 4 / 36 |
+| 200 districts, each second: median, worst | 62, 128 | 83, 146 |
+| 50,000 roads, once | 980 | 1,200 |
+| the boxes beside those roads | 2 / 33 | 2 / 29 |
 
-So the first two targets are not shown. Before the warm-up sent regions, the first polygons took 2 s at the median.
+So the roads' target held, the districts' held at the median, and a p99 of 50 ms is not shown. It needs a quiet machine.
+Before the warm-up sent regions, and before the hot index, the first polygons took 2 s at the median.
 
 **Memory.** A request first leased five times its text. Half a million points in one `MultiPoint` are 12 MB of text and
 hundreds once prepared, and they ended a node of 512 MiB. The lease now counts corners and pieces as they are read. Only
