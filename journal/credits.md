@@ -53,6 +53,7 @@ minutes late, and a backfill with one slower replica. So the first of those does
 - **It still handed over on starved machines.** In `chaos --nodes 4 --seed 12`, just after all nodes had restarted on a machine with
   twice as much work as cores, a hand-over began 9 s without an acknowledgement, and broke `writes-go-on`. A third of the chunks being quick
   had been enough, and a chunk that was sent again looked quick. It now takes nine in ten, of other writers, timed from their making.
+  The same seed then had no hand-over and kept `writes-go-on`, on a less busy machine. It still broke `queries-go-on`, by one 429 in 10,628.
 - **A slow ledger counted as overload,** so the backlog after a hand-over brought 429s. A queue now counts in full only while it waits
   for tiles, and by a quarter while it waits for commits.
 
@@ -98,3 +99,5 @@ All of these are single runs on a machine with more work than cores, and the loa
 
 The second is open. Credits bound the rows that are not applied, but those that are not yet indexed only by memory, at 1.5 million a node. Queries
 may have been scanning them. Giving no credit back for a tile whose index is half a second behind is untried.
+
+The server did not get smaller. The change to credits removed 963 lines and added 1,547, which include the slow leader, the disk's reserve and the memory account.
