@@ -10,7 +10,7 @@ manual said to wait two minutes between the nodes of a rolling restart.
 ## Options
 
 Each row is one run of `bench --drill rolling-restart` on three nodes of four cores, at Kestrel's load, with 30 or 60 s of
-history. **Other work shared those cores**, at a load average of 35 to 75 on 32, so the latencies compare only roughly.
+history. **Other work shared those cores**, at a load average of 30 to 75 on 32, so the latencies compare only roughly.
 The optimising compiler's CPU time is the steady figure. No query failed in any run, and no answer was wrong.
 
 Before the hot index:
@@ -34,11 +34,13 @@ With the hot index, where every refusal that was looked at was a write with no r
 | a fixed amount of work, on the busiest cores | 1,930, 5,050 | 782 | 35-38 | 29-45 |
 | the same, with less inlining | 668, 2,240 | 47 | 14-18 | 16-20 |
 | **the same work with a restart halfway, usual inlining: what ships** | 844, 4,010 | 63 | 17-22 | 31-44 |
+| **the same at 6580752, at a load average of 31** | 228, 1,240 | 0 | 19-20 | 32-42 |
 
-**So "none refused" is not shown with the hot index.** In that last run, each node was slow for the first 1 to 4 s after it
-became ready, and 63 of about 30,000 writes to it were sent again after 2 s. Between those moments p99 was 15 to 200 ms. The cause is not
-known. Suspects are code that is thrown away when it meets real files, the index's rebuild, and client loops that
-run at a lower priority than the compilers on cores that were half taken. Run it on free cores first.
+**So "none refused" held in one of the two runs of what ships.** Each node is slow just after it becomes ready: for about 1 s in
+the calmer run, and for up to 4 s in the other, where 63 of about 30,000 writes were sent again after 2 s. The cause is
+not known. Code that is thrown away when it meets real files is not likely: on the node that was traced, only two compiled search
+methods were. Other suspects are the index's rebuild, and client loops that run at a lower priority than the
+compilers on cores that are half taken. Run it on free cores first, and with 19 minutes of history.
 
 ### The ahead-of-time cache
 
