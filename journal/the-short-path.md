@@ -74,11 +74,12 @@ it is, so no time-out has to guess whether its answer was lost.
 | change | gain |
 | --- | --- |
 | loops, short path and weights together, with 0.3.1's search at 142 µs | held 30,000 a second at p99 25 ms, on 9.5 cores. They were not timed apart |
-| the same with the hot index, on nodes of two cores and a quarter of the feed | 35,900 a second answered, none refused, at p99 143 ms |
+| the same with the hot index at 67 µs, a minute stored and asked for | held 45,000 at p99 21 ms and p99.9 47, for 14 s at a load average of 25. The step before it, at that rate under a profiler, had 4% refused. A run on a busier machine refused none, at p99 533 ms |
+| the same, on nodes of two cores and a quarter of the feed | 35,900 a second answered, none refused, at p99 143 ms |
 | fixed layouts | decoding fell from 9% of the main loop to about 2% |
 | large queries on all cores, and shed apart | 200 clients with series of 600 windows got 517 answers a second and no refusal, which was the best rate |
 | 45,000 a second offered to nodes of one core, whose best step answered 21,400 | 21,800 answered and the rest 429, no 503 and no write refused. But p99 was 840 ms, and that of acknowledgements 401, so the aims of 200 and 100 are not shown |
-| 3,000 dashboards at once, on nodes of two cores | none refused; the last after 360 ms |
+| 3,000 dashboards at once, beside 8,000 queries a second | none refused; the last after 194 ms, where the aim is 100 |
 | one node stopped for 100 ms of every 125 | its peers' p99 was 9 and 10 ms, with none refused |
 
 ## The old failures, as scenarios
