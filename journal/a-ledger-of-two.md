@@ -46,7 +46,7 @@ The timer only decides when to propose a change that is safe at any time. Attack
 So the condition on chunks and tiles is not needed for a right answer: without it, a query would get 503. It is needed for
 the promise. Once the status shows a pair, either disk can be lost and everything is still served. The condition is read from
 heartbeats, so it can be a moment old. But a chunk that X helped to acknowledge is 20 s old by then, and any later one is on
-both.
+both, with [one exception](#an-attack-on-the-argument).
 
 ## What it costs
 
@@ -78,3 +78,28 @@ All were at dc321f8 or fefc465, on one busy machine.
 
 The test of readiness first kept only appends from the returning voter. A snapshot could then bring it level, so it voted and
 was rightly ready. A planted bug that shifted the timing showed that, and the test now allows no snapshot.
+
+## An attack on the argument
+
+By reading `Guard`, `RollCall`, `Member`, `VoterChanges`, `Freshness`, `Round`, `Probation`, `RaftFence`, `VoterPolicy`, `Trimmer` and
+`StreamWriter`. The reader wrote none of them.
+
+| attempt | what stops it |
+| --- | --- |
+| X was only paused, and still leads the old three. A returns with a disk from before the drop, and B is cut off | A's copy and vote count for nothing until B answers. It then takes B's term, which is above X's |
+| The same, and X's disk is old or empty too | Both wait for B. That holds even with two disks at fault |
+| A's old log names three voters, and A stands with X's vote | It may not stand until its log reaches B's, and that has the removal |
+| A and X commit X's promotion while B lags. A is rolled back to the pair, and asks only B | B has the entry that made X a learner, which needed both. A pair's learner is an elector, so A waits for X |
+| The pair goes from {A, B} to {A, X}, and A is rolled back to the first | The same entry leads from B to X, which knows the newer group |
+| A is emptied, and B restarts before A has caught up | One blank voter of two is no majority. Only B's log reaches the floor |
+| Paused X, with an old view, asks a restarted A for a fresh cut | A is silent until it is registered. Its cut then lies past the change of voters, and X must learn that first |
+| A is paused between Raft's change and the rounds' joint entry, and a second process takes its name. The first wakes and serves with X | The second is on probation until X knows of it, so no newer cut is confirmed. The first's answers are still fresh |
+| Each of the two is replaced by a second process in turn, and both old ones wake | The old B knows of the new A's registration |
+| The buffer was trimmed on the word of A and X, and B lacks the tile | `holds` compares with the trim, so X is not dropped. After that, a trim needs A and B |
+| B holds a corrupt segment that no start has read, and A is emptied | Nothing. These are two disks at fault, but the status shows B as ready. The guarantees now name `unchecked_tiles` |
+| X is cut off from the leader B alone, so it is dropped, but still hears A. B misses a chunk, and A's repeat goes to X | Nothing: a repeat also goes to a replica that is down. The chunk is acknowledged on A and X |
+
+The last is the exception to "any later chunk is on both". It loses nothing, since X has the chunk. But if A is emptied and X
+vanishes before B has fetched it, queries of its tiles get 503 until X returns. Not counting X would only refuse more writes, so it stays.
+
+**Verdict.** No order of the faults that are said to be survived loses an acknowledged reading or gives a stale answer.

@@ -4,6 +4,7 @@ import static io.gridfold.http.TestNode.HEADER;
 import static io.gridfold.http.TestNode.SPEED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.input.Input;
@@ -146,7 +147,9 @@ class WriteTest {
   @Test
   void anOverloadedDatasetIsRefusedUnreadAndNoOtherIs() {
     node.service.overloaded = "speed";
+    long startNanos = System.nanoTime();
     TestNode.Reply reply = node.write("no reading at all");
+    assertTrue(System.nanoTime() - startNanos >= 500_000_000, "a late refusal slows retries");
     reply.refused(429, "faster than the cluster can store");
     assertEquals("1", reply.header("retry-after"));
     node.service.overloaded = "other";

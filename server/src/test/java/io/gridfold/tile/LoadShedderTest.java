@@ -32,6 +32,7 @@ class LoadShedderTest {
     for (int i = 0; i < queries; i++) {
       arrive();
     }
+    assertEquals(1, (double) load.waitNanos() / (queue.size() * costNanos), 0.01);
     offer(500, 5);
     assertEquals(0, turnedAway);
     assertEquals(7_500 + queries, served + queue.size());

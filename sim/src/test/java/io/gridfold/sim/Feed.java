@@ -115,7 +115,7 @@ final class Feed {
   long millis(double share) {
     return tookMillis.stream()
         .sorted()
-        .skip((long) (share * (tookMillis.size() - 1)))
+        .skip((long) (share * Math.max(0, tookMillis.size() - 1)))
         .findFirst()
         .orElse(Long.MAX_VALUE);
   }

@@ -54,7 +54,10 @@ final class NoLeaderTest {
       call(node, service -> service.create("another"));
     }
     world.runFor(SECONDS);
-    nodes.forEach(node -> assertFalse(node.service().orElseThrow().isFullOfWrites("d")));
+    for (var dataset : rig.history().datasets()) {
+      nodes.forEach(
+          node -> assertFalse(node.service().orElseThrow().isFullOfWrites(dataset.name())));
+    }
     world.runFor(4 * SECONDS);
     assertEquals(
         Set.of(

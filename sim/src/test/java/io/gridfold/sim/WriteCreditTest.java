@@ -10,8 +10,10 @@ import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.fault.Swamp;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,6 +61,23 @@ class WriteCreditTest {
     assertTrue(queryMillis <= 200, () -> "a query took " + queryMillis);
     backfill.stop();
     finish(live);
+  }
+
+  @Test
+  void historyGivesWayToQueriesThatWaitForACoreAndNeverStops() {
+    scene = new Scene(1, Feed.settings(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    Feed history = feed("d", LIMIT_ROWS_PER_SECOND, 2 * 24 * 60 * MINUTE_MILLIS);
+    scene.world.runFor(2 * SECONDS);
+    assertEquals(0, history.refused(), history::toString);
+
+    SlowSearches.start(scene.world, Integer.MAX_VALUE, 4 * MILLIS);
+    askEachMillisecond(2, 2_000);
+    history.startCounting();
+    askEachMillisecond(2, 3_000);
+    assertTrue(history.acknowledgedRows() < 3 * LIMIT_ROWS_PER_SECOND / 4, history::toString);
+    assertTrue(history.acknowledgedRows() >= 3 * 300, history::toString);
+    finish(history);
   }
 
   @Test
@@ -171,26 +190,29 @@ class WriteCreditTest {
   /** Asks 20 queries a second, all of which must be answered. */
   private long slowestQueryMillis(int seconds) {
     var tookMillis = new ArrayList<Long>();
-    List<Buckets> corner = List.of(Buckets.of(new Box(0, 1, 0, 1, 0, Box.FOREVER)));
     for (int i = 0; i < 20 * seconds; i++) {
       long askedAtNanos = scene.world.nowNanos();
-      scene
-          .rig
-          .client()
-          .aggregate(
-              scene.rig.anyNode(),
-              scene.dataset,
-              corner,
-              Scrutiny.CUT_ONLY,
-              _ -> {},
-              answered ->
-                  tookMillis.add(
-                      answered
-                          ? (scene.world.nowNanos() - askedAtNanos) / MILLIS
-                          : Long.MAX_VALUE));
+      ask(answered ->
+          tookMillis.add(
+              answered ? (scene.world.nowNanos() - askedAtNanos) / MILLIS : Long.MAX_VALUE));
       scene.world.runFor(50 * MILLIS);
     }
     return tookMillis.size() < 20 * seconds - 10 ? Long.MAX_VALUE : Collections.max(tookMillis);
+  }
+
+  private void askEachMillisecond(int queries, int millis) {
+    for (int i = 0; i < queries * millis; i++) {
+      ask(Outcome.IGNORE);
+      scene.world.runFor(MILLIS / queries);
+    }
+  }
+
+  private void ask(Outcome outcome) {
+    List<Buckets> corner = List.of(Buckets.of(new Box(0, 1, 0, 1, 0, Box.FOREVER)));
+    scene
+        .rig
+        .client()
+        .aggregate(scene.rig.anyNode(), scene.dataset, corner, Scrutiny.CUT_ONLY, _ -> {}, outcome);
   }
 
   private void finish(Feed feed) {
