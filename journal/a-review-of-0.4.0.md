@@ -40,14 +40,14 @@ Without the epoch it crashes the JVM, which the list of planted bugs cannot reco
 | `RehearsalTest` and the store's warm-up test removed; `ColdNodesTest` became `IdleNodesTest` | As strict. `ThreeNodesIT` checks the order, and that nothing is left. The limit of 2 s stands |
 | `ConnectionTest` sleeps where it waited for a call | The same assertions. It would miss its case only if the server's loop stood still for 200 ms |
 | `FullDiskTest`, `brimming-disk` | Stricter. The old assertions remain, for two full machines and a lone node |
-| `ThinCopiesTest`'s page size, `SlowExportsTest`'s tails, `PairTest`'s snapshots | As strict. Each setting only brings about the case, and the assertions fail without it |
+| `ThinCopiesTest`'s page size, `SlowExportsTest`'s tails, `PairTest`'s snapshots | As strict. Each setting only brings about the case, and the assertions are the same |
 | `DurabilityTest`, `RepairTest`, the simulation's `Holder` | As strict: every byte is still verified, by another call |
 | The simulation and `chaos` wait for `unchecked_tiles` | The same deadline for more. But the next disk fault now waits for a scrub, where readiness was enough. The guarantees now say so |
 | One deadline for a lost machine; a restart among the last two | Stricter |
 | `StoreTest` with no hot index; `DamagedPagesTest`'s new case | As strict. The index hides segments from queries, so a test of those needs `hotBytes` 0 |
 | `RestartedReadsTest` | As strict: a share is still done before the one that is spoiled |
 | Small searches have two cores in the simulation | No older test gains. Their searches cost over 5 ms, and so still share one core |
-| `PlainRowsTest`, `RoundTripTest`, `OpenApiTest`, the page's test of origins | As strict. Each format still gets 2,800 damaged texts, for 2,667 |
+| `PlainRowsTest`, `RoundTripTest`, `OpenApiTest`, the page's test of origins | As strict. Each format still gets about 2,800 damaged texts, for 2,667 |
 | `StoredFormatTest` refuses an extra field in a message; `PiecesTest` | As strict, for the new rule that all nodes run one release |
 | `chaos --skew` is 0.5 s by default | Stricter. At 1 s, twice the skew was more than the least step of a horizon, which excused any fall |
 | The simulation excuses a falling horizon only by voters' clocks | Stricter: it counts a subset of the clocks that it did |

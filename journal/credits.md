@@ -56,6 +56,10 @@ minutes late, and a backfill with one slower replica. So the first of those does
   The same seed then had no hand-over and kept `writes-go-on`, on a less busy machine. It still broke `queries-go-on`, by one 429 in 10,628.
 - **A slow ledger counted as overload,** so the backlog after a hand-over brought 429s. A queue now counts in full only while it waits
   for tiles, and by a quarter while it waits for commits.
+- **Half a page was too little for a late flow.** At twice the limit it began with all that the tiles could take, and after 5 s had
+  single seconds of 55 to 70%. The test ended just before that, and failed by 10 rows once other changes shifted it. The live flow's lag, not
+  waiting for the third replica, and its memory limit each changed nothing. A least credit of one page holds 99% on six seeds. With one and a half, a query
+  beside a backfill took 222 ms, and with two, live writes took 306.
 
 ## Needed after all
 

@@ -78,7 +78,7 @@ final class FlowQueue {
     this.memory = memory;
     Tuning tuning = context.tuning();
     lagNanos = tuning.behindNanos() / 4 * (flow.isLive() ? 3 : 2);
-    long leastBytes = flow.isLive() ? 2L * tuning.pageBytes() : tuning.pageBytes() / 2;
+    long leastBytes = (flow.isLive() ? 2L : 1L) * tuning.pageBytes();
     credit = new Credit(leastBytes, lagNanos, context.nowNanos());
     committedAtNanos = context.nowNanos();
   }

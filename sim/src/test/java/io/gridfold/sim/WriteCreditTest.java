@@ -147,6 +147,8 @@ class WriteCreditTest {
     feed.startCounting();
     assertTrue(slowestQueryMillis(2) <= 200);
     assertTrue(feed.acknowledgedRows() >= 0.9 * 2 * LIMIT_ROWS_PER_SECOND, feed::toString);
+    scene.world.runFor(4 * SECONDS);
+    assertTrue(feed.acknowledgedRows() >= 0.9 * 6 * LIMIT_ROWS_PER_SECOND, feed::toString);
     finish(feed);
   }
 
