@@ -37,7 +37,8 @@ Without the epoch it crashes the JVM, which the list of planted bugs cannot reco
 | `RefusalPaceTest` removed | **Weaker**: nothing tested that a refusal comes late. `WriteTest` now does |
 | `QueryQueueTest` became `LoadShedderTest` | **Weaker** in one assertion, the reported wait, which is back. The stalls are stricter, and the rates and limits are the same |
 | `CutPaceTest`, `WriterRoomTest`, `SlownessTest` removed | Their mechanisms are gone. What they were for is tested on whole clusters, with limits on latency |
-| `RehearsalTest` and the store's warm-up test removed; `ColdNodesTest` became `IdleNodesTest` | As strict. `ThreeNodesIT` checks the order, and that nothing is left. The limit of 2 s stands |
+| `RehearsalTest` and the store's warm-up test removed | **Weaker**: nothing tested that the stand-in serves any write or query. `ThreeNodesIT` now does, beside the order and that nothing is left |
+| `ColdNodesTest` became `IdleNodesTest`; `ScratchEnvTest` | As strict for what remains. The limit of 2 s stands |
 | `ConnectionTest` sleeps where it waited for a call | The same assertions. It would miss its case only if the server's loop stood still for 200 ms |
 | `FullDiskTest`, `brimming-disk` | Stricter. The old assertions remain, for two full machines and a lone node |
 | `ThinCopiesTest`'s page size, `SlowExportsTest`'s tails, `PairTest`'s snapshots | As strict. Each setting only brings about the case, and the assertions are the same |

@@ -51,6 +51,13 @@ class ThreeNodesIT {
         String metrics = cluster.get(node, "/metrics").body();
         assertTrue(metrics.contains("gridfold_rows_acknowledged_total 0.0"), metrics);
       }
+      // Three at once on two cores hardly get to their first request.
+      cluster.kill(0);
+      cluster.launch(0, "--warm-up", "8s");
+      cluster.awaitReady(0);
+      String log = Files.readString(cluster.log(0));
+      String last = log.substring(log.lastIndexOf("The stand-in served"));
+      assertTrue(last.matches("(?s)\\D*[1-9]\\d* writes and [1-9]\\d* queries.*"), log);
     }
   }
 
