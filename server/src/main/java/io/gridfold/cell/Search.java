@@ -80,7 +80,7 @@ public final class Search {
   }
 
   private void addTail(Tail tail) {
-    if (selector == null || known == null) {
+    if (known == null) {
       TailScan.add(tail.contents(), 0, question);
     } else if (tail.cells.scanUnlessBuilt(tail, question, known) instanceof Run run) {
       addSlabs(run);

@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tail's rows in cells, without their sensors, for selections that the hot index does not serve.
- * They are built in the background once scanning the tail for those has cost about as much as
- * building does, so a node that is asked for neither pays nothing. Any thread may use it.
+ * A tail's rows in cells, without their sensors, for questions that the hot index does not serve.
+ * They are built in the background once scanning the tail has cost about as much as building does,
+ * so a node whose index serves everything pays nothing. Any thread may use it.
  */
 final class TailCells {
   // Costs, in units of passing over a row that is outside the box.

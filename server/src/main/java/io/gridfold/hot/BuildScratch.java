@@ -14,10 +14,17 @@ final class BuildScratch {
 
   private BuildScratch() {}
 
-  static BuildScratch get(HotShape shape) {
+  /** Lets go of the arrays that an unusually large head took. */
+  static void trim(HotShape shape) {
     BuildScratch scratch = OWN.get();
-    scratch.first.clear(3 * shape.binRows());
-    scratch.second.clear(3 * shape.binRows());
+    if (Math.max(scratch.first.lons.length, scratch.second.lons.length)
+        > Math.max(1 << 16, 6 * shape.binRows())) {
+      OWN.remove();
+    }
+  }
+
+  static BuildScratch get() {
+    BuildScratch scratch = OWN.get();
     scratch.lines.clear();
     return scratch;
   }

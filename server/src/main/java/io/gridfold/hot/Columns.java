@@ -33,15 +33,6 @@ public final class Columns {
     return this;
   }
 
-  /** Empties it, and lets go of its arrays if they are for more rows than is usual. */
-  Columns clear(int usualRows) {
-    size = 0;
-    if (lons.length > usualRows) {
-      resize(0);
-    }
-    return this;
-  }
-
   /**
    * One row more always fits, so that a loop may write a row before it knows whether to keep it.
    */

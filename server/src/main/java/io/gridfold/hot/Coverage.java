@@ -29,19 +29,23 @@ final class Coverage {
   private final List<Slabs> all = new ArrayList<>();
 
   private final long begunAt;
+
+  /** It reaches back only once it has kept up with so many rows. */
+  private final long trialRows;
+
   private final long untilMillis;
   private long fromMillis;
-  private boolean mayRebuild;
+  private boolean mayRebuild = true;
+  private long offeredRows;
   private @Nullable Rebuild rebuild;
   private long rowsSinceOnTime;
 
-  Coverage(
-      HotShape shape, HotMemory memory, long fromMillis, long untilMillis, boolean mayRebuild) {
+  Coverage(HotShape shape, HotMemory memory, long fromMillis, long untilMillis, long trialRows) {
     this.untilMillis = untilMillis;
     this.shape = shape;
     this.memory = memory;
     this.fromMillis = fromMillis;
-    this.mayRebuild = mayRebuild;
+    this.trialRows = trialRows;
     readers = new Readers(memory.pool);
     demand = new Demand(shape);
     onTime = new Slabs(shape, memory, readers, LATE_ONE_IN);
@@ -63,9 +67,14 @@ final class Coverage {
     return new HotMemory.Use(
         all.stream().mapToLong(Slabs::poolBytes).sum() + more.poolBytes(),
         all.stream().mapToLong(Slabs::heapBytes).sum() + more.heapBytes(),
+        all.stream().mapToLong(slabs -> slabs.head().bytes()).sum(),
         all.getFirst().equals(onTime) && oldest() instanceof SlabWriter slab
             ? slab.usedAt
             : begunAt);
+  }
+
+  long offeredRows() {
+    return offeredRows;
   }
 
   /** Whether it has lost touch with the feed, whose times have jumped or are in no order. */
@@ -81,6 +90,7 @@ final class Coverage {
   /** Takes new rows, and uses their buffers up. */
   void add(Columns rows, BuildScratch scratch) {
     int offered = rows.size;
+    offeredRows += offered;
     // A rebuild sees the rows as they were when it began, so later ones in its range are kept here.
     rows.choose(rows, rebuild == null ? fromMillis : rebuild.fromMillis, untilMillis);
     int covered = rows.size;
@@ -156,6 +166,7 @@ final class Coverage {
   private void beginRebuild(HeldRows held, Runnable wake) {
     long earliest = Math.max(0, onTime.closedUntilMillis() - shape.spanMillis());
     if (!mayRebuild
+        || offeredRows < trialRows
         || onTime.writers.isEmpty()
         || Math.max(demand.fromMillis(), earliest) >= fromMillis
         || !memory.mayRebuild()) {

@@ -102,11 +102,8 @@ final class Head {
   /** A head with the rows from a time on, in which each part has room to grow as it did here. */
   Head from(long fromMillis, BuildScratch scratch) {
     var next = new Head(splits, depth);
-    next.reserve(rows + rows / 4 + 12 * rooms.length);
-    for (int part = 0; part < rooms.length; part++) {
-      int count = (int) parts[WORDS * part + COUNT];
-      next.move(part, count + count / 8 + 8);
-    }
+    Arrays.setAll(next.rooms, part -> count(part) + count(part) / 8 + 8);
+    next.pack();
     next.addRouted(read(fromMillis, Box.FOREVER, scratch.second), scratch);
     return next;
   }
@@ -121,15 +118,10 @@ final class Head {
       return;
     }
     int[] ends = scratch.sort.byKey(added.nodes, 0, added.size, 0, depth);
-    if (columns.size == 0) {
-      reserve(2 * added.size + 8 * rooms.length);
-    }
+    makeRoom(ends);
     long seen = 0;
     for (int part = 0, from = 0; part < rooms.length; from = ends[part++]) {
-      int needed = (int) parts[WORDS * part + COUNT] + ends[part] - from;
-      if (needed > rooms[part]) {
-        move(part, needed + needed / 2 + 4);
-      }
+      int needed = count(part) + ends[part] - from;
       // A store that misses the cache holds up the next, so the lines are loaded first.
       int last = (int) parts[WORDS * part + START] + needed;
       int next = last - (ends[part] - from);
@@ -179,27 +171,53 @@ final class Head {
     bounds.cover(part, west, east, south, north);
   }
 
-  /** Gives a part a new range. Earlier views go on reading the old one. */
-  private void move(int part, int room) {
-    if (columns.size + room + SPARE_ROWS > columns.lons.length) {
-      reserve(columns.size + columns.size / 2 + room);
-    }
-    int count = (int) parts[WORDS * part + COUNT];
-    copy(columns, (int) parts[WORDS * part + START], columns, columns.size, count);
-    parts[WORDS * part + START] = columns.size;
-    rooms[part] = room;
-    columns.size += room;
+  private int count(int part) {
+    return (int) parts[WORDS * part + COUNT];
   }
 
-  private void reserve(int room) {
-    var larger = new Columns();
-    larger.lons = new int[room + SPARE_ROWS];
-    larger.lats = new int[room + SPARE_ROWS];
-    larger.times = new long[room + SPARE_ROWS];
-    larger.values = new long[room + SPARE_ROWS];
-    larger.size = columns.size;
-    copy(columns, 0, larger, 0, columns.size);
-    columns = larger;
+  /** A full part moves to the free room. Once that is used up, all parts move to new columns. */
+  private void makeRoom(int[] ends) {
+    boolean fits = true;
+    for (int part = 0, from = 0; part < rooms.length && fits; from = ends[part++]) {
+      int needed = count(part) + ends[part] - from;
+      if (needed > rooms[part]) {
+        rooms[part] = grown(needed);
+        fits = columns.size + rooms[part] + SPARE_ROWS <= columns.lons.length;
+        if (fits) {
+          move(part, columns);
+        }
+      }
+    }
+    if (!fits) {
+      for (int part = 0, from = 0; part < rooms.length; from = ends[part++]) {
+        rooms[part] = grown(count(part) + ends[part] - from);
+      }
+      pack();
+    }
+  }
+
+  private static int grown(int rows) {
+    return rows + rows / 3 + 8;
+  }
+
+  private void pack() {
+    int room = Arrays.stream(rooms).sum();
+    var packed = new Columns();
+    packed.lons = new int[room + room / 8 + SPARE_ROWS];
+    packed.lats = new int[packed.lons.length];
+    packed.times = new long[packed.lons.length];
+    packed.values = new long[packed.lons.length];
+    for (int part = 0; part < rooms.length; part++) {
+      move(part, packed);
+    }
+    columns = packed;
+  }
+
+  /** Gives a part a new range. Earlier views go on reading the old one. */
+  private void move(int part, Columns to) {
+    copy(columns, (int) parts[WORDS * part + START], to, to.size, count(part));
+    parts[WORDS * part + START] = to.size;
+    to.size += rooms[part];
   }
 
   private static void copy(Columns from, int first, Columns to, int at, int count) {

@@ -25,7 +25,8 @@ public final class HotIndex {
   /** So many more rows pass before it tries to begin, so that trying costs little for each. */
   private long waitRows;
 
-  private boolean swamped;
+  /** How long it last waited after an end. It doubles while the index keeps ending soon. */
+  private long restRows;
 
   /** {@code wake} is called from any thread, when {@link #step} should be. */
   public HotIndex(HotShape shape, HotMemory memory, Runnable wake) {
@@ -55,11 +56,12 @@ public final class HotIndex {
     } catch (BlockPool.FullException e) {
       end();
     }
+    BuildScratch.trim(shape);
   }
 
   /** Bins close on the way, so that a bulk load's rows do not pile up in the head. */
   private void add(Coverage covered, Rows rows, int from, int until) {
-    BuildScratch scratch = BuildScratch.get(shape);
+    BuildScratch scratch = BuildScratch.get();
     int stride = Math.max(shape.binRows() / 8, Math.min(shape.binRows(), 1_024));
     for (int next = from; next < until; next += stride) {
       covered.add(scratch.first.set(rows, next, Math.min(until, next + stride)), scratch);
@@ -69,13 +71,12 @@ public final class HotIndex {
           covered.dropOldest(scratch);
         }
       }
-      if (covered.isLost() || covered.isSwamped()) {
-        swamped = covered.isSwamped();
+      report();
+      if (covered.isLost() || covered.isSwamped() || memory.mustEnd(this)) {
         end();
         return;
       }
     }
-    report();
   }
 
   /**
@@ -88,7 +89,7 @@ public final class HotIndex {
     if (coverage == null) {
       return unsealedRows >= shape.leastRows() && waitRows < 0 && memory.mayBegin() && begin(held);
     }
-    BuildScratch scratch = BuildScratch.get(shape);
+    BuildScratch scratch = BuildScratch.get();
     try {
       if (memory.mustShrink(this)) {
         if (!coverage.dropOldest(scratch)) {
@@ -108,10 +109,13 @@ public final class HotIndex {
   /** Lets go of its memory. */
   public void end() {
     if (coverage != null) {
-      coverage.end(BuildScratch.get(shape));
+      coverage.end(BuildScratch.get());
+      long most = 2L * shape.mostHeadRows();
+      restRows = coverage.offeredRows() > 2 * most ? 0 : restRows;
+      restRows = Math.clamp(2 * restRows, most / 8, most);
     }
     coverage = null;
-    waitRows = shape.mostHeadRows() / 16;
+    waitRows = restRows;
     report();
   }
 
@@ -129,9 +133,8 @@ public final class HotIndex {
     }
     var rows = new Columns();
     held.read(typicalMillis, untilMillis, rows);
-    // After a backfill has swamped it, reaching back would only meet that again.
-    var begun = new Coverage(shape, memory, typicalMillis, untilMillis, !swamped);
-    begun.add(rows, BuildScratch.get(shape));
+    var begun = new Coverage(shape, memory, typicalMillis, untilMillis, restRows);
+    begun.add(rows, BuildScratch.get());
     coverage = begun;
     report();
     return true;

@@ -11,9 +11,11 @@ import java.util.function.LongConsumer;
  * the index with the least recently written slab is asked to drop that. Any thread may call it.
  */
 public final class HotMemory {
-  /** What an index takes, and when its oldest slab was last added to. */
-  record Use(long poolBytes, long heapBytes, long oldestUsedAt) {
-    static final Use NONE = new Use(0, 0, 0);
+  /**
+   * What an index takes, its heads' part of the heap, and when its oldest slab was last added to.
+   */
+  record Use(long poolBytes, long heapBytes, long headBytes, long oldestUsedAt) {
+    static final Use NONE = new Use(0, 0, 0, 0);
   }
 
   final BlockPool pool;
@@ -25,6 +27,7 @@ public final class HotMemory {
   private final Map<HotIndex, Use> uses = new LinkedHashMap<>();
   private long poolBytes;
   private long heapBytes;
+  private long headBytes;
   private long clock;
   private boolean rebuilding;
 
@@ -60,10 +63,17 @@ public final class HotMemory {
     }
     poolBytes += use.poolBytes - before.poolBytes;
     heapBytes += use.heapBytes - before.heapBytes;
+    headBytes += use.headBytes - before.headBytes;
     bytesGauge.accept(poolBytes);
     if (isOver() && !oldest().equals(index)) {
       oldest().wake.run();
     }
+  }
+
+  /** Heads grow with a feed's disorder, and dropping slabs would not shrink them. */
+  synchronized boolean mustEnd(HotIndex index) {
+    return headBytes > mostHeapBytes / 2
+        && uses.getOrDefault(index, Use.NONE).headBytes * uses.size() >= headBytes;
   }
 
   synchronized boolean mustShrink(HotIndex index) {

@@ -81,7 +81,7 @@ final class Rebuild {
   }
 
   private void step() {
-    BuildScratch scratch = BuildScratch.get(shape);
+    BuildScratch scratch = BuildScratch.get();
     State next = State.STOPPED;
     try {
       next = state.get() == State.RUNNING ? addBins(scratch) : next;
@@ -90,7 +90,7 @@ final class Rebuild {
     } catch (BlockPool.FullException _) {
       // The segments go on answering for these times.
     }
-    use = new HotMemory.Use(slabs.poolBytes(), slabs.heapBytes(), 0);
+    use = new HotMemory.Use(slabs.poolBytes(), slabs.heapBytes(), 0, 0);
     if (next == State.STOPPED || !state.compareAndSet(State.RUNNING, next)) {
       slabs.dropBefore(Box.FOREVER, scratch);
       next = State.STOPPED;
@@ -101,6 +101,7 @@ final class Rebuild {
     } else {
       memory.endRebuild();
     }
+    BuildScratch.trim(shape);
     onStep.run();
   }
 
