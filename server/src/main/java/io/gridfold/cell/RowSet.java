@@ -10,6 +10,9 @@ import java.util.Arrays;
  * tile's writer owns it.
  */
 public final class RowSet {
+  /** Searches share this, whichever of its tails they have. */
+  final TailCells cells = new TailCells();
+
   private final RowsBuilder rows;
   private final Summary extent = new Summary();
 

@@ -82,8 +82,12 @@ public final class Search {
   private void addTail(Tail tail) {
     if (known == null) {
       TailScan.add(tail.contents(), 0, question);
-    } else if (tail.cells.scanUnlessBuilt(tail, question, known) instanceof Run run) {
-      addSlabs(run);
+    } else {
+      tail.cells().add(tail, question, known, run -> {
+        if (question.box.overlaps(run.bounds())) {
+          addSlabs(run);
+        }
+      });
     }
   }
 

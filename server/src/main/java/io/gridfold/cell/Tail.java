@@ -5,6 +5,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Totals;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.stream.IntStream;
 
@@ -16,7 +17,6 @@ public final class Tail implements Part {
   private final Box bounds;
   private final long indexBytes;
   private final RowSet source;
-  final TailCells cells = new TailCells();
 
   Tail(Rows rows, Box bounds, long indexBytes, RowSet source) {
     this.rows = rows;
@@ -53,16 +53,21 @@ public final class Tail implements Part {
     return rows;
   }
 
-  /** The same rows, each with an empty sensor, to build from. */
-  Tail withoutSensors() {
+  TailCells cells() {
+    return source.cells;
+  }
+
+  /** The rows from one on, each with an empty sensor, to build from. */
+  Tail withoutSensors(int from) {
+    int until = rows.size();
     var nameless =
         new Rows(
-            rows.size(),
-            rows.timeMillis(),
-            rows.latE7(),
-            rows.lonE7(),
-            rows.valueE6(),
-            new int[rows.size() + 1],
+            until - from,
+            Arrays.copyOfRange(rows.timeMillis(), from, until),
+            Arrays.copyOfRange(rows.latE7(), from, until),
+            Arrays.copyOfRange(rows.lonE7(), from, until),
+            Arrays.copyOfRange(rows.valueE6(), from, until),
+            new int[until - from + 1],
             new byte[0]);
     return new Tail(nameless, bounds, 0, source);
   }

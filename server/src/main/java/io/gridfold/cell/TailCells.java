@@ -1,46 +1,65 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Rows;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * A tail's rows in cells, without their sensors, for questions that the hot index does not serve.
- * They are built in the background once scanning the tail has cost about as much as building does,
- * so a node whose index serves everything pays nothing. Any thread may use it.
+ * A growing tail's first rows in cells, without their sensors, for questions that the hot index
+ * does not serve. The next are built in the background once scanning them has cost about as much as
+ * building does, so a node whose index serves everything pays nothing. Any thread may use it.
  */
 final class TailCells {
   // Costs, in units of passing over a row that is outside the box.
   private static final int TESTING_A_ROW = 20;
   private static final int BUILDING_A_ROW = 128;
 
-  private final AtomicLong spent = new AtomicLong();
-  private volatile @Nullable Run run;
+  /** Fewer leaves than this are scanned as quickly as they are searched. Tiny ones need fewer. */
+  private static final int LEAST_LEAVES = 12;
 
-  /** Adds the tail's rows to a question, or gives the run to search in its place. */
-  @Nullable Run scanUnlessBuilt(Tail tail, BucketTotals question, Partials known) {
-    Run built = run;
-    if (built == null) {
-      Rows rows = tail.contents();
-      long cost = rows.size() + (long) TESTING_A_ROW * TailScan.add(rows, 0, question);
-      long before = spent.getAndAdd(cost);
-      long price = (long) BUILDING_A_ROW * rows.size();
-      if (before < price && before + cost >= price) {
-        known.background.execute(() -> build(tail, known));
+  private final AtomicLong spent = new AtomicLong();
+  private final AtomicBoolean building = new AtomicBoolean();
+
+  /** Each has the rows that follow those of the one before. */
+  private volatile List<Run> runs = List.of();
+
+  /** Hands on the runs that the tail has whole, and adds its other rows to a question. */
+  void add(Tail tail, BucketTotals question, Partials known, Consumer<Run> toSearch) {
+    List<Run> built = runs;
+    int first = 0;
+    for (Run run : built) {
+      if (first + run.rows() > tail.rows()) {
+        TailScan.add(tail.contents(), first, question);
+        return;
       }
+      toSearch.accept(run);
+      first += run.rows();
     }
-    return built;
+    int from = first;
+    int rows = tail.rows() - from;
+    long cost = rows + (long) TESTING_A_ROW * TailScan.add(tail.contents(), from, question);
+    if (spent.addAndGet(cost) >= (long) BUILDING_A_ROW * rows
+        && rows >= Math.min(LEAST_LEAVES, known.leafRows / 2) * known.leafRows
+        && building.compareAndSet(false, true)) {
+      known.background.execute(() -> build(tail, from, known));
+    }
   }
 
-  private void build(Tail tail, Partials known) {
-    var shape = new RunShape(known.leafRows, Integer.MAX_VALUE, false);
-    Run built = RunBuilder.merge(List.of(tail.withoutSensors()), Box.ALL, shape, new Workspace());
-    if (built != null) {
-      built.setFilter(null);
-      known.enroll(built);
-      run = built;
+  private void build(Tail tail, int from, Partials known) {
+    // Another build may have ended since that search looked.
+    if (runs.stream().mapToInt(Run::rows).sum() == from) {
+      var shape = new RunShape(known.leafRows, Integer.MAX_VALUE, false);
+      List<Tail> rows = List.of(tail.withoutSensors(from));
+      if (RunBuilder.merge(rows, Box.ALL, shape, new Workspace()) instanceof Run run) {
+        run.setFilter(null);
+        known.enroll(run);
+        runs = Stream.concat(runs.stream(), Stream.of(run)).toList();
+      }
+      spent.set(0);
     }
+    building.set(false);
   }
 }
