@@ -83,11 +83,16 @@ public final class Search {
     if (known == null) {
       TailScan.add(tail.contents(), 0, question);
     } else {
-      tail.cells().add(tail, question, known, run -> {
-        if (question.box.overlaps(run.bounds())) {
-          addSlabs(run);
-        }
-      });
+      tail.cells()
+          .add(
+              tail,
+              question,
+              known,
+              run -> {
+                if (question.box.overlaps(run.bounds())) {
+                  addSlabs(run);
+                }
+              });
     }
   }
 

@@ -33,6 +33,9 @@ final class NodeProcess {
   /** The launcher divides the memory. Requests are sized by the heap and what it gave the index. */
   private final long hotBytes = Long.getLong("gridfold.hotMib", heapBytes >> 23) << 20;
 
+  /** The heap that queues, tails and caches divide. */
+  private final long sharedBytes = Long.getLong("gridfold.sharedMib", heapBytes >> 20) << 20;
+
   private final long workingBytes = Long.getLong("gridfold.workingMib", heapBytes >> 20) << 20;
   private final PrometheusMeters meters = new PrometheusMeters();
   private final NodeOptions options;
@@ -54,7 +57,7 @@ final class NodeProcess {
   }
 
   private void run() throws IOException, InterruptedException {
-    var thresholds = Thresholds.of(heapBytes - UNSHARED_BYTES, hotBytes, options.thresholds);
+    var thresholds = Thresholds.of(sharedBytes - UNSHARED_BYTES, hotBytes, options.thresholds);
     var scheduler = new Scheduler(config.cores(), meters);
     HttpSettings httpSettings = httpSettings(scheduler);
     PeerSettings peerSettings = peerSettings();
@@ -71,7 +74,7 @@ final class NodeProcess {
       announce();
       if (warmUp.isPositive()) {
         new WarmUp(env, options.dir, config.cores(), httpSettings)
-            .run(warmUp, heapBytes - UNSHARED_BYTES, hotBytes);
+            .run(warmUp, sharedBytes - UNSHARED_BYTES, hotBytes);
       }
       node.start();
       if (secrets != null) {
@@ -90,7 +93,7 @@ final class NodeProcess {
         NodeOptions.addresses(options.founders),
         NodeOptions.addresses(options.peerAddresses),
         Node.messageTypes(),
-        heapBytes / 10,
+        sharedBytes / 10,
         secrets == null ? null : secrets.peerTls());
   }
 
