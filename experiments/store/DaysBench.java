@@ -26,7 +26,7 @@ public final class DaysBench {
   static final long HOUR = 3_600_000;
   static final long FROM = StoreBench.ORIGIN / HOUR * HOUR;
   static final ArrayDeque<Runnable> TASKS = new ArrayDeque<>();
-  static final StoreSettings SETTINGS = StoreSettings.standard(384 << 20);
+  static final StoreSettings SETTINGS = StoreSettings.standard(384 << 20, 0);
 
   public static void main(String[] args) throws Exception {
     Path root = Path.of(args[0]);
