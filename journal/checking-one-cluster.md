@@ -4,7 +4,8 @@ A reader who wrote none of the server listed the promises after founding, names,
 changed, gave `chaos` the faults that it lacked, and ran them. No run on 0.4.0 lost a reading or gave a wrong or stale
 answer. Two replaced checks were weaker than the old ones, and were tightened. Every run is listed. One failed on an export's first line,
 which was then mended in the server. A second reader repeated the runs at d2997fd, where they passed. **One at 753ca1a broke two
-promises of service after a power loss**, though no answer was wrong.
+promises of service after a power loss**, though no answer was wrong. A third reader repeated it twice. The cluster now heals, but
+**`queries-go-on` still breaks on three machines of 4 cores, and a restarted pair can take over 30 seconds.**
 
 ## The promises, and what covers each
 
@@ -130,6 +131,71 @@ machines of 4 cores. None of 109,159,464 readings was lost; 494,306 answers were
 Neither cause is proved, and neither was mended by this check. [Guarantees](../docs/guarantees.md#beyond-them) allows refusals when all nodes
 have just restarted under load, but the larger clusters above refused none once they were ready. For the second, all that `chaos` can still
 have been waiting for is `unchecked_tiles`. The first round of the scrub reads 10 MiB a second, so it outlasts a fixed limit once a node holds about 2 GB.
+
+## That run again: failed twice
+
+A third reader repeated seed 331 with the same times, memory and limits, at about df74c0e and, after a mend, at about c70517f. Both have the warm-up and the
+quicker first scrub. Two things differ from 753ca1a: the machines, and that `chaos` now also asks for regions and ranges of values.
+A node owed service as above. One machine seemed slower than the others.
+
+| | df74c0e | c70517f |
+| --- | --- | --- |
+| acknowledged readings, none lost | 90,889,421 | 79,075,648 |
+| answers that were exact, undecided, wrong | 379,655, 0, 0 | 366,082, 23, 0 |
+| **`queries-go-on`** | **13,214 of 357,125 failed** | **805 of 329,088 failed** |
+| queries refused before the first fault, or while a node was cut off | 4,413 | not known: see below |
+| from the pair's return until the third was ready | 270 | 204 |
+| after the power loss of all | 8,519 | 68 |
+| queries that the client held back | 72,060 | 99,524, most while it was starved |
+| writes that ready nodes refused | 759 | 1,018 |
+| **the pair was ready, after the start** | **25 and 32 s** | **25 and 32 s** |
+| the node that was away for 85 s was ready after | 67 s | 48 s |
+| all were ready, after the last start | 28 to 31 s | 28 to 39 s |
+| the other checks that were tried | kept, `the-cluster-heals` too | kept, but for `writes-go-on` in seconds 2-8 |
+
+**The second run's first 40 s prove nothing.** By the operator's mistake, checks of earlier records starved the client, and its requests timed out
+while the nodes idled. That is about 530 of the 805 failures, and both of `writes-go-on`. The nodes also held fewer rows later, and the gain is not all the mend's.
+
+**The cause at df74c0e was full cores.** Refusals began at second 25, with no fault, under the crowd. Profiles gave these shares of a node's CPU time:
+
+| | just after the restart of all, from the first refusal | a new cluster under the crowd (seed 332) |
+| --- | --- | --- |
+| the optimising compiler | 25% | 15 to 26% |
+| scanning tails row by row | 10 to 22% | 7 to 11% |
+| most of those scans were for | plain boxes, at times that the hot index did not cover yet | rows not yet folded into it |
+| searching the hot index | 4 to 5% | 8 to 11% |
+
+Regions and ranges of values were a wrong guess: they made at most 7% of those scans after the restart. The rebuild and the scrub took 2 to 4% each. The mend gives cells to tails
+that plain boxes scan often. Nothing mends the pair's wait. On these machines the warm-up takes up to 20 s of the 30, and without it the pair took 18 s.
+
+## A slow machine and a full disk
+
+Seed 332 ran the same load for 240 s at about df74c0e, **and broke `queries-go-on`**. It was not repeated after the mend. That is by a count of the refusals; the checker was not given the faults' times.
+Every check that it tried was kept: none of 95,403,246 readings was lost, and all 445,185 answers were exact.
+The table has what clients of the healthy nodes saw. Latencies are of requests that were served, in ms, at the worst of those nodes.
+
+| second | what | queries refused | median, p99 | writes refused | median, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 45-60 | no fault and no crowd | none of 30,660 | 21, 199 | none | 64, 219 |
+| 60-120 | the leader gets 100 ms of delay, 5% loss and 20 disk operations a second | **17 of 90,776** | 13, 710 | none of 18,397 | 55, 585 |
+| 120-165 | it catches up; the refusals came once it had | **420 of 90,890** | 220, 1,707 | none | 180, 1,265 |
+| 165-226 | another's disk is full to its last byte | **1,189 of 67,527** | 144, 1,962 | 23 of 17,262 | 124, 1,087 |
+| 226-240 | room is made, and it copies its tiles back | **2,571 of 16,368** | 924, 3,039 | 33 | 268, 1,559 |
+
+The client held back 44,120 more queries. The slow node itself refused one query and no write, and took about half a second for each. No node went a second without
+acknowledging a write, and no healthy node blamed a disk. With the full disk, the refusals began when the crowd came.
+
+These records also bear on the [rules for overload](../docs/architecture.md#overload), which no check in `chaos` judges.
+
+| rule | seen |
+| --- | --- |
+| a slow leader hands over | another node led within a second |
+| a slow replica, or one with a full disk, is left behind and catches up | yes, both; the others refused no write for the slow one |
+| a node that sheds keeps the wait at 10 ms, or 1 s for large queries | **not as clients see it.** While most were refused, the median of the rest was 1.2 to 1.6 s |
+| a query ends after 3.5 s | about so: the slowest answer took 4.3 s, and the slowest 503 5.5 s |
+| a query whose replicas are only busy gets 429 | **doubtful:** with the full disk, 524 of the 1,189 were 503, though two replicas were up |
+| an overloaded flow gets 429, which stores nothing and has `Retry-After` | yes |
+| bursts, the budget for asking again, late writes giving way, the share of the heap | not tried: a record does not show them |
 
 ## A rolling upgrade from 0.3.1 to 66ba75b
 
