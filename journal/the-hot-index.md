@@ -61,6 +61,21 @@ series'. The strips cost 2 bytes a row, and made a new series 15% dearer. In its
 The cheaper add is [earlier work](the-cost-of-a-row.md). Segments take 13.6 bytes a row until they are compacted after an
 hour, against 11.4. That compaction is not in the table.
 
+## In the running cluster
+
+Three nodes of four cores. These are single runs, most of them beside other work.
+
+| problem | cause | change | then |
+| --- | --- | --- | --- |
+| up to 9 full collections in a bulk load | Tails now live for 30 s. They were copied into the old generation, and left it full of holes | A tail's columns fill whole regions of 1 MiB | Not timed by itself. The next floods still had full collections |
+| offered 3 million readings a second, two nodes **ran out of heap** | Retried writes came up to 50 s late, so heads grew to 2 million rows. A head that grew kept its dead ranges, and versions pinned old heads: half of the live heap | Heads are packed as they grow. An index ends when the heads pass their share, and rests longer each time | No node died. 2.4 of 2.5 million were stored, with 50 full collections in 100 s |
+| with no index, a search took up to 15 ms | It scanned a million rows of tails, where 0.3.1 had runs | Tails that are scanned often get cells, the open one too | With the next change: 0.9 ms in the flood |
+| the heap was short | The heads were in no share of it | A tenth of what lies above 4g goes to the heap | 2.5 million held at query p99 171 ms, and 2.8 of 4 million were stored at p99 729. Still 13 to 19 full collections. That build's other shares had also grown with the heap |
+
+On three separate machines of four cores, which were slow, one run of each build had a whole window of history. This one answered 11,300 queries
+a second flat out and 0.3.1 9,150, and **neither held a p99 of 50 ms above 2,000**. A search took about 325 µs of CPU there, twice what one thread
+alone took on such a machine. Why was not found. That build lacked the changes above.
+
 ## What is left
 
 Half of a search is waiting for memory, at about 10 ns a line. The edges of new boxes are most of those lines, and they
@@ -69,6 +84,7 @@ as small as leaves, so it reads every row: 0.3.1's bit planes are nearly as good
 
 ## Wrong guesses
 
+- **"A cache may give up at any time."** It may, but what stands behind it must then be quick enough, and plain tails were not.
 - **"A saved series is cheap once its bins are known."** At first it cost as much as a new one. Part of that was the
   benchmark, which had warmed each box at one instant, so that it was still learning. A real cluster's first minute
   is the same.
