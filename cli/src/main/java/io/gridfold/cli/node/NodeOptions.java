@@ -22,6 +22,10 @@ import picocli.CommandLine.Option;
 /** A node's options. Each is also a key of its config file. */
 final class NodeOptions {
   private static final Duration WARM_UP = Duration.ofSeconds(20);
+
+  /** The cluster may be waiting for this node, and is to serve again within 30 seconds. */
+  private static final Duration RESTART_WARM_UP = Duration.ofSeconds(12);
+
   private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(30);
   private static final Duration SMALL_WARM_UP = Duration.ofSeconds(4);
 
@@ -174,7 +178,7 @@ final class NodeOptions {
     if (founders.size() == 1 || (small && !firstStart)) {
       return Duration.ZERO;
     }
-    return small ? SMALL_WARM_UP : WARM_UP;
+    return small ? SMALL_WARM_UP : firstStart ? WARM_UP : RESTART_WARM_UP;
   }
 
   private static Duration parseWarmUp(String text) {
