@@ -52,6 +52,9 @@ series'. The strips cost 2 bytes a row, and made a new series 15% dearer. In its
 | the crowd, at 3,000 a second | 822 | 329 | 2.5 |
 | a drawn fleet: 8 s of disorder, sides times 3, 0.25% heat maps, at 3,000 a second | 399 | 191 | 2.1 |
 | its heat maps alone | 46,900 | 26,800 | 1.7 |
+| five fresh fleets (seeds 31 to 35), on one tile, at 5,000 a second | 261, 735, 1,174, 688, 723 | 115, 454, 872, 284, 498 | 2.3, 1.6, **1.3**, 2.4, 1.5 |
+| their heat maps alone, which are up to two thirds of the time | 24,100 to 108,800 | 8,300 to 100,100 | 1.1 to 2.9 |
+| Kestrel, seed 21: AVX-512, AVX2 and 128-bit vectors, in three runs | 174, 201, 227 | 61, 73, 107 | 2.9, 2.8, 2.1 |
 
 | ns a row | add | fold | seal and compact | all |
 | --- | --- | --- | --- | --- |
