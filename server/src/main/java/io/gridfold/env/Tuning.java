@@ -59,7 +59,7 @@ public record Tuning(
   public static final long HEDGE_NANOS = 30 * MILLIS;
 
   /** Nodes with less than this come many to a machine, and often wait long for a core. */
-  private static final long SMALL_BYTES = 512 << 20;
+  private static final long SMALL_BYTES = 400 << 20;
 
   public boolean isSmall() {
     return memoryBytes < SMALL_BYTES;

@@ -51,7 +51,7 @@ public record StoreSettings(
 
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes, long hotBytes) {
-    int segmentRows = Math.clamp(cacheBytes / CACHE_BYTES_A_ROW, 1 << 18, 1 << 22);
+    int segmentRows = Math.clamp(cacheBytes / CACHE_BYTES_A_ROW, 1 << 17, 1 << 22);
     int tailRows = segmentRows < 1 << 22 ? segmentRows / 64 : LARGE_TAIL_ROWS;
     int binRows =
         Integer.highestOneBit(

@@ -26,7 +26,7 @@ final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
-  private static final long UNSHARED_BYTES = 96 << 20;
+  private static final long UNSHARED_BYTES = 160 << 20;
 
   private final long heapBytes = Runtime.getRuntime().maxMemory();
 
@@ -56,8 +56,13 @@ final class NodeProcess {
     new NodeProcess(options).run();
   }
 
+  /** A small heap keeps most of itself for the largest requests, and for sealing their rows. */
+  private long budgetBytes() {
+    return Math.max(sharedBytes * 3 / 8, sharedBytes - UNSHARED_BYTES);
+  }
+
   private void run() throws IOException, InterruptedException {
-    var thresholds = Thresholds.of(sharedBytes - UNSHARED_BYTES, hotBytes, options.thresholds);
+    var thresholds = Thresholds.of(budgetBytes(), hotBytes, options.thresholds);
     var scheduler = new Scheduler(config.cores(), meters);
     HttpSettings httpSettings = httpSettings(scheduler);
     PeerSettings peerSettings = peerSettings();
@@ -74,7 +79,7 @@ final class NodeProcess {
       announce();
       if (warmUp.isPositive()) {
         new WarmUp(env, options.dir, config.cores(), httpSettings)
-            .run(warmUp, sharedBytes - UNSHARED_BYTES, hotBytes);
+            .run(warmUp, budgetBytes(), hotBytes);
       }
       node.start();
       if (secrets != null) {
