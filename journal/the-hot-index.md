@@ -75,6 +75,14 @@ Three nodes of four cores. These are single runs, most of them beside other work
 | with no index, a search took up to 15 ms | It scanned a million rows of tails, where 0.3.1 had runs | Tails that are scanned often get cells, the open one too | With the next change: 0.9 ms in the flood |
 | the heap was short | The heads were in no share of it | A tenth of what lies above 4g goes to the heap | 2.5 million held at query p99 171 ms, and 2.8 of 4 million were stored at p99 729. Still 13 to 19 full collections. That build's other shares had also grown with the heap |
 
+`LargeWritesIT` then ran a 512m node out of heap, with the index or without: three requests of 330,000 rows at once now stay in tails until they are sealed.
+With six to nine clusters on one machine, one of two runs lost a node as it was, and two of two with the heap of 0.3.1. Halving the tails' share left one
+of three, and halving the segments two of three. With both, none of six did. So a small heap now keeps five eighths of itself out of the shares,
+and its segments have 131,072 rows. None of six runs then lost a node.
+
+[Side by side](../docs/benchmarks.md#040-against-031), at b9bae20, a live search cost 0.39 of 0.3.1's, and the headline was 1.85 times as high. That includes
+the [short path](the-short-path.md) and [credits](credits.md), and none of this section's changes but the first.
+
 On three separate machines of four cores, which were slow, one run of each build had a whole window of history. This one answered 11,300 queries
 a second flat out and 0.3.1 9,150, and **neither held a p99 of 50 ms above 2,000**. A search took about 325 µs of CPU there, twice what one thread
 alone took on such a machine. Why was not found. That build lacked the changes above.
