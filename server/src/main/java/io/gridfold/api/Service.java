@@ -2,6 +2,7 @@ package io.gridfold.api;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.time.Duration;
@@ -20,10 +21,11 @@ public interface Service extends Changes {
   /**
    * An answer at one cut.
    *
-   * @param totals one for each {@link Buckets} asked
+   * @param totals one for each {@link Buckets} asked. A piece's hold only the work
+   * @param pieces for each that is a piece, its tiles' cells, which are yet to be added up
    * @param nodes how many nodes took part
    */
-  record Answer(long cut, List<Totals> totals, int nodes) {}
+  record Answer(long cut, List<Totals> totals, List<List<PieceCells>> pieces, int nodes) {}
 
   /**
    * A dataset.

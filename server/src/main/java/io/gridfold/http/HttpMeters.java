@@ -8,6 +8,7 @@ final class HttpMeters {
   final LongConsumer writeNanos;
   final LongConsumer aggregateNanos;
   final LongConsumer gridNanos;
+  final LongConsumer piecesNanos;
   final LongConsumer acceptedRows;
   final LongConsumer skippedRows;
   final LongConsumer slowClients;
@@ -24,6 +25,8 @@ final class HttpMeters {
     aggregateNanos =
         meters.timer("gridfold_http_aggregate_seconds", "Aggregates, from head to reply");
     gridNanos = meters.timer("gridfold_http_grid_seconds", "Grids, from head to reply");
+    piecesNanos =
+        meters.timer("gridfold_http_pieces_seconds", "Frames of pieces, from head to reply");
     acceptedRows = meters.counter("gridfold_http_rows_accepted_total", "Rows acknowledged");
     skippedRows = meters.counter("gridfold_http_rows_skipped_total", "Bad rows skipped on request");
     slowClients =

@@ -44,6 +44,11 @@ final class Routes {
           exchange.timeWith(shared.meters.gridNanos);
           GridQuery.parse(parameters, clock.millis()).serve(exchange, service);
         };
+    Route.Endpoint pieces =
+        (exchange, parameters) -> {
+          exchange.timeWith(shared.meters.piecesNanos);
+          PiecesQuery.parse(parameters, clock.millis()).serve(exchange, service);
+        };
     return List.of(
         new Route(
                 POST,
@@ -75,6 +80,7 @@ final class Routes {
                 regions)
             .readingBody(),
         new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid),
+        new Route(GET, DATASET + "/pieces", READ, PiecesQuery.PARAMETERS, pieces),
         new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve),
         new Route(
                 POST,

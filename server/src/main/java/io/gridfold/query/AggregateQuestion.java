@@ -4,6 +4,7 @@ import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Totals;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class AggregateQuestion implements Question {
   private final List<Buckets> parts;
   private final CompletableFuture<Service.Answer> future;
   private final List<Totals> totals = new ArrayList<>(2);
+  private final List<List<PieceCells>> pieces = new ArrayList<>(0);
   private final List<NodeId> nodes = new ArrayList<>(2);
   private long cut;
 
@@ -35,11 +37,14 @@ final class AggregateQuestion implements Question {
   public List<Share> plan(long freshCut, TileMap map) {
     cut = freshCut;
     totals.clear();
+    pieces.clear();
     nodes.clear();
     Dataset found = map.dataset(dataset);
     var shares = new ArrayList<Share>();
     for (int part = 0; part < parts.size(); part++) {
-      totals.add(new Totals(parts.get(part).count()));
+      boolean isPiece = parts.get(part).asked() != null;
+      totals.add(new Totals(isPiece ? 0 : parts.get(part).count()));
+      pieces.add(isPiece ? new ArrayList<>(1) : List.of());
       map.addShares(found, parts.get(part).bounds(), part, shares);
     }
     return shares;
@@ -47,7 +52,11 @@ final class AggregateQuestion implements Question {
 
   @Override
   public void onShare(Share share, NodeId node, long[] packed) {
-    totals.get(share.part()).addPacked(packed);
+    if (parts.get(share.part()).asked() == null) {
+      totals.get(share.part()).addPacked(packed);
+    } else {
+      pieces.get(share.part()).add(PieceCells.unpack(packed, totals.get(share.part())));
+    }
     if (!nodes.contains(node)) {
       nodes.add(node);
     }
@@ -55,7 +64,7 @@ final class AggregateQuestion implements Question {
 
   @Override
   public Set<NodeId> finish(long read) {
-    future.complete(new Service.Answer(cut, totals, nodes.size()));
+    future.complete(new Service.Answer(cut, totals, pieces, nodes.size()));
     return Set.of();
   }
 

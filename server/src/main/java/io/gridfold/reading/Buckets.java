@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param selection null if every reading counts. Each of its regions has all the buckets, one
  *     region after another
+ * @param asked null unless they are the cells of a piece, whose answer is {@link PieceCells}
  */
 public record Buckets(
     int[] lonEdgesE7,
     int[] latEdgesE7,
     long[] timeEdgesMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection selection) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection selection,
+    Piece.@Nullable Asked asked) {
   public Buckets {
     if (lonEdgesE7.length < 2 || latEdgesE7.length < 2 || timeEdgesMillis.length < 2) {
       throw new IllegalArgumentException("each axis needs 2 edges or more");
@@ -24,6 +26,11 @@ public record Buckets(
 
   public Buckets(int[] lonEdgesE7, int[] latEdgesE7, long[] timeEdgesMillis) {
     this(lonEdgesE7, latEdgesE7, timeEdgesMillis, null);
+  }
+
+  public Buckets(
+      int[] lonEdgesE7, int[] latEdgesE7, long[] timeEdgesMillis, @Nullable Selection selection) {
+    this(lonEdgesE7, latEdgesE7, timeEdgesMillis, selection, null);
   }
 
   /** The whole box as one bucket. */
@@ -35,7 +42,8 @@ public record Buckets(
   }
 
   public Buckets selecting(Selection some) {
-    return new Buckets(lonEdgesE7, latEdgesE7, timeEdgesMillis, some.selectsAll() ? null : some);
+    return new Buckets(
+        lonEdgesE7, latEdgesE7, timeEdgesMillis, some.selectsAll() ? null : some, asked);
   }
 
   public int columns() {

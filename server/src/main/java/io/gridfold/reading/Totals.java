@@ -2,6 +2,7 @@ package io.gridfold.reading;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The count, sum, minimum and maximum of each of some buckets, and the work that they took. Sums
@@ -14,7 +15,7 @@ public final class Totals {
   private static final int MIN = 3;
   private static final int MAX = 4;
   private static final int FIELDS = 5;
-  private static final int WORK_FIELDS = 3;
+  static final int WORK_FIELDS = 3;
 
   private final long[] slots;
   private long cellsSummarized;
@@ -27,6 +28,13 @@ public final class Totals {
 
   public int buckets() {
     return slots.length / FIELDS;
+  }
+
+  void clear() {
+    Arrays.fill(slots, 0);
+    cellsSummarized = 0;
+    rowsScanned = 0;
+    rowsBuffered = 0;
   }
 
   /** Adds one reading. */
@@ -101,9 +109,17 @@ public final class Totals {
     return slots[bucket * FIELDS + COUNT];
   }
 
+  long sumHigh(int bucket) {
+    return slots[bucket * FIELDS + SUM_HIGH];
+  }
+
+  long sumLow(int bucket) {
+    return slots[bucket * FIELDS + SUM_LOW];
+  }
+
   public BigInteger sumE6(int bucket) {
-    long high = slots[bucket * FIELDS + SUM_HIGH];
-    long low = slots[bucket * FIELDS + SUM_LOW];
+    long high = sumHigh(bucket);
+    long low = sumLow(bucket);
     return high == low >> 63
         ? BigInteger.valueOf(low)
         : new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array());

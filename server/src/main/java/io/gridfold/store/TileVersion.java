@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
@@ -21,6 +22,9 @@ public interface TileVersion {
 
   /** Adds the readings that lie in both the clip and the buckets, and that the buckets select. */
   void aggregate(Box clip, Buckets buckets, Totals totals);
+
+  /** The same readings, packed as a share's result: {@link PieceCells} for a piece, else totals. */
+  long[] packed(Box clip, Buckets buckets);
 
   /** The selection has one region at most. */
   Cursor scan(Box box, Selection selection);

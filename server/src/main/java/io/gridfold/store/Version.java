@@ -10,6 +10,7 @@ import io.gridfold.hot.HeldRows;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
@@ -77,6 +78,13 @@ record Version(
     forEachUnfolded((tail, first) -> tail.aggregate(first, covered, buckets, totals));
     search(box.during(box.fromMillis(), covered.fromMillis()), buckets, totals, partials);
     search(box.during(covered.untilMillis(), box.untilMillis()), buckets, totals, partials);
+  }
+
+  @Override
+  public long[] packed(Box clip, Buckets buckets) {
+    var totals = new Totals(buckets.count());
+    aggregate(clip, buckets, totals);
+    return buckets.asked() == null ? totals.pack() : PieceCells.of(totals).pack(new Totals(0));
   }
 
   private void search(Box clip, Buckets buckets, Totals totals, @Nullable Partials known) {

@@ -7,7 +7,6 @@ import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Totals;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
@@ -89,9 +88,9 @@ public final class Aggregator {
   public Result compute(Pinned pinned, List<Buckets> parts) {
     long startedAtNanos = context.nowNanos();
     Buckets buckets = parts.get(pinned.share().part());
-    var totals = new Totals(buckets.count());
+    long[] packed;
     try {
-      pinned.version().aggregate(pinned.share().clip(), buckets, totals);
+      packed = pinned.version().packed(pinned.share().clip(), buckets);
     } catch (DamagedFileException damage) {
       context.loop().execute(() -> pinned.onDamage().accept(damage));
       return Result.of(pinned.share(), Outcome.ABSENT);
@@ -99,7 +98,7 @@ public final class Aggregator {
     long nanos = context.nowNanos() - startedAtNanos;
     pinned.queryNanos().addAndGet(nanos);
     timer.accept(nanos);
-    return new Result(pinned.share().number(), Outcome.DONE, totals.pack());
+    return new Result(pinned.share().number(), Outcome.DONE, packed);
   }
 
   private final class Job {

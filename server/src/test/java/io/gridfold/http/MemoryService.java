@@ -8,6 +8,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A brute-force service in memory, whose answers a test can hold back or turn into refusals. */
 final class MemoryService implements Service {
@@ -98,8 +100,22 @@ final class MemoryService implements Service {
   public CompletableFuture<Answer> aggregate(
       String dataset, List<Buckets> parts, long waitedNanos) {
     queries.incrementAndGet();
-    return answer(
-        () -> new Answer(cut, parts.stream().map(part -> scan(find(dataset), part)).toList(), 1));
+    return answer(() -> {
+      List<Totals> totals = parts.stream().map(part -> scan(find(dataset), part)).toList();
+      return new Answer(cut, totals, parts.stream().map(part -> shares(dataset, part)).toList(), 1);
+    });
+  }
+
+  /** A piece's readings, as if two tiles held them. */
+  private List<PieceCells> shares(String dataset, Buckets part) {
+    return part.asked() == null
+        ? List.of()
+        : find(dataset).stream()
+            .collect(Collectors.partitioningBy(r -> r.time % 2 == 0))
+            .values()
+            .stream()
+            .map(some -> PieceCells.of(scan(some, part)))
+            .toList();
   }
 
   private static boolean selects(Selection selection, int place, Reading r) {

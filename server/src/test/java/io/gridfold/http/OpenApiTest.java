@@ -40,6 +40,8 @@ class OpenApiTest {
       aggregate|format=csv|
       grid||
       grid|format=geojson|
+      pieces|level=24&pieces=0_0,1_0|
+      pieces|level=24&pieces=0_0&window=10m&format=packed|
       watch||
       setRetention||{"retention":"30d"}
       datasets||

@@ -26,6 +26,7 @@ class RightsTest {
       GET /v1/datasets/{name}/readings export
       GET /v1/datasets/{name}/aggregate read
       GET /v1/datasets/{name}/grid read
+      GET /v1/datasets/{name}/pieces read
       GET /v1/datasets/{name}/watch read
       POST /v1/datasets/{name}/aggregate read
       POST /v1/datasets/{name}/watch read

@@ -80,7 +80,7 @@ class StreamTest {
 
       @SuppressWarnings("unchecked")
       var tick = (CompletableFuture<Service.Answer>) node.service.held.getFirst();
-      tick.complete(new Service.Answer(1, List.of(new Totals(1)), 1));
+      tick.complete(new Service.Answer(1, List.of(new Totals(1)), List.of(List.of()), 1));
 
       awaitEvent(first, "\"cut\":1,");
       assertTrue(late.chunk().contains("\"cut\":2,"));

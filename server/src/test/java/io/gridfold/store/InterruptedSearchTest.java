@@ -72,6 +72,11 @@ class InterruptedSearchTest {
   private TileVersion withFalseStarts(TileVersion version) {
     return new TileVersion() {
       @Override
+      public long[] packed(Box clip, Buckets buckets) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
       public void aggregate(Box clip, Buckets buckets, Totals totals) {
         interruptWithin(
             6,
