@@ -13,6 +13,9 @@ import java.util.Arrays;
 final class Cells {
   static final int MAX = 16;
 
+  /** A run's slabs and a period's slices come in larger blocks. A search has a bit for each. */
+  static final int MAX_ROOTS = Integer.SIZE;
+
   private static final int LON = 0;
   private static final int LAT = 1;
   private static final int TIME_MIN = 2;
@@ -24,6 +27,9 @@ final class Cells {
   private static final int MAX_VALUE = 8;
   private static final int LINK = 9;
   private static final int WORDS = 10;
+
+  /** Marks a period, which has an overview, and the overview's leaves. */
+  private static final int OVERVIEW = 0x80;
 
   private final long[] words;
   private int size;
@@ -89,6 +95,20 @@ final class Cells {
     add(summary, offset, valueBits);
   }
 
+  /** A leaf whose sensors are {@link SensorCodes}. */
+  void addOldLeaf(Summary summary, int offset, int valueBits, int sensorWords) {
+    add(summary, offset, sensorWords << 16 | valueBits);
+  }
+
+  void addOverviewLeaf(Summary summary, int offset, int valueBits) {
+    add(summary, offset, OVERVIEW | valueBits);
+  }
+
+  /** The block of the overview's top cells must follow that of the slices. */
+  void addPeriod(Summary summary, int offset, int slices, int overviewCells) {
+    add(summary, offset, slices << 8 | OVERVIEW | overviewCells);
+  }
+
   /** The pieces' block, if there are any, must follow the children's. */
   void addParent(Summary summary, int offset, int children, int pieces) {
     add(summary, offset, children << 8 | pieces);
@@ -109,7 +129,7 @@ final class Cells {
     size++;
   }
 
-  /** Makes a cell's pieces its children. */
+  /** Makes a cell's pieces, or a period's overview, its children. */
   void turnToPieces(int cell) {
     int offset = offset(cell) + children(cell) * WORDS + 1;
     words[cell * WORDS + LINK] = Pairs.of(offset, pieces(cell) << 8);
@@ -177,7 +197,21 @@ final class Cells {
 
   /** None for a leaf. */
   int children(int cell) {
-    return Pairs.low(words[cell * WORDS + LINK]) >>> 8;
+    return Pairs.low(words[cell * WORDS + LINK]) >>> 8 & 0xFF;
+  }
+
+  /** Whether its children are slices of time, beside which it has an overview. */
+  boolean isPeriod(int cell) {
+    return children(cell) > 0 && isOfOverview(cell);
+  }
+
+  boolean isOfOverview(int leaf) {
+    return (words[leaf * WORDS + LINK] & OVERVIEW) != 0;
+  }
+
+  /** The size of a leaf's {@link SensorCodes}, or 0 if its sensors are planes. */
+  int sensorWords(int leaf) {
+    return Pairs.low(words[leaf * WORDS + LINK]) >>> 16;
   }
 
   /** How many pieces the {@link Timeline} of a cell with children has, if it has one. */
@@ -186,7 +220,7 @@ final class Cells {
   }
 
   int valueBits(int cell) {
-    return Pairs.low(words[cell * WORDS + LINK]) & 0xFF;
+    return Pairs.low(words[cell * WORDS + LINK]) & (OVERVIEW - 1);
   }
 
   /**

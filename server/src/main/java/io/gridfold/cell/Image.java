@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cold where to announce reads, if the bytes may well be out of memory
  */
-record Image(String name, MemorySegment bytes, int words, long address, Run.@Nullable Source cold) {
+record Image(String name, MemorySegment bytes, int words, long address, @Nullable Consumer<MemorySegment> cold) {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -33,7 +34,7 @@ record Image(String name, MemorySegment bytes, int words, long address, Run.@Nul
   }
 
   /** An image on the heap has no address, which is 0. */
-  Image(String name, MemorySegment bytes, Run.@Nullable Source cold) {
+  Image(String name, MemorySegment bytes, @Nullable Consumer<MemorySegment> cold) {
     this(
         name,
         bytes,
@@ -49,7 +50,7 @@ record Image(String name, MemorySegment bytes, int words, long address, Run.@Nul
   /** Has the disk fetch these words, and no others, without waiting for them. */
   void announce(int fromWord, int untilWord) {
     if (cold != null) {
-      cold.willRead(
+      cold.accept(
           bytes.asSlice((long) Long.BYTES * fromWord, (long) Long.BYTES * (untilWord - fromWord)));
     }
   }

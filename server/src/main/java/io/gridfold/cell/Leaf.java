@@ -6,8 +6,9 @@ import io.gridfold.region.Points;
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on
  * first use. Values count in steps of their common divisor, which follows their planes. The planes
- * of time hold only its low bits, and its high ones follow as {@link Ascending}. One thread uses it
- * at a time.
+ * of time hold only its low bits, and its high ones follow as {@link Ascending}. An overview's
+ * leaf has one instant and no sensors, and its wider coordinate is so ordered and stored instead.
+ * One thread uses it at a time.
  */
 final class Leaf {
   static final int LON = 0;
@@ -25,8 +26,18 @@ final class Leaf {
   private Image image = Image.NONE;
   private int rows;
   private int strips;
-  private long spanMillis;
   private int fetched;
+
+  /** The column that ascends, and how far. */
+  private int ordered;
+
+  private long span;
+  private boolean packedSensors;
+  private boolean sensorsDecoded;
+
+  static int widerColumn(long width, long height) {
+    return width >= height ? LON : LAT;
+  }
 
   void open(Run run, Cells cells, int cell) {
     image = run.image();
@@ -36,13 +47,26 @@ final class Leaf {
     offsets[0] = cells.offset(cell);
     long width = (long) cells.lonMax(cell) - cells.lonMin(cell);
     long height = (long) cells.latMax(cell) - cells.latMin(cell);
-    spanMillis = cells.timeMax(cell) - cells.timeMin(cell);
-    place(LON, cells.lonMin(cell), Planes.bits(width), 0);
-    place(LAT, cells.latMin(cell), Planes.bits(height), 0);
+    ordered = cells.isOfOverview(cell) ? widerColumn(width, height) : TIME;
+    placeRange(LON, cells.lonMin(cell), width);
+    placeRange(LAT, cells.latMin(cell), height);
     place(VALUE, cells.min(cell), cells.valueBits(cell), 1);
-    int timeWords = Ascending.words(spanMillis, rows);
-    place(TIME, cells.timeMin(cell), Ascending.lowBits(spanMillis, rows), timeWords);
+    placeRange(TIME, cells.timeMin(cell), cells.timeMax(cell) - cells.timeMin(cell));
     place(SENSOR, 0, run.sensors().codeBits(), 0);
+    packedSensors = cells.sensorWords(cell) > 0;
+    sensorsDecoded = false;
+    if (packedSensors) {
+      offsets[COLUMNS] = offsets[SENSOR] + cells.sensorWords(cell) + 1;
+    }
+  }
+
+  private void placeRange(int column, long base, long range) {
+    if (column == ordered) {
+      span = range;
+      place(column, base, Ascending.lowBits(range, rows), Ascending.words(range, rows));
+    } else {
+      place(column, base, Planes.bits(range), 0);
+    }
   }
 
   /** Lets go of the run. */
@@ -98,7 +122,7 @@ final class Leaf {
 
   /** Moves the rows below an edge, which lies within the cell's bounds, to another mask. */
   void takeBelow(int column, long edge, long[] from, long[] to) {
-    if (column == TIME) {
+    if (column == ordered) {
       Planes.takeFirst(rowsBefore(edge), strips, from, to);
     } else {
       Planes.takeBelow(planes(column), strips, bits[column], edge - bases[column], from, to);
@@ -107,6 +131,10 @@ final class Leaf {
 
   /** Keeps the rows whose coordinate lies in a range, which overlaps the cell's bounds. */
   void keepBetween(int column, long from, long until, long[] mask) {
+    if (column == ordered) {
+      Planes.keepRows(rowsBefore(from), rowsBefore(until), strips, mask);
+      return;
+    }
     long least = Math.max(0, from - bases[column]);
     long most = Math.min((1L << bits[column]) - 1, until - 1 - bases[column]);
     Planes.keepBetween(planes(column), strips, bits[column], least, most, mask);
@@ -121,16 +149,30 @@ final class Leaf {
 
   void decode(Points points) {
     points.setRows(rows);
-    Planes.unpack(planes(LON), strips, bits[LON], (int) bases[LON], points.lonsE7);
-    Planes.unpack(planes(LAT), strips, bits[LAT], (int) bases[LAT], points.latsE7);
+    decode(LON, points.lonsE7);
+    decode(LAT, points.latsE7);
   }
 
-  /** How many rows are earlier than a time, which is no earlier than the first. */
-  int rowsBefore(long timeMillis) {
-    long distance = timeMillis - bases[TIME];
-    return distance > spanMillis
+  private void decode(int column, int[] coordinates) {
+    if (column == ordered) {
+      long[] fields = decode(column);
+      for (int row = 0; row < rows; row++) {
+        coordinates[row] = (int) fields[row];
+      }
+    } else {
+      Planes.unpack(planes(column), strips, bits[column], (int) bases[column], coordinates);
+    }
+  }
+
+  /** How many rows are below a limit in the column that ascends. */
+  int rowsBefore(long limit) {
+    long distance = limit - bases[ordered];
+    if (distance <= 0) {
+      return 0;
+    }
+    return distance > span
         ? rows
-        : Ascending.rank(planes(TIME), strips, bits[TIME], distance);
+        : Ascending.rank(planes(ordered), strips, bits[ordered], distance);
   }
 
   /** Keeps the rows with this coordinate or value, which lies within the cell's bounds. */
@@ -146,6 +188,9 @@ final class Leaf {
   }
 
   int sensorCode(int row) {
+    if (packedSensors) {
+      return (int) (sensorsDecoded ? numbers[SENSOR] : decode(SENSOR))[row];
+    }
     return (int) Planes.get(planes(SENSOR), strips, bits[SENSOR], row);
   }
 
@@ -155,9 +200,14 @@ final class Leaf {
       numbers[column] = new long[64 * strips];
     }
     long[] fields = numbers[column];
+    if (column == SENSOR && packedSensors) {
+      SensorCodes.unpack(planes(SENSOR), rows, bits[SENSOR], fields);
+      sensorsDecoded = true;
+      return fields;
+    }
     Planes.unpack(planes(column), strips, bits[column], fields);
-    if (column == TIME) {
-      Ascending.unpack(planes(TIME), bits[TIME] * strips, rows, bits[TIME], fields);
+    if (column == ordered) {
+      Ascending.unpack(planes(column), bits[column] * strips, rows, bits[column], fields);
     }
     long step = column == VALUE ? valueStep() : 1;
     long base = bases[column];

@@ -2,7 +2,7 @@ package io.gridfold.cell;
 
 import java.util.Arrays;
 
-/** Sorts a leaf's rows by time and then hash. One thread uses it. */
+/** Sorts a leaf's rows by time, or by a coordinate, and then hash. One thread uses it. */
 final class LeafOrder {
   private static final long ROW_MASK = RunShape.MAX_LEAF_ROWS - 1;
   private static final int CROWDED = 24;
@@ -18,11 +18,11 @@ final class LeafOrder {
   }
 
   /** Sorts by the leading bits of time and hash, then puts right what those leave open. */
-  int[] sort(long[] times, int[] hashes, int rows, Summary summary) {
-    int timeBits = Planes.bits(summary.timeMax - summary.timeMin);
+  int[] sort(long[] times, int[] hashes, int rows, long least, long greatest) {
+    int timeBits = Planes.bits(greatest - least);
     for (int row = 0; row < rows; row++) {
       long hash = ((long) hashes[row] - Integer.MIN_VALUE) << 31;
-      keys[row] = (times[row] - summary.timeMin) << (63 - timeBits) | hash >>> timeBits;
+      keys[row] = (times[row] - least) << (63 - timeBits) | hash >>> timeBits;
     }
     if (!distribute(rows)) {
       for (int row = 0; row < rows; row++) {

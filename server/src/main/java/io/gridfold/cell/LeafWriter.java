@@ -19,6 +19,9 @@ final class LeafWriter {
   private final long[] spare;
   private final long[] planes;
 
+  /** The column by which the present leaf's rows are sorted. */
+  private int ordered = Leaf.TIME;
+
   LeafWriter(UnpackedRows draft, Image.Writer out, int leafRows) {
     this.draft = draft;
     this.out = out;
@@ -35,19 +38,67 @@ final class LeafWriter {
   void write(int[] draftRows, int from, int until, Cells siblings, @Nullable Timeline timeline) {
     int rows = until - from;
     gather(draftRows, from, rows);
-    var summary = new Summary();
-    coverPlaces(rows, summary);
-    coverTimesAndValues(rows, summary);
-    int[] order = sorter.sort(fields[Leaf.TIME], hashes, rows, summary);
+    Summary summary = summarize(rows);
+    int[] order = sortInTime(rows, summary);
     int offset = out.offset();
-    column(Leaf.LON, order, rows, summary.lonMin, summary.lonMax, Step.ONE);
-    column(Leaf.LAT, order, rows, summary.latMin, summary.latMax, Step.ONE);
-    int valueBits = valuesAndTimes(order, rows, summary);
+    int valueBits = allButSensors(order, rows, summary);
     column(Leaf.SENSOR, order, rows, 0, (1L << sensorBits) - 1, Step.ONE);
     siblings.addLeaf(summary, offset, valueBits);
     if (timeline != null) {
       timeline.add(fields[Leaf.TIME], fields[Leaf.VALUE], rows);
     }
+  }
+
+  /** The same for a leaf of a period's slice. */
+  void writeOld(int[] draftRows, int from, int until, Cells siblings, SensorCodes codes) {
+    int rows = until - from;
+    gather(draftRows, from, rows);
+    Summary summary = summarize(rows);
+    int[] order = sortInTime(rows, summary);
+    int offset = out.offset();
+    int valueBits = allButSensors(order, rows, summary);
+    for (int row = 0; row < rows; row++) {
+      numbers[row] = fields[Leaf.SENSOR][order[row]];
+    }
+    int sensorWords = codes.pack(numbers, rows, planes);
+    out.block(planes, sensorWords);
+    siblings.addOldLeaf(summary, offset, valueBits, sensorWords);
+  }
+
+  /** The same for a leaf of an overview, whose rows all count as being of one instant. */
+  void writeOverview(int[] draftRows, int from, int until, Cells siblings, long timeMillis) {
+    int rows = until - from;
+    gather(draftRows, from, rows);
+    Arrays.fill(fields[Leaf.TIME], 0, rows, timeMillis);
+    Summary summary = summarize(rows);
+    ordered =
+        Leaf.widerColumn(
+            (long) summary.lonMax - summary.lonMin, (long) summary.latMax - summary.latMin);
+    int[] order =
+        ordered == Leaf.LON
+            ? sorter.sort(fields[Leaf.LON], hashes, rows, summary.lonMin, summary.lonMax)
+            : sorter.sort(fields[Leaf.LAT], hashes, rows, summary.latMin, summary.latMax);
+    int offset = out.offset();
+    siblings.addOverviewLeaf(summary, offset, allButSensors(order, rows, summary));
+    ordered = Leaf.TIME;
+  }
+
+  private Summary summarize(int rows) {
+    var summary = new Summary();
+    coverPlaces(rows, summary);
+    coverTimesAndValues(rows, summary);
+    return summary;
+  }
+
+  private int[] sortInTime(int rows, Summary summary) {
+    return sorter.sort(fields[Leaf.TIME], hashes, rows, summary.timeMin, summary.timeMax);
+  }
+
+  /** Returns the values' width. */
+  private int allButSensors(int[] order, int rows, Summary summary) {
+    column(Leaf.LON, order, rows, summary.lonMin, summary.lonMax, Step.ONE);
+    column(Leaf.LAT, order, rows, summary.latMin, summary.latMax, Step.ONE);
+    return valuesAndTimes(order, rows, summary);
   }
 
   /** Writes a piece of a cell's {@link Timeline}: a leaf on the cell's corner, with no sensors. */
@@ -128,7 +179,7 @@ final class LeafWriter {
     int moreWords = 0;
     if (column == Leaf.VALUE) {
       planes[bits * strips + moreWords++] = step.size();
-    } else if (column == Leaf.TIME) {
+    } else if (column == ordered) {
       bits = Ascending.lowBits(max - min, rows);
       moreWords = Ascending.words(max - min, rows);
       Ascending.pack(numbers, rows, bits, planes, bits * strips, moreWords);

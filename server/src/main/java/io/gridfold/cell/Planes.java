@@ -171,6 +171,17 @@ final class Planes {
     }
   }
 
+  /** Keeps the rows from one until another. */
+  static void keepRows(int from, int until, int strips, long[] mask) {
+    for (int strip = 0; strip < strips; strip++) {
+      mask[strip] &= lowest(until - 64 * strip) & ~lowest(from - 64 * strip);
+    }
+  }
+
+  private static long lowest(int bits) {
+    return bits >= Long.SIZE ? -1 : (1L << Math.max(0, bits)) - 1;
+  }
+
   /** Moves the first so many rows of a mask to another. */
   static void takeFirst(int rows, int strips, long[] from, long[] to) {
     first(rows, strips, to);

@@ -13,6 +13,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ public final class Run implements Part {
   private static final long PLAIN = 0x02_00_00_4E_55_52_46_47L;
 
   private static final long WITH_TIMELINES = 0x03_00_00_4E_55_52_46_47L;
+
+  private static final long WITH_PERIOD = 0x04_00_00_4E_55_52_46_47L;
 
   private static final int TRAILER_WORDS = 3;
 
@@ -67,8 +71,10 @@ public final class Run implements Part {
     /** May block on the disk. */
     MemorySegment map(Run run);
 
-    /** See {@link io.gridfold.env.Disk#willRead}. */
-    default void willRead(MemorySegment range) {}
+    /** See {@link io.gridfold.env.Disk#readAhead}. */
+    default Consumer<MemorySegment> readAhead(MemorySegment file) {
+      return _ -> {};
+    }
   }
 
   private record Fixed(String name, MemorySegment bytes) implements Source {
@@ -110,9 +116,9 @@ public final class Run implements Part {
   private static long[] readOutline(Image image) {
     long[] trailer = Image.buffer(TRAILER_WORDS);
     image.read(image.words() - TRAILER_WORDS - 1, TRAILER_WORDS, trailer);
-    if (trailer[0] != WITH_TIMELINES && trailer[0] != PLAIN) {
+    if (trailer[0] != WITH_TIMELINES && trailer[0] != PLAIN && trailer[0] != WITH_PERIOD) {
       throw image.damaged(
-          "expected format %x or %x but got %x".formatted(PLAIN, WITH_TIMELINES, trailer[0]));
+          "expected format %x to %x but got %x".formatted(PLAIN, WITH_PERIOD, trailer[0]));
     }
     int slabCount = Pairs.low(trailer[1]);
     long[] outline =
@@ -149,7 +155,8 @@ public final class Run implements Part {
     Dictionary known = kept != null ? kept : sensors;
     if (known == null) {
       // Segments lose their timelines when they turn old.
-      var image = new Image(source.name(), source.map(this), timelines ? null : source);
+      MemorySegment file = source.map(this);
+      var image = new Image(source.name(), file, timelines ? null : source.readAhead(file));
       image.announce(Math.max(0, image.words() - outline.length - 1), image.words());
       long[] found = readOutline(image);
       if (!Arrays.equals(found, 0, found.length - 1, outline, 0, outline.length - 1)) {
@@ -174,7 +181,8 @@ public final class Run implements Part {
   /** Ends an image whose trees have been written. */
   static Run finish(Image.Writer out, Cells slabs, Sensors sensors, boolean timelines) {
     long[] trailer = Image.buffer(TRAILER_WORDS);
-    trailer[0] = timelines ? WITH_TIMELINES : PLAIN;
+    boolean period = IntStream.range(0, slabs.size()).anyMatch(slabs::isPeriod);
+    trailer[0] = period ? WITH_PERIOD : timelines ? WITH_TIMELINES : PLAIN;
     trailer[2] = Pairs.of(Dictionary.write(sensors, out), sensors.size());
     trailer[1] = Pairs.of(out.offset(), slabs.size());
     slabs.write(out);
@@ -320,6 +328,11 @@ public final class Run implements Part {
 
   Image image() {
     return sensors().image();
+  }
+
+  /** How many slices its period has, if one of its slabs is a period. */
+  int slices() {
+    return IntStream.range(0, slabs.size()).filter(slabs::isPeriod).map(slabs::children).sum();
   }
 
   Cells slabs() {

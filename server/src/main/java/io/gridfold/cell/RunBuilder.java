@@ -1,6 +1,5 @@
 package io.gridfold.cell;
 
-import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import java.util.Arrays;
 import java.util.List;
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunBuilder {
   private static final int TIME_SAMPLE = 256;
-
-  /** A search keeps a bit for each in an int. */
-  private static final int MAX_SLABS = 32;
 
   private record Usual(long fromMillis, long untilMillis) {}
 
@@ -46,35 +42,22 @@ public final class RunBuilder {
   public static @Nullable Run merge(
       List<? extends Part> parts, Box kept, RunShape shape, Workspace space) {
     space.draft.begin(parts, kept);
-    return space.draft.rowsLeft() == 0 ? null : new RunBuilder(space, shape).build(null);
-  }
-
-  /**
-   * The same, as one slab for a period of time, with no timelines. Rows before and after the period
-   * get slabs of their own, so a window that ends with it crosses no cell.
-   */
-  public static @Nullable Run mergePeriod(
-      List<Run> runs, Box kept, Box period, int leafRows, Workspace space) {
-    space.draft.begin(runs, kept);
-    return space.draft.rowsLeft() == 0
-        ? null
-        : new RunBuilder(space, new RunShape(leafRows, Integer.MAX_VALUE, false))
-            .build(new Usual(period.fromMillis(), period.untilMillis()));
+    return space.draft.rowsLeft() == 0 ? null : new RunBuilder(space, shape).build();
   }
 
   /** Builds the latest slab first, so that late rows are carried back to the slab of their time. */
-  private Run build(@Nullable Usual period) {
-    var slabs = new Cells(MAX_SLABS);
+  private Run build() {
+    var slabs = new Cells(Cells.MAX_ROOTS);
     var filter = new Filter(draft.rowsLeft());
     int count =
-        Math.clamp(Math.round((double) draft.rowsLeft() / shape.slabRows()), 1, MAX_SLABS - 2);
+        Math.clamp(Math.round((double) draft.rowsLeft() / shape.slabRows()), 1, Cells.MAX_ROOTS - 2);
     for (int left = count, carried = 0; left > 0; left--) {
       int rows = draft.rowsLeft() / left;
       // Neighbouring slabs overlap a little in time.
       draft.fill(rows + rows / 16);
       filter.add(draft, carried);
       splitter.begin();
-      Usual usual = period != null ? period : usualTimes();
+      Usual usual = usualTimes();
       int until = draft.size();
       if (left == count) {
         until = splitter.splitAtTime(0, until, usual.untilMillis);
@@ -131,14 +114,11 @@ public final class RunBuilder {
       leaves.write(splitter.rows(), from, until, siblings, ofParent);
       return;
     }
-    int childRows = shape.leafRows();
-    while ((long) childRows * shape.fanOut() < until - from) {
-      childRows *= shape.fanOut();
-    }
+    int childRows = shape.childRows(until - from);
     Timeline own =
         childRows == shape.leafRows() && until - from > shape.pieceRows() ? timeline : null;
     var children = new Cells(shape.fanOut());
-    addCells(from, until, childRows, children, own);
+    splitter.divideInPlace(from, until, childRows, (first, end) -> addCell(first, end, children, own));
     Summary summary = Summary.of(children);
     Cells pieces = own == null ? new Cells(0) : own.write(summary, shape.pieceRows(), leaves);
     siblings.addParent(summary, out.offset(), children.size(), pieces.size());
@@ -146,21 +126,6 @@ public final class RunBuilder {
     if (own != null) {
       pieces.write(out);
       anyTimeline = true;
-    }
-  }
-
-  /** Splits a range at its median, to the nearest whole cell, until each piece is one cell. */
-  private void addCells(
-      int from, int until, int cellRows, Cells siblings, @Nullable Timeline ofParent) {
-    Turn.giveWay();
-    int cells = Math.ceilDiv(until - from, cellRows);
-    if (cells == 1) {
-      addCell(from, until, siblings, ofParent);
-    } else {
-      int middle = from + cells / 2 * cellRows;
-      splitter.splitInPlace(from, middle, until);
-      addCells(from, middle, cellRows, siblings, ofParent);
-      addCells(middle, until, cellRows, siblings, ofParent);
     }
   }
 }

@@ -25,6 +25,15 @@ public record RunShape(int leafRows, int slabRows, boolean timelines) {
     return Math.min(MAX_LEAF_ROWS, 2 * leafRows);
   }
 
+  /** The rows in each child but the last of a cell that has more than a leaf's. */
+  int childRows(int rows) {
+    int childRows = leafRows;
+    while ((long) childRows * fanOut() < rows) {
+      childRows *= fanOut();
+    }
+    return childRows;
+  }
+
   /** Siblings in a block. Tiny leaves get fewer, so that a few rows make a deep tree. */
   int fanOut() {
     return Math.min(Cells.MAX, leafRows);

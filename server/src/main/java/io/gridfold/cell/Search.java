@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * thread that makes it uses it.
  */
 public final class Search {
-  /** A mask of a run's slabs that edges cross, and one of the places that they are searched for. */
-  private record Crossed(Run run, int slabs, long places) {}
+  /** A mask of a run's slabs or slices that edges cross, and one of the places sought in them. */
+  private record Crossed(Run run, Cells roots, int slabs, long places) {}
 
   private final BucketTotals question;
   private final LeafScan leaves;
@@ -97,31 +97,43 @@ public final class Search {
   }
 
   private void addSlabs(Run run) {
+    addRoots(run, run.slabs(), run.firstSlabNumber());
+  }
+
+  /** A period that an edge in time crosses gives way to its slices, which count as slabs. */
+  private void addRoots(Run run, Cells roots, long firstNumber) {
     int slabs =
         selector == null
-            ? question.summarize(run.slabs())
-            : Pairs.high(run.slabs().overlappingAndInside(question.box));
+            ? question.summarize(roots)
+            : Pairs.high(roots.overlappingAndInside(question.box));
     int recalled = 0;
-    if (known != null && repeated != 0 && run.firstSlabNumber() != 0) {
-      for (int rest = slabs; rest != 0; rest &= rest - 1) {
-        int slab = Integer.numberOfTrailingZeros(rest);
-        recalled |= recall(known, run, slab) ? 1 << slab : 0;
+    for (int rest = slabs; rest != 0; rest &= rest - 1) {
+      int slab = Integer.numberOfTrailingZeros(rest);
+      int span = question.times.interval(roots.timeMin(slab));
+      boolean inOneSpan = span == question.times.interval(roots.timeMax(slab));
+      if (inOneSpan && known != null && repeated != 0 && run.firstSlabNumber() != 0) {
+        recall(known, new Crossed(run, roots, 1 << slab, repeated), firstNumber + slab, span);
+        recalled |= 1 << slab;
+      } else if (!inOneSpan && roots.isPeriod(slab)) {
+        addRoots(run, readSlices(run, slab), firstNumber + roots.size());
+        slabs ^= 1 << slab;
       }
     }
-    crossed.add(new Crossed(run, slabs ^ recalled, places));
+    crossed.add(new Crossed(run, roots, slabs ^ recalled, places));
     if (recalled != 0 && repeated != places) {
-      crossed.add(new Crossed(run, recalled, places ^ repeated));
+      crossed.add(new Crossed(run, roots, recalled, places ^ repeated));
     }
   }
 
-  /** Adds a slab to the repeated places through remembered totals, if it lies within one span. */
-  private boolean recall(Partials partials, Run run, int slab) {
-    int span = question.times.interval(run.slabs().timeMin(slab));
-    if (span != question.times.interval(run.slabs().timeMax(slab))) {
-      return false;
-    }
+  private Cells readSlices(Run run, int period) {
+    run.slabs().wantChildren(run.image(), period, scratch.prefetch);
+    scratch.touched += scratch.prefetch.fetch();
+    return new Cells(run.slabs().children(period)).readChildren(run.image(), run.slabs(), period);
+  }
+
+  /** Adds one slab, which lies within a span, to the repeated places through remembered totals. */
+  private void recall(Partials partials, Crossed slab, long number, int span) {
     Totals totals = question.totals;
-    long number = run.firstSlabNumber() + slab;
     long unknown = 0;
     for (long rest = repeated; rest != 0; rest &= rest - 1) {
       int place = Long.numberOfTrailingZeros(rest);
@@ -134,7 +146,7 @@ public final class Search {
       }
     }
     if (unknown != 0) {
-      Totals own = searchAlone(new Crossed(run, 1 << slab, unknown));
+      Totals own = searchAlone(new Crossed(slab.run(), slab.roots(), slab.slabs(), unknown));
       for (long rest = unknown; rest != 0; rest &= rest - 1) {
         int place = Long.numberOfTrailingZeros(rest);
         partials.remember(number, keys[place], Partials.hash(keys[place]), own, place);
@@ -142,7 +154,6 @@ public final class Search {
       }
       totals.addWork(own.cellsSummarized(), own.rowsScanned(), 0);
     }
-    return true;
   }
 
   /** One bucket for each place. */
@@ -162,8 +173,8 @@ public final class Search {
         int slabs =
             selector == null
                 ? each.slabs()
-                : selector.summarizeSlabs(run, each.slabs(), each.places());
-        queue(run, run.slabs(), slabs, 0);
+                : selector.summarizeSlabs(run, each.roots(), each.slabs(), each.places());
+        queue(run, each.roots(), slabs, 0);
       }
       for (int depth = 0; depth < scratch.depths(); depth++) {
         enter(depth);
@@ -194,7 +205,9 @@ public final class Search {
       if (cells.children(cell) == 0) {
         leaves.want(batch.run(cell), cells, cell, onEdge, scratch.prefetch);
       } else {
-        if (cells.pieces(cell) > 0 && !onEdge && question.isInOnePlace(cells, cell)) {
+        // Only a period that lies within one span comes this far.
+        if (cells.isPeriod(cell)
+            || (cells.pieces(cell) > 0 && !onEdge && question.isInOnePlace(cells, cell))) {
           cells.turnToPieces(cell);
         }
         cells.wantChildren(batch.run(cell).image(), cell, scratch.prefetch);

@@ -40,10 +40,10 @@ final class Selector {
   }
 
   /** As for the children of a cell, for some of a run's slabs and some of the places. */
-  int summarizeSlabs(Run run, int slabs, long places) {
+  int summarizeSlabs(Run run, Cells roots, int slabs, long places) {
     return regions.length == 0
-        ? summarize(run, run.slabs(), slabs, 0, places)
-        : summarize(run, run.slabs(), slabs, places, 0);
+        ? summarize(run, roots, slabs, 0, places)
+        : summarize(run, roots, slabs, places, 0);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import jdk.incubator.vector.IntVector;
@@ -74,7 +75,38 @@ final class Splitter {
     load(from, until, draft::place);
   }
 
-  void splitInPlace(int from, int at, int until) {
+  /** Hands on the ranges of a division in order. */
+  interface Ranges {
+    void accept(int from, int until);
+  }
+
+  private interface Split {
+    void at(int from, int middle, int until);
+  }
+
+  void divideInTime(int from, int until, int cellRows, Ranges cells) {
+    divide(from, until, cellRows, this::splitInTime, cells);
+  }
+
+  void divideInPlace(int from, int until, int cellRows, Ranges cells) {
+    divide(from, until, cellRows, this::splitInPlace, cells);
+  }
+
+  /** Splits a range at its median, to the nearest whole cell, until each piece is one cell. */
+  private void divide(int from, int until, int cellRows, Split split, Ranges cells) {
+    Turn.giveWay();
+    int count = Math.ceilDiv(until - from, cellRows);
+    if (count == 1) {
+      cells.accept(from, until);
+    } else {
+      int middle = from + count / 2 * cellRows;
+      split.at(from, middle, until);
+      divide(from, middle, cellRows, split, cells);
+      divide(middle, until, cellRows, split, cells);
+    }
+  }
+
+  private void splitInPlace(int from, int at, int until) {
     if (!splitLongerSide(from, at, until, Math.max(1, (until - from) / 32))
         && !splitLongerSide(from, at, until, 1)) {
       long place = keys[from];

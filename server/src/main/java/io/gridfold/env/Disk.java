@@ -3,6 +3,7 @@ package io.gridfold.env;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A node's folder. Paths are relative, with {@code /} between their parts. Calls block, so they
@@ -47,10 +48,12 @@ public interface Disk {
   MemorySegment map(String path);
 
   /**
-   * Says that part of a mapping is about to be read. Without this, each miss waits for the disk by
+   * Takes the parts of a mapped file that are about to be read. Without this, each miss waits for the disk by
    * itself, and reads up to megabytes around it.
    */
-  default void willRead(MemorySegment range) {}
+  default Consumer<MemorySegment> readAhead(MemorySegment file) {
+    return _ -> {};
+  }
 
   long size(String path);
 

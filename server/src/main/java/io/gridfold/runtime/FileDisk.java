@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Consumer;
 
 /** A {@link Disk} on a real folder. It holds no mutable state, so any thread may call it. */
 public final class FileDisk implements Disk {
@@ -94,8 +95,8 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void willRead(MemorySegment range) {
-    ReadAdvice.willNeed(range);
+  public Consumer<MemorySegment> readAhead(MemorySegment file) {
+    return new ReadAdvice(file)::willNeed;
   }
 
   @Override

@@ -3,12 +3,18 @@ package io.gridfold.runtime;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.gridfold.env.Tuning;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
-/** {@link MemorySegment#load} waits for the pages, so that no two reads would overlap. */
+/**
+ * Has the kernel fetch parts of one mapped file. {@link MemorySegment#load} waits for the pages, so
+ * that no two reads would overlap. Advice doubles the cost of a search that needs no disk, so a file
+ * that is often asked for and is all in memory gets none for a while. Any thread may call it, and a
+ * race only changes when advice is given.
+ */
 @SuppressWarnings("restricted")
 final class ReadAdvice {
   private static final int MADV_WILLNEED = 3;
@@ -19,7 +25,18 @@ final class ReadAdvice {
   private static final MethodHandle ADVISE =
       find("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-  private ReadAdvice() {}
+  /** Looking at all of a file's pages costs about as much as so many pieces of advice. */
+  private static final int ADVICE_A_LOOK = 256;
+
+  private static final long TRUSTED_NANOS = 60 * Tuning.SECONDS;
+
+  private final MemorySegment file;
+  private long inMemoryUntilNanos = System.nanoTime();
+  private int advised;
+
+  ReadAdvice(MemorySegment file) {
+    this.file = file;
+  }
 
   private static MethodHandle find(String name, FunctionDescriptor type) {
     Linker linker = Linker.nativeLinker();
@@ -34,7 +51,14 @@ final class ReadAdvice {
     }
   }
 
-  static void willNeed(MemorySegment range) {
+  void willNeed(MemorySegment range) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - inMemoryUntilNanos < 0) {
+      return;
+    }
+    if (++advised % ADVICE_A_LOOK == 0 && file.isLoaded()) {
+      inMemoryUntilNanos = nowNanos + TRUSTED_NANOS;
+    }
     long from = range.address() & -PAGE_BYTES;
     try {
       // It is only advice, so a failure costs time and nothing else.

@@ -10,6 +10,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Maps a node's segments as they are read, and lets go of the earliest, so that a node stays well
@@ -49,8 +50,8 @@ final class Mappings {
       }
 
       @Override
-      public void willRead(MemorySegment range) {
-        disk.willRead(range);
+      public Consumer<MemorySegment> readAhead(MemorySegment file) {
+        return disk.readAhead(file);
       }
     };
   }
