@@ -54,7 +54,8 @@ public record ClusterStatus(
    *
    * @param bbox west, south, east and north, in degrees
    * @param toMs null while the tile is open-ended
-   * @param healthy the replicas that are up and hold the tile
+   * @param healthy the replicas that are up, hold the tile and have checked its files since they
+   *     started
    */
   public record TileStatus(
       int id,

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cold where to announce reads, if the bytes may well be out of memory
  */
-record Image(String name, MemorySegment bytes, int words, long address, @Nullable Consumer<MemorySegment> cold) {
+record Image(
+    String name,
+    MemorySegment bytes,
+    int words,
+    long address,
+    @Nullable Consumer<MemorySegment> cold) {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 

@@ -6,9 +6,9 @@ import io.gridfold.region.Points;
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on
  * first use. Values count in steps of their common divisor, which follows their planes. The planes
- * of time hold only its low bits, and its high ones follow as {@link Ascending}. An overview's
- * leaf has one instant and no sensors, and its wider coordinate is so ordered and stored instead.
- * One thread uses it at a time.
+ * of time hold only its low bits, and its high ones follow as {@link Ascending}. An overview's leaf
+ * has one instant and no sensors, and its wider coordinate is so ordered and stored instead. One
+ * thread uses it at a time.
  */
 final class Leaf {
   static final int LON = 0;

@@ -32,7 +32,8 @@ public final class PeriodBuilder {
     out.begin(rows + rows / 2 + 64);
     leaves = new LeafWriter(draft, out, Math.min(leafRows, rows));
     var codes = new SensorCodes(draft.sensors().size());
-    whole = (from, until, siblings) -> leaves.writeOld(splitter.rows(), from, until, siblings, codes);
+    whole =
+        (from, until, siblings) -> leaves.writeOld(splitter.rows(), from, until, siblings, codes);
   }
 
   /** The runs' rows that lie in a box, or null if there are none. It has no filter. */
@@ -63,7 +64,8 @@ public final class PeriodBuilder {
     }
     var slices = new Cells(sliceCount);
     int sliceLeaves = Math.ceilDiv(until - from, sliceCount * shape.leafRows());
-    splitter.divideInTime(from, until, sliceLeaves * shape.leafRows(), (first, end) -> addTree(first, end, slices));
+    splitter.divideInTime(
+        from, until, sliceLeaves * shape.leafRows(), (first, end) -> addTree(first, end, slices));
     Summary summary = Summary.of(slices);
     Cells overview =
         children(
@@ -97,7 +99,10 @@ public final class PeriodBuilder {
   private Cells children(int from, int until, LeafKind kind) {
     var children = new Cells(shape.fanOut());
     splitter.divideInPlace(
-        from, until, shape.childRows(until - from), (first, end) -> addCell(first, end, children, kind));
+        from,
+        until,
+        shape.childRows(until - from),
+        (first, end) -> addCell(first, end, children, kind));
     return children;
   }
 }

@@ -50,7 +50,8 @@ public final class RunBuilder {
     var slabs = new Cells(Cells.MAX_ROOTS);
     var filter = new Filter(draft.rowsLeft());
     int count =
-        Math.clamp(Math.round((double) draft.rowsLeft() / shape.slabRows()), 1, Cells.MAX_ROOTS - 2);
+        Math.clamp(
+            Math.round((double) draft.rowsLeft() / shape.slabRows()), 1, Cells.MAX_ROOTS - 2);
     for (int left = count, carried = 0; left > 0; left--) {
       int rows = draft.rowsLeft() / left;
       // Neighbouring slabs overlap a little in time.
@@ -118,7 +119,8 @@ public final class RunBuilder {
     Timeline own =
         childRows == shape.leafRows() && until - from > shape.pieceRows() ? timeline : null;
     var children = new Cells(shape.fanOut());
-    splitter.divideInPlace(from, until, childRows, (first, end) -> addCell(first, end, children, own));
+    splitter.divideInPlace(
+        from, until, childRows, (first, end) -> addCell(first, end, children, own));
     Summary summary = Summary.of(children);
     Cells pieces = own == null ? new Cells(0) : own.write(summary, shape.pieceRows(), leaves);
     siblings.addParent(summary, out.offset(), children.size(), pieces.size());

@@ -7,6 +7,7 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Loads;
 import io.gridfold.tile.TileMessage;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,10 @@ final class LastHeartbeats {
     Set<Integer> lacking = Set.of();
     Set<Integer> behind = Set.of();
     Set<Integer> verified = Set.of();
+
+    /** The tiles that the node's present start has reported as checked. */
+    final BitSet checked = new BitSet();
+
     final Activities activities = new Activities();
   }
 
@@ -72,6 +77,9 @@ final class LastHeartbeats {
         && known.beat.sequence() >= beat.sequence()) {
       return false;
     }
+    if (known.beat != null && known.beat.incarnation() != beat.incarnation()) {
+      known.checked.clear();
+    }
     known.beat = beat;
     known.heardAtNanos = watchedNanos;
     known.lacking = new HashSet<>(beat.holdings().lacking());
@@ -82,6 +90,7 @@ final class LastHeartbeats {
           loads,
           Math.max(context.nowNanos() - known.loadsAtNanos, context.tuning().retileNanos() / 20));
       known.loadsAtNanos = context.nowNanos();
+      loads.changed().forEach(load -> known.checked.set(load.tile(), load.checked()));
       if (!known.activities.isComplete()) {
         toReportAll.add(beat.node());
       }
@@ -140,6 +149,12 @@ final class LastHeartbeats {
     return saidItHolds(replica, tile, tile.bornAt());
   }
 
+  /** Whether damage from before the node's start would have been found in its copy by now. */
+  boolean hasChecked(NodeId node, Tile tile) {
+    return last(node) instanceof Heartbeat beat
+        && (beat.holdings().unchecked() == 0 || known(node).checked.get(tile.id()));
+  }
+
   private boolean saidItHolds(NodeId node, Tile tile, long sinceCut) {
     Heartbeat beat = last(node);
     return beat != null
@@ -185,7 +200,7 @@ final class LastHeartbeats {
 
   /** The tile's size and write rate, and the query time of all its replicas together. */
   Activity activity(Tile tile) {
-    var load = new Holdings.Load(tile.id(), 0, 0, 0, 0);
+    var load = new Holdings.Load(tile.id(), 0, 0, 0, 0, false);
     double rowsPerSecond = 0;
     double queryCores = 0;
     for (NodeId node : tile.replicas()) {

@@ -155,7 +155,9 @@ final class StatusBuilder {
   }
 
   private List<NodeId> healthy(Tile tile) {
-    return tile.replicas().stream().filter(node -> heartbeats.held(node, tile)).toList();
+    return tile.replicas().stream()
+        .filter(node -> heartbeats.held(node, tile) && heartbeats.hasChecked(node, tile))
+        .toList();
   }
 
   private static List<String> names(List<NodeId> nodes) {
@@ -203,6 +205,7 @@ final class StatusBuilder {
     if (thin > 0) {
       warnings.add(
           thin + " of " + tiles.size() + " tiles have fewer than " + copies + " healthy replicas.");
+      warnings.addAll(checking());
     }
     List<List<NodeId>> sets =
         Stream.of(
@@ -225,6 +228,23 @@ final class StatusBuilder {
     warnings.addAll(Retention.warnings(map, heartbeats));
     warnings.addAll(Clocks.warnings(map, heartbeats));
     return warnings;
+  }
+
+  private List<String> checking() {
+    List<NodeId> nodes =
+        map.nodes().stream()
+            .filter(NodeInfo::isUp)
+            .map(NodeInfo::id)
+            .filter(node ->
+                heartbeats.last(node) instanceof Heartbeat beat && beat.holdings().unchecked() > 0)
+            .sorted()
+            .limit(10)
+            .toList();
+    return nodes.isEmpty()
+        ? List.of()
+        : List.of(
+            "These nodes serve, but are still checking their files after a start: %s. A replica is healthy once it is checked."
+                .formatted(String.join(", ", names(nodes))));
   }
 
   private List<String> missingVoters() {

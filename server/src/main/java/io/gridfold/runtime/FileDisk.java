@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Consumer;
 
 /** A {@link Disk} on a real folder. It holds no mutable state, so any thread may call it. */
 public final class FileDisk implements Disk {

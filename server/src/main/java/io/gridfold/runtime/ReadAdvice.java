@@ -11,9 +11,9 @@ import java.lang.invoke.MethodHandle;
 
 /**
  * Has the kernel fetch parts of one mapped file. {@link MemorySegment#load} waits for the pages, so
- * that no two reads would overlap. Advice doubles the cost of a search that needs no disk, so a file
- * that is often asked for and is all in memory gets none for a while. Any thread may call it, and a
- * race only changes when advice is given.
+ * that no two reads would overlap. Advice doubles the cost of a search that needs no disk, so a
+ * file that is often asked for and is all in memory gets none for a while. Any thread may call it,
+ * and a race only changes when advice is given.
  */
 @SuppressWarnings("restricted")
 final class ReadAdvice {

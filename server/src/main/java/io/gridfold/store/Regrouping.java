@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Rewrites the segments of one old hour, which divide it in time, as about as many that divide it
  * by place. They are then the top of one tree for the whole hour, and their outlines are its
  * coarsest cells. A long window meets the edge of its box once an hour, and not once in each
- * segment. A short one reads slices that are as thin as the old segments; see {@link PeriodBuilder}. A slow feed is regrouped by days.
+ * segment. A short one reads slices that are as thin as the old segments; see {@link
+ * PeriodBuilder}. A slow feed is regrouped by days.
  *
  * <p>It writes one segment at each step, and none counts until one manifest swaps them all for the
  * old. The store's disk job owns it.
@@ -149,7 +150,8 @@ final class Regrouping {
   private void write(Work now, Box box) {
     List<Run> sources = now.sources.stream().filter(run -> run.bounds().overlaps(box)).toList();
     node.workspaces.lend(space -> {
-      if (PeriodBuilder.merge(sources, box, now.period, now.sources.size(), node.settings.leafRows(), space)
+      if (PeriodBuilder.merge(
+              sources, box, now.period, now.sources.size(), node.settings.leafRows(), space)
           instanceof Run run) {
         now.written.add(folder.writeAside(run));
       }

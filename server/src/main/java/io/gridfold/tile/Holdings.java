@@ -34,8 +34,13 @@ public record Holdings(
 
   private static final long SLOW_NANOS = 500 * Tuning.MILLIS;
 
-  /** One replica's size, and the time spent on its queries since the node took it. */
-  public record Load(int tile, long rows, long sealedRows, long sealedBytes, long queryNanos) {}
+  /**
+   * One replica's size, and the time spent on its queries since the node took it.
+   *
+   * @param checked whether the node has written or read all of its files since it started
+   */
+  public record Load(
+      int tile, long rows, long sealedRows, long sealedBytes, long queryNanos, boolean checked) {}
 
   /**
    * The cut through which one tile needs nothing of the buffer. A newcomer that is stuck holds back

@@ -3,6 +3,7 @@ package io.gridfold.tile;
 import io.gridfold.store.TileStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * News of the sizes of a node's replicas. Those that it leaves out are as they were.
@@ -21,7 +22,7 @@ public record Loads(long number, boolean whole, List<Holdings.Load> changed, Lis
       gone.add(tile);
     }
 
-    Loads report(boolean whole, List<Replica> replicas) {
+    Loads report(boolean whole, List<Replica> replicas, Set<Replica> unchecked) {
       var changed = new ArrayList<Holdings.Load>();
       for (Replica replica : replicas) {
         if (replica.follower instanceof Follower follower) {
@@ -32,7 +33,8 @@ public record Loads(long number, boolean whole, List<Holdings.Load> changed, Lis
                   size.rows(),
                   size.sealedRows(),
                   size.sealedBytes(),
-                  replica.queryNanos.get()));
+                  replica.queryNanos.get(),
+                  !unchecked.contains(replica)));
         }
       }
       var report = new Loads(++number, whole, changed, List.copyOf(gone));

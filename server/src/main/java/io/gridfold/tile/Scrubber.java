@@ -23,9 +23,6 @@ final class Scrubber {
   /** A round is never slower than this share of the pace of copying. */
   private static final int LEAST_PACE_DIVISOR = 20;
 
-  /** Damage is likeliest after a stop, so a first round keeps the pace of copying for this long. */
-  private static final long HURRIED_TICKS = 300 * Tuning.SECONDS / Tiles.TICK_NANOS;
-
   /** A move has two staying copies to verify for each that it makes. */
   private static final int VERIFY_PACE_FACTOR = 2;
 
@@ -42,7 +39,6 @@ final class Scrubber {
   private final Lane round = new Lane(_ -> {});
   private final Lane verifying;
   private long roundBytesPerTick;
-  private long ticks;
   private boolean looking;
 
   Scrubber(Context context, Tiles tiles) {
@@ -79,8 +75,8 @@ final class Scrubber {
       Collections.shuffle(all, context.env().random());
       round.waiting.addAll(all);
     }
-    boolean hurried = ticks++ < HURRIED_TICKS && !unchecked.isEmpty();
-    round.allow(Math.max(roundBytesPerTick, hurried ? copyBytesPerTick : 0));
+    // A copy that has not been read is not healthy, so it is read as fast as one would be made.
+    round.allow(Math.max(roundBytesPerTick, unchecked.isEmpty() ? 0 : copyBytesPerTick));
     verifying.allow(VERIFY_PACE_FACTOR * copyBytesPerTick);
   }
 
@@ -164,8 +160,13 @@ final class Scrubber {
       if (ended.scrub.isDone() && ended.follower.equals(ended.replica.follower)) {
         waiting.removeFirst();
         pass = null;
-        // Small tiles are hurried through only when they are first read.
-        allowedBytes -= unchecked.remove(ended.replica) ? 0 : leastBytes();
+        if (unchecked.remove(ended.replica)) {
+          // The next report of the loads tells the leader.
+          tiles.wake(ended.replica);
+        } else {
+          // Small tiles are hurried through only when they are first read.
+          allowedBytes -= leastBytes();
+        }
         onWhole.accept(ended.replica);
       } else if (bytes == 0) {
         // The store is damaged, and about to be dropped.

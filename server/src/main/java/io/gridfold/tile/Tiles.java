@@ -208,7 +208,7 @@ public final class Tiles {
   public Loads reportLoads(boolean whole) {
     // A report that leaves out nothing says so, and the leader need not ask after a lost one.
     boolean noneRests = awake.size() == replicas.size();
-    Loads report = loads.report(whole || noneRests, whole ? all() : awake());
+    Loads report = loads.report(whole || noneRests, whole ? all() : awake(), scrubber.unchecked);
     awake.removeIf(this::mayRest);
     awakeGauge.accept(awake.size());
     return report;

@@ -68,6 +68,60 @@ class ClosedTilesTest {
   }
 
   @Test
+  void aCorruptCopyIsNotShownAsHealthyUntilItIsRepaired() {
+    Scene scene = withOneSealedTile(SLOW_DISKS, 3);
+    Member node = scene.rig.health().inLedger("member").getFirst();
+    node.host().crash();
+    node.host().disk().flipBit(segments(node).getLast());
+    scene.world.runFor(2 * SECONDS);
+    await(scene, "it is not ready", () -> node.isReady() && scene.rig.health().shows(node, "up"));
+    assertEquals(0, scene.world.meters().count("gridfold_damaged_tiles_total"));
+    assertEquals(2, scene.status().tiles().getFirst().healthy().size());
+    String warnings = String.join(" ", scene.status().warnings());
+    assertTrue(warnings.contains("1 of 1 tiles have fewer than 3 healthy replicas"), warnings);
+    assertTrue(warnings.contains("checking their files after a start: " + node.name()), warnings);
+
+    await(
+        scene, "it is not healthy", () -> scene.status().tiles().getFirst().healthy().size() == 3);
+    assertEquals(1, scene.world.meters().count("gridfold_damaged_tiles_total"));
+    new StoredTile(node.host().disk().durable(), "tiles/1-1").verify();
+  }
+
+  @Test
+  void copiesTurnHealthyOneByOneAsTheyAreChecked() {
+    var scene =
+        new Scene(
+            1,
+            Settings.tiny()
+                .with("tileMaxRows", 30L)
+                .with("copyBytesPerSecond", 10_000L)
+                .with("scrubNanos", NEVER),
+            3);
+    scene.feed(scene.rig.anyNode(), 8 * SECONDS);
+    scene.awaitTrim();
+    scene.rig.health().await();
+    Member node = scene.rig.health().inLedger("member").getFirst();
+    node.host().crash();
+    scene.world.runFor(2 * SECONDS);
+    await(scene, "it is not ready", () -> node.isReady() && scene.rig.health().shows(node, "up"));
+    var counts = new HashSet<Long>();
+    await(
+        scene,
+        "it is not checked",
+        () -> {
+          ClusterStatus status = scene.status();
+          long unhealthy =
+              status.tiles().stream().filter(tile -> !tile.healthy().contains(node.name())).count();
+          int unchecked =
+              status.nodes().stream().mapToInt(ClusterStatus.NodeStatus::uncheckedTiles).sum();
+          assertTrue(unhealthy >= unchecked, unhealthy + " unhealthy, " + unchecked + " unchecked");
+          counts.add(unhealthy);
+          return unhealthy == 0;
+        });
+    assertTrue(counts.size() > 3, "unhealthy tiles: " + counts);
+  }
+
+  @Test
   void damageThatNobodyReadsIsFoundWithinOneRound() {
     Scene scene = withOneSealedTile(SLOW_DISKS.with("scrubNanos", 5 * SECONDS), 3);
     Member node = scene.rig.anyNode();

@@ -19,19 +19,13 @@ public record Status(JsonNode body) {
         .toList();
   }
 
-  /**
-   * Whether these nodes are up and have read their files, and the ledger and every tile have three
-   * healthy copies.
-   */
+  /** Whether these nodes are up, and the ledger and every tile have three healthy copies. */
   public boolean isWhole(Collection<String> names) {
     int copies = Math.min(3, names.size());
     List<String> up = named("health", "up");
     List<String> leaders = named("ledger", "leader");
     return isFresh()
         && up.containsAll(names)
-        && nodes().stream()
-            .filter(node -> names.contains(node.path("name").asString("")))
-            .allMatch(node -> node.path("unchecked_tiles").asInt(0) == 0)
         && leaders.size() == 1
         && named("ledger", "member").stream().filter(up::contains).count() >= copies - 1
         && tiles().stream().allMatch(tile -> tile.path("healthy").size() >= copies);

@@ -82,8 +82,7 @@ public final class Health {
 
   /**
    * What a status that was asked for after this time shows to be wrong, if anything: a node that is
-   * not ready or has not read its files since it started, or a tile or the ledger without its
-   * replicas on distinct machines.
+   * not ready, or a tile or the ledger without its replicas on distinct machines.
    */
   public Optional<String> problem(long sinceNanos) {
     ClusterStatus status = latest;
@@ -96,9 +95,6 @@ public final class Health {
       NodeStatus node = nodes.get(member.name());
       if (node == null || !node.health().equals("up") || !member.isReady()) {
         return Optional.of(member + " is not up and ready: " + node);
-      }
-      if (node.uncheckedTiles() > 0) {
-        return Optional.of(member + " has yet to read its files: " + node);
       }
     }
     Map<String, String> machines =
