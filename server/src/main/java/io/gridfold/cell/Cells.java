@@ -205,6 +205,15 @@ final class Cells {
     return children(cell) > 0 && isOfOverview(cell);
   }
 
+  /** The slab that is a period, or -1. A run has one at most. */
+  int period() {
+    int cell = size - 1;
+    while (cell >= 0 && !isPeriod(cell)) {
+      cell--;
+    }
+    return cell;
+  }
+
   boolean isOfOverview(int leaf) {
     return (words[leaf * WORDS + LINK] & OVERVIEW) != 0;
   }

@@ -45,6 +45,15 @@ public final class PeriodBuilder {
         : new PeriodBuilder(space, leafRows).build(period, Math.min(slices, Cells.MAX_ROOTS));
   }
 
+  /** The same for what stays of a run that has a period, with slices as thin as before. */
+  public static @Nullable Run trim(Run run, Box kept, int leafRows, Workspace space) {
+    Cells slabs = run.slabs();
+    Box period = Box.ALL.during(slabs.timeMin(slabs.period()), slabs.timeMax(slabs.period()) + 1);
+    int rows = run.rowsIn(period.during(kept.fromMillis(), kept.untilMillis()).intersect(period));
+    long slices = Math.ceilDiv((long) run.slices() * rows, slabs.count(slabs.period()));
+    return merge(List.of(run), kept, period, (int) Math.max(1, slices), leafRows, space);
+  }
+
   private Run build(Box period, int slices) {
     draft.fill(draft.rowsLeft());
     splitter.begin();
@@ -58,7 +67,7 @@ public final class PeriodBuilder {
   }
 
   private void addPeriod(int from, int until, int sliceCount, Cells slabs) {
-    if (until - from <= shape.leafRows()) {
+    if (until - from <= shape.leafRows() || sliceCount == 1) {
       addTree(from, until, slabs);
       return;
     }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,8 +180,7 @@ public final class Run implements Part {
   /** Ends an image whose trees have been written. */
   static Run finish(Image.Writer out, Cells slabs, Sensors sensors, boolean timelines) {
     long[] trailer = Image.buffer(TRAILER_WORDS);
-    boolean period = IntStream.range(0, slabs.size()).anyMatch(slabs::isPeriod);
-    trailer[0] = period ? WITH_PERIOD : timelines ? WITH_TIMELINES : PLAIN;
+    trailer[0] = slabs.period() >= 0 ? WITH_PERIOD : timelines ? WITH_TIMELINES : PLAIN;
     trailer[2] = Pairs.of(Dictionary.write(sensors, out), sensors.size());
     trailer[1] = Pairs.of(out.offset(), slabs.size());
     slabs.write(out);
@@ -330,9 +328,13 @@ public final class Run implements Part {
     return sensors().image();
   }
 
-  /** How many slices its period has, if one of its slabs is a period. */
+  /** Whether one of its slabs is a period; see {@link PeriodBuilder}. */
+  public boolean hasPeriod() {
+    return slabs.period() >= 0;
+  }
+
   int slices() {
-    return IntStream.range(0, slabs.size()).filter(slabs::isPeriod).map(slabs::children).sum();
+    return hasPeriod() ? slabs.children(slabs.period()) : 0;
   }
 
   Cells slabs() {

@@ -161,7 +161,7 @@ final class Folder {
   /** Writes a run to a new file, which counts only once a manifest names it. */
   Segment write(Run run) {
     uncommitted.add(Manifest.Entry.name(nextNumber));
-    return write(run, false);
+    return write(run, run.hasPeriod());
   }
 
   /** Writes a segment by place, which stays through the commits that do not name it yet. */

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Part;
 import io.gridfold.cell.Partials;
+import io.gridfold.cell.PeriodBuilder;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.RunBuilder;
 import io.gridfold.cell.RunShape;
@@ -144,8 +145,10 @@ final class NodeStores implements Stores {
     var shape =
         new RunShape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), !old);
     Run run =
-        DamagedFileException.<@Nullable Run>whileMapped(
-            () -> RunBuilder.merge(parts, kept, shape, space));
+        DamagedFileException.<@Nullable Run>whileMapped(() ->
+            parts.size() == 1 && parts.getFirst() instanceof Run whole && whole.hasPeriod()
+                ? PeriodBuilder.trim(whole, kept, settings.leafRows(), space)
+                : RunBuilder.merge(parts, kept, shape, space));
     if (run != null) {
       builtRows.accept(run.rows());
       cellSplits.accept((run.rows() - 1) / settings.leafRows());

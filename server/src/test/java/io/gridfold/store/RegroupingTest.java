@@ -79,6 +79,26 @@ class RegroupingTest {
     assertNoStrayFiles(rig);
   }
 
+  @Example
+  void aShortWindowScansAboutAsLittleAsBeforeAlsoOnceARetentionCutsTheHour() {
+    Rig rig = withOneHour(1);
+    var box = new Box(SIDE / 8, 7 * SIDE / 8, SIDE / 8, 7 * SIDE / 8, HOUR + 700, HOUR + 870);
+    long before = scanned(rig, box);
+    age(rig);
+    rig.settle();
+    assertEquals(1, rig.counters.get(DONE));
+    assertTrue(scanned(rig, box) < 1.5 * before, scanned(rig, box) + " of " + before);
+
+    long rows = rig.store.size().rows();
+    Box kept = Box.ALL.during(HOUR + 400, Box.FOREVER);
+    rig.store.retain(kept);
+    rig.settle();
+    assertTrue(rig.store.size().rows() < 0.7 * rows);
+    assertTrue(scanned(rig, box) < 1.5 * before, scanned(rig, box) + " of " + before);
+    assertEquals(1, rig.counters.get(DONE));
+    BruteForce.verify(rig.store.current(), rig.held, kept, rig.random);
+  }
+
   @Property(tries = 25)
   void lateRowsRepeatsAndRetentionMayComeAtAnyStep(@ForAll long seed) {
     Rig rig = withOneHour(seed);
