@@ -13,9 +13,6 @@ import java.util.Arrays;
 final class Cells {
   static final int MAX = 16;
 
-  /** A run's slabs and a period's slices come in larger blocks. A search has a bit for each. */
-  static final int MAX_ROOTS = Integer.SIZE;
-
   private static final int LON = 0;
   private static final int LAT = 1;
   private static final int TIME_MIN = 2;
@@ -28,8 +25,8 @@ final class Cells {
   private static final int LINK = 9;
   private static final int WORDS = 10;
 
-  /** Marks a period, which has an overview, and the overview's leaves. */
-  private static final int OVERVIEW = 0x80;
+  /** Marks a cell whose children divide it in time, and a leaf that is of an overview. */
+  private static final int MARK = 0x80;
 
   private final long[] words;
   private int size;
@@ -101,12 +98,12 @@ final class Cells {
   }
 
   void addOverviewLeaf(Summary summary, int offset, int valueBits) {
-    add(summary, offset, OVERVIEW | valueBits);
+    add(summary, offset, MARK | valueBits);
   }
 
-  /** The block of the overview's top cells must follow that of the slices. */
-  void addPeriod(Summary summary, int offset, int slices, int overviewCells) {
-    add(summary, offset, slices << 8 | OVERVIEW | overviewCells);
+  /** A period, whose overview's block must follow that of its slices, or a group of slices. */
+  void addDividedInTime(Summary summary, int offset, int slices, int overviewCells) {
+    add(summary, offset, slices << 8 | MARK | overviewCells);
   }
 
   /** The pieces' block, if there are any, must follow the children's. */
@@ -200,9 +197,14 @@ final class Cells {
     return Pairs.low(words[cell * WORDS + LINK]) >>> 8 & 0xFF;
   }
 
-  /** Whether its children are slices of time, beside which it has an overview. */
+  /** Whether its children are slices of time, or groups of those. */
+  boolean isDividedInTime(int cell) {
+    return children(cell) > 0 && isMarked(cell);
+  }
+
+  /** Whether it also has an overview. */
   boolean isPeriod(int cell) {
-    return children(cell) > 0 && isOfOverview(cell);
+    return isDividedInTime(cell) && pieces(cell) > 0;
   }
 
   /** The slab that is a period, or -1. A run has one at most. */
@@ -215,7 +217,11 @@ final class Cells {
   }
 
   boolean isOfOverview(int leaf) {
-    return (words[leaf * WORDS + LINK] & OVERVIEW) != 0;
+    return isMarked(leaf);
+  }
+
+  private boolean isMarked(int cell) {
+    return (words[cell * WORDS + LINK] & MARK) != 0;
   }
 
   /** The size of a leaf's {@link SensorCodes}, or 0 if its sensors are planes. */
@@ -229,7 +235,7 @@ final class Cells {
   }
 
   int valueBits(int cell) {
-    return Pairs.low(words[cell * WORDS + LINK]) & (OVERVIEW - 1);
+    return Pairs.low(words[cell * WORDS + LINK]) & (MARK - 1);
   }
 
   /**

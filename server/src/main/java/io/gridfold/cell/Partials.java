@@ -52,9 +52,9 @@ public final class Partials {
     asked = new int[Math.max(16, sets / 2)];
   }
 
-  /** Numbers a run's slabs and then its slices, so that their totals may be remembered. */
+  /** Numbers a run's slabs and slices, so that their totals may be remembered. */
   public void enroll(Run run) {
-    run.setFirstSlabNumber(nextSlab.getAndAdd(run.slabs().size() + run.slices()));
+    run.setFirstSlabNumber(nextSlab.getAndAdd(run.roots()));
   }
 
   /** Notes a key, and returns whether it has been asked for lately. Only such are remembered. */

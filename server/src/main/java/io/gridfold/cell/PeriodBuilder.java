@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * a window that ends with it crosses no cell. See journal/old-hours.md. One thread uses it.
  */
 public final class PeriodBuilder {
+  /** A period has so many slices at most, or so many groups of so many. */
+  static final int FAN_OUT = 8;
+
+  public static final int MOST_SLICES = FAN_OUT * FAN_OUT;
+
   private interface LeafKind {
     void write(int from, int until, Cells siblings);
   }
@@ -42,16 +47,19 @@ public final class PeriodBuilder {
     space.draft.begin(runs, kept);
     return space.draft.rowsLeft() == 0
         ? null
-        : new PeriodBuilder(space, leafRows).build(period, Math.min(slices, Cells.MAX_ROOTS));
+        : new PeriodBuilder(space, leafRows).build(period, Math.clamp(slices, 1, MOST_SLICES));
   }
 
   /** The same for what stays of a run that has a period, with slices as thin as before. */
   public static @Nullable Run trim(Run run, Box kept, int leafRows, Workspace space) {
-    Cells slabs = run.slabs();
-    Box period = Box.ALL.during(slabs.timeMin(slabs.period()), slabs.timeMax(slabs.period()) + 1);
-    int rows = run.rowsIn(period.during(kept.fromMillis(), kept.untilMillis()).intersect(period));
-    long slices = Math.ceilDiv((long) run.slices() * rows, slabs.count(slabs.period()));
-    return merge(List.of(run), kept, period, (int) Math.max(1, slices), leafRows, space);
+    Cells cells = run.slabs();
+    int cell = cells.period();
+    Box period = Box.ALL.during(cells.timeMin(cell), cells.timeMax(cell) + 1);
+    for (; cells.isDividedInTime(cell); cell = 0) {
+      cells = new Cells(FAN_OUT).readChildren(run.image(), cells, cell);
+    }
+    int slices = Math.ceilDiv(run.rowsIn(kept.intersect(period)), cells.count(0));
+    return merge(List.of(run), kept, period, slices, leafRows, space);
   }
 
   private Run build(Box period, int slices) {
@@ -71,10 +79,8 @@ public final class PeriodBuilder {
       addTree(from, until, slabs);
       return;
     }
-    var slices = new Cells(sliceCount);
-    int sliceLeaves = Math.ceilDiv(until - from, sliceCount * shape.leafRows());
-    splitter.divideInTime(
-        from, until, sliceLeaves * shape.leafRows(), (first, end) -> addTree(first, end, slices));
+    int sliceRows = Math.ceilDiv(until - from, sliceCount * shape.leafRows()) * shape.leafRows();
+    Cells slices = slices(from, until, sliceRows);
     Summary summary = Summary.of(slices);
     Cells overview =
         children(
@@ -82,9 +88,28 @@ public final class PeriodBuilder {
             until,
             (first, end, siblings) ->
                 leaves.writeOverview(splitter.rows(), first, end, siblings, summary.timeMin));
-    slabs.addPeriod(summary, out.offset(), slices.size(), overview.size());
+    slabs.addDividedInTime(summary, out.offset(), slices.size(), overview.size());
     slices.write(out);
     overview.write(out);
+  }
+
+  /** Writes the slices of a range, and returns their cells or those of their groups. */
+  private Cells slices(int from, int until, int sliceRows) {
+    var cells = new Cells(FAN_OUT);
+    if (until - from <= FAN_OUT * sliceRows) {
+      splitter.divideInTime(from, until, sliceRows, (first, end) -> addTree(first, end, cells));
+    } else {
+      splitter.divideInTime(
+          from,
+          until,
+          FAN_OUT * sliceRows,
+          (first, end) -> {
+            Cells group = slices(first, end, sliceRows);
+            cells.addDividedInTime(Summary.of(group), out.offset(), group.size(), 0);
+            group.write(out);
+          });
+    }
+    return cells;
   }
 
   private void addTree(int from, int until, Cells siblings) {

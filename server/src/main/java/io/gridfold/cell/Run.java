@@ -333,8 +333,14 @@ public final class Run implements Part {
     return slabs.period() >= 0;
   }
 
-  int slices() {
-    return hasPeriod() ? slabs.children(slabs.period()) : 0;
+  /** The number of the first child of a slab or a group of slices. Slabs count from 0. */
+  static int firstChild(int root) {
+    return PeriodBuilder.FAN_OUT * (root + 1);
+  }
+
+  /** More than the number of any of its slabs, groups and slices. */
+  int roots() {
+    return hasPeriod() ? firstChild(firstChild(slabs.size())) : slabs.size();
   }
 
   Cells slabs() {

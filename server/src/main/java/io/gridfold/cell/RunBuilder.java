@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class RunBuilder {
   private static final int TIME_SAMPLE = 256;
 
+  /** A search keeps a bit for each in an int. */
+  private static final int MAX_SLABS = 32;
+
   private record Usual(long fromMillis, long untilMillis) {}
 
   private final UnpackedRows draft;
@@ -47,11 +50,10 @@ public final class RunBuilder {
 
   /** Builds the latest slab first, so that late rows are carried back to the slab of their time. */
   private Run build() {
-    var slabs = new Cells(Cells.MAX_ROOTS);
+    var slabs = new Cells(MAX_SLABS);
     var filter = new Filter(draft.rowsLeft());
     int count =
-        Math.clamp(
-            Math.round((double) draft.rowsLeft() / shape.slabRows()), 1, Cells.MAX_ROOTS - 2);
+        Math.clamp(Math.round((double) draft.rowsLeft() / shape.slabRows()), 1, MAX_SLABS - 2);
     for (int left = count, carried = 0; left > 0; left--) {
       int rows = draft.rowsLeft() / left;
       // Neighbouring slabs overlap a little in time.

@@ -32,7 +32,7 @@ final class Scratch {
   /** The siblings at one depth of a descent. */
   Cells level(int depth) {
     if (depth == levels.size()) {
-      levels.add(new Cells(Cells.MAX_ROOTS));
+      levels.add(new Cells(Cells.MAX));
     }
     return levels.get(depth);
   }

@@ -97,11 +97,11 @@ public final class Search {
   }
 
   private void addSlabs(Run run) {
-    addRoots(run, run.slabs(), run.firstSlabNumber());
+    addRoots(run, run.slabs(), 0);
   }
 
   /** A period that an edge in time crosses gives way to its slices, which count as slabs. */
-  private void addRoots(Run run, Cells roots, long firstNumber) {
+  private void addRoots(Run run, Cells roots, int firstRoot) {
     int slabs =
         selector == null
             ? question.summarize(roots)
@@ -112,10 +112,14 @@ public final class Search {
       int span = question.times.interval(roots.timeMin(slab));
       boolean inOneSpan = span == question.times.interval(roots.timeMax(slab));
       if (inOneSpan && known != null && repeated != 0 && run.firstSlabNumber() != 0) {
-        recall(known, new Crossed(run, roots, 1 << slab, repeated), firstNumber + slab, span);
+        recall(
+            known,
+            new Crossed(run, roots, 1 << slab, repeated),
+            run.firstSlabNumber() + firstRoot + slab,
+            span);
         recalled |= 1 << slab;
-      } else if (!inOneSpan && roots.isPeriod(slab)) {
-        addRoots(run, readSlices(run, slab), firstNumber + roots.size());
+      } else if (!inOneSpan && roots.isDividedInTime(slab)) {
+        addRoots(run, readSlices(run, roots, slab), Run.firstChild(firstRoot + slab));
         slabs ^= 1 << slab;
       }
     }
@@ -125,10 +129,10 @@ public final class Search {
     }
   }
 
-  private Cells readSlices(Run run, int period) {
-    run.slabs().wantChildren(run.image(), period, scratch.prefetch);
+  private Cells readSlices(Run run, Cells roots, int root) {
+    roots.wantChildren(run.image(), root, scratch.prefetch);
     scratch.touched += scratch.prefetch.fetch();
-    return new Cells(run.slabs().children(period)).readChildren(run.image(), run.slabs(), period);
+    return new Cells(roots.children(root)).readChildren(run.image(), roots, root);
   }
 
   /** Adds one slab, which lies within a span, to the repeated places through remembered totals. */

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Regrouping {
   private static final int LEAST_SEGMENTS = 4;
-  private static final int MOST_SEGMENTS = 64;
   private static final int HOURS_A_DAY = 24;
   private static final int POINTS_A_SEGMENT = 1_024;
 
@@ -84,7 +83,8 @@ final class Regrouping {
       Box period = Box.ALL.during(fromMillis, fromMillis + periodMillis);
       List<Segment> sources = group.getValue();
       if (sources.size() >= LEAST_SEGMENTS && isOver(period, all, kept)) {
-        return begin(sources.subList(0, Math.min(sources.size(), MOST_SEGMENTS)), period, kept);
+        return begin(
+            sources.subList(0, Math.min(sources.size(), PeriodBuilder.MOST_SLICES)), period, kept);
       }
     }
     return false;
