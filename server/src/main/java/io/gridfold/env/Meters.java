@@ -1,5 +1,6 @@
 package io.gridfold.env;
 
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -12,6 +13,16 @@ public interface Meters {
 
   /** Returns a function that adds to a counter. */
   LongConsumer counter(String name, String help);
+
+  /** Counters of one name, which the values of their labels tell apart. */
+  interface Family {
+    LongConsumer of(String... values);
+  }
+
+  /** Those whose name ends in {@code _seconds_total} are given nanoseconds. */
+  default Family counters(String name, String help, String... labels) {
+    return values -> counter(name + List.of(values), help);
+  }
 
   /** Returns a function that records nanoseconds in a histogram of seconds. */
   default LongConsumer timer(String name, String help) {

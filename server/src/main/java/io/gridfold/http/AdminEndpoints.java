@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static io.gridfold.input.BadInputException.quote;
+import java.util.function.Consumer;
 import io.gridfold.api.Changes;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Service;
@@ -15,7 +17,8 @@ record AdminEndpoints(Service service) {
   private static final Duration LONGEST_DRILL = Duration.ofHours(1);
 
   void create(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, changes(exchange).create(parameters.dataset()));
+    String dataset = parameters.dataset();
+    replyCut(exchange, "create dataset " + dataset, changes(exchange).create(dataset));
   }
 
   void setRetention(Exchange exchange, Parameters parameters) {
@@ -24,10 +27,13 @@ record AdminEndpoints(Service service) {
         new Body(
             exchange,
             BODY_BYTES,
-            (bytes, length) ->
-                replyCut(
-                    exchange,
-                    changes(exchange).setRetention(dataset, retentionMillis(bytes, length)))));
+            (bytes, length) -> {
+              long millis = retentionMillis(bytes, length);
+              replyCut(
+                  exchange,
+                  "set the retention of dataset " + dataset + " to " + (millis == 0 ? "forever" : millis + "ms"),
+                  changes(exchange).setRetention(dataset, millis));
+            }));
   }
 
   private static long retentionMillis(byte[] bytes, int length) {
@@ -46,21 +52,24 @@ record AdminEndpoints(Service service) {
   }
 
   void delete(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, changes(exchange).delete(parameters.dataset()));
+    String dataset = parameters.dataset();
+    replyCut(exchange, "delete dataset " + dataset, changes(exchange).delete(dataset));
   }
 
   void bootstrap(Exchange exchange) {
     exchange.await(
-        service.bootstrap(),
+        logged(exchange, "found a cluster", "as cluster ", service.bootstrap()),
         id -> exchange.replyJson(Json.object(out -> out.writeStringProperty("cluster", id))));
   }
 
   void drain(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, changes(exchange).drain(parameters.name()));
+    String node = parameters.name();
+    replyCut(exchange, "drain node " + quote(node), changes(exchange).drain(node));
   }
 
   void cancelDrain(Exchange exchange, Parameters parameters) {
-    replyCut(exchange, changes(exchange).cancelDrain(parameters.name()));
+    String node = parameters.name();
+    replyCut(exchange, "cancel the drain of node " + quote(node), changes(exchange).cancelDrain(node));
   }
 
   void pauseMerging(Exchange exchange, Parameters parameters) {
@@ -70,6 +79,7 @@ record AdminEndpoints(Service service) {
       throw HttpError.badRequest("for may be " + LONGEST_DRILL.toHours() + "h at most");
     }
     service.pauseMerging(MergeStage.valueOf(stage.toUpperCase(Locale.ROOT)), pause);
+    exchange.permit.log().accept("paused the stage " + stage + " for " + pause.toMillis() + "ms");
     exchange.replyJson(
         Json.object(out ->
             out.writeStringProperty("stage", stage)
@@ -80,8 +90,21 @@ record AdminEndpoints(Service service) {
     return AdminCutHeader.changesFor(exchange, service);
   }
 
-  private static void replyCut(Exchange exchange, CompletableFuture<Long> change) {
+  private static void replyCut(Exchange exchange, String deed, CompletableFuture<Long> change) {
     exchange.await(
-        change, cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
+        logged(exchange, deed, "at cut ", change), cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
+  }
+
+  /** Logs a change that was made or may have been, even if its client has gone. */
+  private static <T> CompletableFuture<T> logged(
+      Exchange exchange, String deed, String beforeResult, CompletableFuture<T> change) {
+    Consumer<String> log = exchange.permit.log();
+    return change.whenComplete((result, failure) -> {
+      if (failure == null) {
+        log.accept("asked to " + deed + ": done " + beforeResult + result);
+      } else if (HttpError.of(failure).code.status >= 500) {
+        log.accept("asked to " + deed + ": not confirmed, but it may yet be done");
+      }
+    });
   }
 }

@@ -55,10 +55,11 @@ final class AggregateQuery {
     if (format == AggregateFormat.GEOJSON && scope.features() == null) {
       throw HttpError.badRequest("format=geojson gives back the features that a POST sends");
     }
-    lease(exchange);
+    claim(exchange);
     exchange.await(
         ask(service, exchange.waitedNanos()),
         answer -> {
+          exchange.permit.searched(answer);
           if (format == AggregateFormat.CSV) {
             exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
           }
@@ -66,8 +67,12 @@ final class AggregateQuery {
         });
   }
 
-  /** Small queries take no lease, so they go on while writes have filled the budget. */
-  void lease(Exchange exchange) {
+  /**
+   * Claims its place and its memory. Small queries take no lease, so they go on while writes have
+   * filled the budget.
+   */
+  void claim(Exchange exchange) {
+    exchange.permit.claim(scope, (long) scope.places() * windows.ranges().size());
     if (textBytes() > Shared.INLINE_BYTES) {
       exchange.lease.grow(textBytes() / TEXT_BYTES_A_WINDOW * HEAP_BYTES_A_WINDOW);
     }

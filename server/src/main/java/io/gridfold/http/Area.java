@@ -1,5 +1,9 @@
 package io.gridfold.http;
 
+import java.util.stream.LongStream;
+import io.gridfold.region.Stroke;
+import io.gridfold.region.Region;
+import io.gridfold.reading.Rows;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.input.BadInputException;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     antimeridian
  * @param crosses whether the area goes on from -180 after it has reached 180
  */
-record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses) {
+record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses) implements Permit.Place {
   static final long HALF_TURN_E7 = Extent.HALF_TURN;
   static final long TURN_E7 = Extent.TURN;
   private static final int POLE_E7 = Extent.POLE;
@@ -50,6 +54,11 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
               + " the world is meant. The order is "
               + ORDER);
     }
+    return of(west, south, east, north);
+  }
+
+  /** Takes longitudes of any size. */
+  static Area of(long west, int south, long east, int north) {
     long start = wrap(west);
     if (east - west >= TURN_E7) {
       return new Area(start, south, start + east - west, north, true);
@@ -81,6 +90,56 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
     } catch (BadInputException e) {
       throw HttpError.badRequest("bbox: " + e.getMessage());
     }
+  }
+
+  /** West, south, east and north, in degrees. */
+  List<String> edges() {
+    return LongStream.of(westE7, southE7, eastE7, northE7)
+        .mapToObj(edge -> Decimals.format(edge, Decimals.DEGREE_SCALE))
+        .toList();
+  }
+
+  @Override
+  public boolean isInside(Area outer) {
+    return outer.holds(this);
+  }
+
+  boolean holds(Area inner) {
+    return holds(inner.westE7, inner.southE7, inner.eastE7, inner.northE7, inner.crosses);
+  }
+
+  boolean holds(Box box) {
+    return holds(box.lonFromE7(), box.latFromE7(), box.lonUntilE7() - 1, box.latUntilE7() - 1, false);
+  }
+
+  boolean holds(Rows rows) {
+    for (int row = 0; row < rows.size(); row++) {
+      int lon = rows.lonE7()[row];
+      int lat = rows.latE7()[row];
+      if (!holds(lon, lat, lon, lat, false)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean holds(Region region) {
+    Extent box = region.bounds();
+    // Those bounds have all longitudes if the region has a part on each side of the antimeridian.
+    return holds(box.west(), box.south(), box.east(), box.north(), false)
+        || region.strokes().stream()
+            .filter(stroke -> stroke.kind() != Stroke.Kind.HOLE)
+            .map(Stroke::reach)
+            .allMatch(reach -> holds(of(reach.west(), box.south(), reach.east(), box.north())));
+  }
+
+  private boolean holds(long west, int south, long east, int north, boolean across) {
+    if (south < southE7 || north > northE7 || (across && !crosses)) {
+      return false;
+    }
+    return eastE7 - westE7 >= TURN_E7
+        || (west >= westE7 && east <= eastE7)
+        || (crosses && east + TURN_E7 <= eastE7);
   }
 
   /** The area as boxes of the store. */

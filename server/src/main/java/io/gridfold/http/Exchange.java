@@ -48,6 +48,7 @@ final class Exchange {
   final HttpRequest request;
   final Channel channel;
   final MemoryBudget.Lease lease;
+  final Permit permit;
   final HttpHeaders replyHeaders =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false).newHeaders();
 
@@ -64,6 +65,7 @@ final class Exchange {
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Runnable cleanUp;
   private @Nullable LongConsumer timer;
+  private HttpError.@Nullable Code error;
   private byte[] brokenEnd = new byte[0];
   private long arrivedAtNanos = startNanos;
   private long bodyBytes;
@@ -80,6 +82,7 @@ final class Exchange {
     this.shared = shared;
     this.request = request;
     lease = shared.memory.new Lease();
+    permit = new Permit(this, shared.stranger);
     keepAlive = HttpUtil.isKeepAlive(request);
   }
 
@@ -177,7 +180,7 @@ final class Exchange {
       // The client may or may not go on to send its body, so no request can follow.
       stopReading();
     }
-    describe(status, type);
+    describe(type);
     replyHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
     boolean head = request.method().equals(HttpMethod.HEAD);
     if (!head && content.length > PIECE_BYTES) {
@@ -202,7 +205,7 @@ final class Exchange {
     } else {
       replyHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
     }
-    describe(HttpResponseStatus.OK, type);
+    describe(type);
     channel.writeAndFlush(
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, replyHeaders));
   }
@@ -225,11 +228,16 @@ final class Exchange {
     sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
-  private void describe(HttpResponseStatus status, CharSequence type) {
+  private void describe(CharSequence type) {
+    if (error == null) {
+      permit.succeeded();
+    } else {
+      permit.ended(error);
+    }
     replied = true;
     body = null;
     if (!isProbe()) {
-      shared.meters.replied(status.code());
+      shared.meters.replied(error);
     }
     replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, type).set(NOSNIFF_NAME, NOSNIFF);
     shared.cluster.addTo(replyHeaders);
@@ -279,6 +287,7 @@ final class Exchange {
       breakOff();
       return;
     }
+    this.error = error.code;
     if (error.code == HttpError.Code.OVERLOADED || error.code == HttpError.Code.UNAVAILABLE) {
       replyHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
@@ -359,6 +368,7 @@ final class Exchange {
     }
     ended = true;
     body = null;
+    permit.ended(null);
     if (awaited == null) {
       lease.resize(0);
     } else if (changesNothing()) {

@@ -36,6 +36,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
     String dataset = parameters.dataset();
     Scope scope = Scope.parse(parameters);
     List<Box> boxes = scope.area().boxes(TimeRange.parse(parameters, clock.millis()));
+    exchange.permit.claim(scope, 1);
     var csv = new CsvStream();
     var form =
         new Form(
@@ -45,12 +46,13 @@ record ExportEndpoints(Service service, InstantSource clock) {
             csv::end,
             CsvExport.brokenStart(),
             CsvExport.brokenEnd());
-    open(exchange, () -> service.export(dataset, boxes, scope.selection()), _ -> form);
+    open(exchange, "an export", () -> service.export(dataset, boxes, scope.selection()), _ -> form);
   }
 
   void backup(Exchange exchange) {
     open(
         exchange,
+        "a backup",
         service::exportAll,
         catalog -> {
           var writer =
@@ -73,6 +75,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
 
   private static void open(
       Exchange exchange,
+      String what,
       Supplier<CompletableFuture<Export>> opener,
       Function<Service.Catalog, Form> forms) {
     exchange.lease.resize(STREAM_BYTES);
@@ -87,6 +90,8 @@ record ExportEndpoints(Service service, InstantSource clock) {
             exchange.await(
                 export.next(),
                 first -> {
+                  exchange.permit.log().accept(
+                      "began " + what + " at cut " + export.catalog().cut() + ": " + Usage.describe(exchange.request));
                   Form form = forms.apply(export.catalog());
                   exchange.replyHeaders.set("Gridfold-Cut", export.catalog().cut());
                   exchange.markFailureWith(form.brokenStart());

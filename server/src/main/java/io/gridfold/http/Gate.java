@@ -1,5 +1,10 @@
 package io.gridfold.http;
 
+import java.util.StringJoiner;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.EnumSet;
+import java.nio.ByteBuffer;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -7,45 +12,83 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides who may make a request. Any thread may call. */
+/** Finds out whose a request is. Any thread may call, but one at a time changes the tokens. */
 final class Gate {
   private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
   private static final String BEARER = "Bearer ";
 
   final Origins origins;
   private final InetSocketAddress address;
-  private volatile Tokens tokens;
+  private final Audit audit;
 
-  Gate(Tokens tokens, Origins origins, InetSocketAddress address) {
+  /** Everybody's, on a node without tokens. */
+  private final Account open;
+
+  private Tokens tokens = Tokens.NONE;
+  private volatile Map<ByteBuffer, Account> accounts = Map.of();
+
+  Gate(Tokens tokens, Origins origins, InetSocketAddress address, Audit audit) {
     this.origins = origins;
-    this.tokens = tokens;
     this.address = address;
+    this.audit = audit;
+    open = new Account(EnumSet.allOf(Right.class), Grant.UNLIMITED, null, audit.of("(none)"));
+    take(tokens);
   }
 
+  /** Replaces the tokens, and logs how they differ. */
   void use(Tokens replacement) {
-    tokens = replacement;
+    var changes = new StringJoiner("; ", "Took the changed tokens: ", ".");
+    replacement.entries.forEach((hash, entry) -> {
+      Tokens.Entry old = tokens.entries.get(hash);
+      if (old == null || !old.terms().equals(entry.terms())) {
+        changes.add(
+            (old == null ? "added" : "changed") + " token=" + entry.label() + " (" + entry.terms() + ")");
+      }
+    });
+    tokens.entries.forEach((hash, entry) -> {
+      if (!replacement.entries.containsKey(hash)) {
+        changes.add("revoked token=" + entry.label());
+      }
+    });
+    take(replacement);
+    audit.log.accept(changes.setEmptyValue("Took the changed tokens, which allow the same.").toString());
   }
 
-  /** Throws a 401 or 403 unless the request has the right. */
-  void check(Exchange exchange, Right right) {
+  /** A token keeps its debt, unless its rate changes. */
+  private void take(Tokens replacement) {
+    var next = new HashMap<ByteBuffer, Account>();
+    replacement.entries.forEach((hash, entry) -> {
+      int rate = entry.grant().rate();
+      RateLimit limit =
+          accounts.get(hash) instanceof Account old && old.grant().rate() == rate
+              ? old.limit()
+              : rate == 0 ? null : new RateLimit(rate, System.nanoTime());
+      next.put(hash, new Account(entry.rights(), entry.grant(), limit, audit.of(entry.label())));
+    });
+    tokens = replacement;
+    accounts = next;
+  }
+
+  /** Throws a 401 or 403 if the request is nobody's. */
+  Account identify(Exchange exchange) {
     HttpHeaders headers = exchange.request.headers();
-    if (tokens.isEmpty()) {
+    Map<ByteBuffer, Account> known = accounts;
+    if (known.isEmpty()) {
       checkHost(headers.get(HttpHeaderNames.HOST));
       if (!origins.allows(headers)) {
         checkOrigin(headers);
       }
-      return;
+      return open;
     }
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     String token =
         authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
             ? authorization.substring(BEARER.length()).strip()
             : InfluxWrites.isTargetOf(exchange.request) ? InfluxWrites.token(authorization) : null;
-    Set<Right> rights = token == null ? Set.of() : tokens.rightsOf(token);
-    if (rights.isEmpty()) {
+    Account account = token == null ? null : known.get(Tokens.hash(token));
+    if (account == null) {
       exchange.replyHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       throw new HttpError(
           HttpError.Code.UNAUTHORIZED,
@@ -53,9 +96,7 @@ final class Gate {
               ? "this node does not know that token"
               : "send the header Authorization: Bearer TOKEN");
     }
-    if (!rights.contains(right)) {
-      throw forbidden("this needs a token with the right to " + right.word());
-    }
+    return account;
   }
 
   /**
@@ -72,7 +113,7 @@ final class Gate {
         && !NetUtil.isValidIpV6Address(host)
         && !host.equalsIgnoreCase("localhost")
         && !host.equalsIgnoreCase(address.getHostString())) {
-      throw forbidden(
+      throw HttpError.forbidden(
           "a node without tokens answers only to localhost or an IP address, not to "
               + quote(host));
     }
@@ -87,12 +128,8 @@ final class Gate {
         || (origin != null
             && !origin.equalsIgnoreCase("http://" + host)
             && !origin.equalsIgnoreCase("https://" + host))) {
-      throw forbidden(
+      throw HttpError.forbidden(
           "a node without tokens refuses requests from other sites' pages, but for those in --allow-origin");
     }
-  }
-
-  private static HttpError forbidden(String message) {
-    return new HttpError(HttpError.Code.FORBIDDEN, message);
   }
 }

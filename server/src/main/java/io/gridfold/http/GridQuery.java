@@ -47,11 +47,13 @@ record GridQuery(
   }
 
   void serve(Exchange exchange, Service service) {
+    exchange.permit.claim(scope, (long) columns * rows);
     exchange.lease.resize((long) columns * rows * TOTALS_BYTES_A_CELL);
     exchange.await(
         service.aggregate(
             dataset, scope.divide(columns, rows, range.edges()), exchange.waitedNanos()),
         answer -> {
+          exchange.permit.searched(answer);
           long filled = 0;
           for (Totals part : answer.totals()) {
             for (int cell = 0; cell < part.buckets(); cell++) {

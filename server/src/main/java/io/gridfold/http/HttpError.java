@@ -29,14 +29,20 @@ final class HttpError extends RuntimeException {
     EXPECTATION_FAILED(417),
     EXPIRED(422),
     OVERLOADED(429),
+    RATE_LIMITED(429),
     HEADERS_TOO_LARGE(431),
     INTERNAL(500),
     UNAVAILABLE(503);
 
     final int status;
+    private final String word = name().toLowerCase(Locale.ROOT);
 
     Code(int status) {
       this.status = status;
+    }
+
+    String word() {
+      return word;
     }
   }
 
@@ -56,6 +62,10 @@ final class HttpError extends RuntimeException {
 
   static HttpError badRequest(String message) {
     return new HttpError(Code.BAD_REQUEST, message);
+  }
+
+  static HttpError forbidden(String message) {
+    return new HttpError(Code.FORBIDDEN, message);
   }
 
   static HttpError overloaded(String cause) {
@@ -108,7 +118,7 @@ final class HttpError extends RuntimeException {
   }
 
   private void describe(JsonGenerator out) {
-    out.writeStringProperty("code", code.name().toLowerCase(Locale.ROOT));
+    out.writeStringProperty("code", code.word());
     out.writeStringProperty("message", getMessage());
     if (line > 0) {
       out.writeNumberProperty("line", line);

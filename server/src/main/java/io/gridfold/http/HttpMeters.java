@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import org.jspecify.annotations.Nullable;
 import io.gridfold.env.Meters;
 import java.util.function.LongConsumer;
 
@@ -33,18 +34,19 @@ final class HttpMeters {
         meters.counter("gridfold_http_slow_clients_total", "Connections dropped as too slow");
     replies = meters.counter("gridfold_http_replies_total", "Replies of any status");
     wrong =
-        meters.counter("gridfold_http_client_errors_total", "Replies of status 4xx, except 429");
-    overloaded = meters.counter("gridfold_http_overloaded_total", "Replies of status 429");
+        meters.counter("gridfold_http_client_errors_total", "Replies of status 4xx, except for overload");
+    overloaded = meters.counter("gridfold_http_overloaded_total", "Replies of status 429, except for a token's rate");
     unavailable = meters.counter("gridfold_http_unavailable_total", "Replies of status 5xx");
     connections = meters.gauge("gridfold_http_connections", "Open client connections");
     watches = meters.gauge("gridfold_http_watches", "Open watch streams");
     memoryBytes = meters.gauge("gridfold_http_memory_bytes", "Heap held for requests in flight");
   }
 
-  void replied(int status) {
+  void replied(HttpError.@Nullable Code error) {
     replies.accept(1);
-    if (status >= 400) {
-      (status >= 500 ? unavailable : status == 429 ? overloaded : wrong).accept(1);
+    if (error != null) {
+      (error.status >= 500 ? unavailable : error == HttpError.Code.OVERLOADED ? overloaded : wrong)
+          .accept(1);
     }
   }
 

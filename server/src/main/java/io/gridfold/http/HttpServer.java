@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.concurrent.Future;
 import io.gridfold.api.Service;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -27,6 +28,7 @@ public final class HttpServer implements AutoCloseable {
   private final Service service;
   private final Gate gate;
   private final Channel listener;
+  private final Future<?> summaries;
   private volatile @Nullable SslContext tls;
 
   /** Binds, and serves until closed. */
@@ -40,7 +42,7 @@ public final class HttpServer implements AutoCloseable {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings, settings.meters(), limits, service);
     tls = settings.tls();
-    gate = new Gate(settings.tokens(), settings.origins(), address);
+    gate = new Gate(settings.tokens(), settings.origins(), address, shared.audit);
     this.service = service;
     service.onTokens(settings.tokens().digest());
     var router = new Router(gate, Routes.of(settings, service, shared, clock));
@@ -73,6 +75,11 @@ public final class HttpServer implements AutoCloseable {
           bound.cause());
     }
     listener = bound.channel();
+    long period = Audit.PERIOD.toMillis();
+    summaries =
+        listener
+            .eventLoop()
+            .scheduleAtFixedRate(this::sumUp, period, period, TimeUnit.MILLISECONDS);
   }
 
   /** While there is one, {@code /readyz} gives 503 and names it. */
@@ -108,6 +115,10 @@ public final class HttpServer implements AutoCloseable {
     return shared.watches.get();
   }
 
+  void sumUp() {
+    shared.audit.sumUp();
+  }
+
   long memoryInUseBytes() {
     return shared.memory.usedBytes();
   }
@@ -120,5 +131,7 @@ public final class HttpServer implements AutoCloseable {
     tellClients(Connection.Event.SHUTDOWN);
     closed.awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
     clients.close().awaitUninterruptibly();
+    summaries.cancel(false);
+    sumUp();
   }
 }

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.function.Consumer;
 import io.gridfold.env.Meters;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param bulkWork does so for the largest bodies, so that those hold up no feed
  * @param tls null serves plain HTTP
  * @param metricsText the body of {@code /metrics}; called off the event loops
+ * @param log takes the lines that say who did what, from any thread
  * @param memoryBytes how much heap the bodies and replies in flight may take
  * @param baseMapUrl a tile URL with {@code {z}}, {@code {x}} and {@code {y}} for the map page, or
  *     null for none
@@ -34,6 +36,7 @@ public record HttpSettings(
     Origins origins,
     Meters meters,
     Supplier<String> metricsText,
+    Consumer<String> log,
     long memoryBytes,
     @Nullable String baseMapUrl) {
   public HttpSettings {
@@ -43,7 +46,7 @@ public record HttpSettings(
     }
   }
 
-  /** A second listener on these threads, at a free port and without TLS. */
+  /** A second listener on these threads, at a free port and without TLS or a log. */
   public HttpSettings beside(String otherHost, Tokens otherTokens, Meters otherMeters) {
     return new HttpSettings(
         otherHost,
@@ -57,6 +60,7 @@ public record HttpSettings(
         origins,
         otherMeters,
         () -> "",
+        _ -> {},
         memoryBytes,
         null);
   }

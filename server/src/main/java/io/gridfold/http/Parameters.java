@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the dataset, node or file in the path, or empty
  */
 record Parameters(String name, Map<String, String> values) {
-  private static final Pattern DATASET = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
+  static final Pattern DATASET = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,63}");
 
   /** Refuses a parameter that is unknown or repeated: ignoring it would answer another question. */
   static Parameters of(String rawName, QueryStringDecoder uri, @Nullable List<String> known) {

@@ -117,6 +117,8 @@ record PiecesQuery(
   }
 
   void serve(Exchange exchange, Service service) {
+    exchange.permit.claim(
+        area -> boxes().stream().allMatch(area::holds), pieces.size() * Permit.PARTS_A_REQUEST);
     exchange.lease.resize((long) cells() * PACKED_BYTES_A_CELL);
     long[] times = range.edges();
     List<Buckets> parts =
@@ -126,6 +128,7 @@ record PiecesQuery(
     exchange.await(
         service.aggregate(dataset, parts, exchange.waitedNanos()),
         answer -> {
+          exchange.permit.searchedPieces(answer, cells());
           long cells = 0;
           long cellsToAddUp = 0;
           for (List<PieceCells> shares : answer.pieces()) {

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.function.Function;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param right null if anybody may ask
  * @param parameters the query parameters that it knows; null ignores them all, as pages do
  * @param readsBody if not, a request that has a body is refused
+ * @param takesNarrowed if not, a token with datasets or an area is refused
+ * @param dataset the one that a request reads or writes; null if there is no such one
  */
 record Route(
     HttpMethod method,
@@ -18,18 +21,30 @@ record Route(
     @Nullable Right right,
     @Nullable List<String> parameters,
     Endpoint endpoint,
-    boolean readsBody) {
+    boolean readsBody,
+    boolean takesNarrowed,
+    @Nullable Function<Parameters, String> dataset) {
   Route(
       HttpMethod method,
       String path,
       @Nullable Right right,
       @Nullable List<String> parameters,
       Endpoint endpoint) {
-    this(method, path, right, parameters, endpoint, false);
+    this(method, path, right, parameters, endpoint, false, false, null);
   }
 
   Route readingBody() {
-    return new Route(method, path, right, parameters, endpoint, true);
+    return new Route(method, path, right, parameters, endpoint, true, takesNarrowed, dataset);
+  }
+
+  /** Opens it to the tokens that have its dataset. Its endpoint must call {@link Permit#claim}. */
+  Route about(Function<Parameters, String> itsDataset) {
+    return new Route(method, path, right, parameters, endpoint, readsBody, true, itsDataset);
+  }
+
+  /** Opens it to narrowed tokens, since its reply tells nothing beyond a token's own datasets. */
+  Route forNarrowedToo() {
+    return new Route(method, path, right, parameters, endpoint, readsBody, true, null);
   }
 
   /** Starts to serve a request, on its event loop. A refusal is thrown. */

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Finds a request's route, checks its rights and parameters, and calls its endpoint. Immutable. */
+/** Finds a request's route, checks its token and parameters, and calls its endpoint. Immutable. */
 final class Router {
   private static final List<String> NAMED_PREFIXES =
       List.of("/v1/datasets/", "/v1/nodes/", "/page/");
@@ -53,8 +53,9 @@ final class Router {
     }
     Route route = choose(routes, exchange);
     exchange.right = route.right();
-    checkRight(exchange);
+    exchange.permit.open(route, gate);
     Parameters parameters = Parameters.of(name, uri, route.parameters());
+    exchange.permit.admit(parameters);
     if (route.readsBody()) {
       route.endpoint().serve(exchange, parameters);
     } else {
@@ -64,9 +65,7 @@ final class Router {
 
   /** Throws unless the request may go on, by the tokens that count now. */
   void checkRight(Exchange exchange) {
-    if (exchange.right instanceof Right right) {
-      gate.check(exchange, right);
-    }
+    exchange.permit.renew(gate);
   }
 
   private static Route choose(List<Route> routes, Exchange exchange) {

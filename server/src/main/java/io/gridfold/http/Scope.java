@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param selection the range of values, and that region
  * @param features the regions of a body, which stand in for the area
  */
-record Scope(Area area, Selection selection, @Nullable Features features) {
+record Scope(Area area, Selection selection, @Nullable Features features) implements Permit.Place {
   private static final List<String> PLACES = List.of("bbox", "polygon", "circle");
 
   /** An endpoint's own parameters, and those that narrow it to a range of values. */
@@ -87,6 +87,16 @@ record Scope(Area area, Selection selection, @Nullable Features features) {
 
   Scope of(Features body) {
     return new Scope(area, selection, body);
+  }
+
+  @Override
+  public boolean isInside(Area outer) {
+    if (features != null) {
+      return features.all.stream().allMatch(feature -> outer.holds(feature.region()));
+    }
+    return selection.regions().isEmpty()
+        ? outer.holds(area)
+        : outer.holds(selection.regions().getFirst());
   }
 
   /** How many answers it has for each window. */

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.Set;
 import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
 import io.netty.util.internal.PlatformDependent;
@@ -21,6 +22,11 @@ final class Shared {
   final MemoryBudget memory;
   final HeldBuffers buffers;
   final HttpMeters meters;
+  final Audit audit;
+
+  /** Stands for the clients that have shown no token that counts. */
+  final Account stranger;
+
   final AtomicInteger connections = new AtomicInteger();
   final AtomicInteger watches = new AtomicInteger();
   private final Executor quickWork;
@@ -36,6 +42,8 @@ final class Shared {
     memory = new MemoryBudget(memoryBytes);
     buffers = new HeldBuffers(Math.min(memoryBytes / 3, PlatformDependent.maxDirectMemory() / 3));
     meters = new HttpMeters(recorder);
+    audit = new Audit(recorder, settings.log());
+    stranger = new Account(Set.of(), Grant.UNLIMITED, null, audit.of("(unknown)"));
     quickWork = settings.quickWork();
     bulkWork = settings.bulkWork();
   }

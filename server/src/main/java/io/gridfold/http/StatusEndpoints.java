@@ -60,13 +60,20 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
 
   void datasets(Exchange exchange) {
     exchange.await(
-        service.datasets(), catalog -> exchange.replyJson(Json.object(out -> write(catalog, out))));
+        service.datasets(),
+        catalog -> {
+          Grant grant = exchange.permit.account().grant();
+          exchange.replyJson(Json.object(out -> write(catalog, grant, out)));
+        });
   }
 
-  private static void write(Service.Catalog catalog, JsonGenerator out) {
+  private static void write(Service.Catalog catalog, Grant grant, JsonGenerator out) {
     out.writeNumberProperty("cut", catalog.cut());
     out.writeArrayPropertyStart("datasets");
     for (Service.DatasetInfo dataset : catalog.datasets()) {
+      if (!grant.covers(dataset.name())) {
+        continue;
+      }
       out.writeStartObject();
       out.writeStringProperty("name", dataset.name());
       out.writeNumberProperty("retention_ms", dataset.retentionMillis());

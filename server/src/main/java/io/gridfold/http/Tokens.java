@@ -1,62 +1,107 @@
 package io.gridfold.http;
 
+import static io.gridfold.http.Grant.require;
+
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The bearer tokens that a node accepts. Immutable, and never prints a token. */
+/** The bearer tokens that a node accepts. Immutable, and holds only their hashes. */
 public final class Tokens {
   /** No tokens are set up, so requests need none. */
-  public static final Tokens NONE = new Tokens(List.of());
+  public static final Tokens NONE = new Tokens(Map.of());
 
   private static final Pattern LINE =
-      Pattern.compile("(?i)(read|write|export|admin)\\s+([A-Za-z0-9._~+/=-]{16,512})");
+      Pattern.compile("(?i)(read|write|export|admin)\\s+([A-Za-z0-9._~+/=-]{16,512})(?:\\s+(.+))?");
 
-  private record Grant(Right right, String token) {}
+  /** What a token would end in if the space before an option were lost, or the token itself. */
+  private static final Pattern OPTION = Pattern.compile("(?i)(name|datasets?|area|rate)=[^=]");
 
-  private final List<Grant> grants;
+  /**
+   * One token.
+   *
+   * @param line the first that has it, from 1
+   */
+  record Entry(int line, Set<Right> rights, Grant grant) {
+    /** What the log and the metrics call it. */
+    String label() {
+      return Objects.requireNonNullElse(grant.name(), "line-" + line);
+    }
 
-  private Tokens(List<Grant> grants) {
-    this.grants = grants;
+    /** Equal for entries that allow the same. */
+    String terms() {
+      return (rights.stream().map(Right::word).collect(Collectors.joining(",")) + " " + grant)
+          .strip();
+    }
+  }
+
+  /** By {@link #hash}, in the file's order. */
+  final Map<ByteBuffer, Entry> entries;
+
+  private Tokens(Map<ByteBuffer, Entry> entries) {
+    this.entries = entries;
   }
 
   /**
-   * Reads lines of {@code RIGHT TOKEN}, skipping empty ones and {@code #} comments. A token on
-   * several lines has each of those rights.
+   * Reads lines of {@code RIGHT TOKEN} and its {@link Grant}, skipping empty ones and {@code #}
+   * comments. A token on several lines has each of those rights.
    *
    * @throws IllegalArgumentException if a line is wrong or there is no token, since an emptied file
    *     must not open the node to everybody
    */
   public static Tokens parse(List<String> lines) {
-    var grants = new ArrayList<Grant>();
+    var entries = new LinkedHashMap<ByteBuffer, Entry>();
     for (int i = 0; i < lines.size(); i++) {
       String line = trim(lines.get(i));
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
-      Matcher parts = LINE.matcher(line);
-      if (!parts.matches()) {
+      try {
+        add(line, i + 1, entries);
+      } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
-            "line "
-                + (i + 1)
-                + " of the tokens must be read, write, export or admin, a space, and a token"
-                + " of 16 to 512 letters, digits and ._~+/=-");
+            "line " + (i + 1) + " of the tokens is wrong: " + e.getMessage(), e);
       }
-      grants.add(new Grant(Right.valueOf(parts.group(1).toUpperCase(Locale.ROOT)), parts.group(2)));
     }
-    if (grants.isEmpty()) {
-      throw new IllegalArgumentException("the list of tokens holds none");
-    }
-    return new Tokens(List.copyOf(grants));
+    require(!entries.isEmpty(), "the list of tokens holds none");
+    return new Tokens(entries);
+  }
+
+  /** Throws if a node would refuse the line, and says why. */
+  public static void check(String line) {
+    add(line, 1, new LinkedHashMap<>());
+  }
+
+  private static void add(String line, int number, Map<ByteBuffer, Entry> entries) {
+    Matcher parts = LINE.matcher(line);
+    require(
+        parts.matches(),
+        "it must be read, write, export or admin, a space, and a token of 16 to 512 letters,"
+            + " digits and ._~+/=-");
+    Right right = Right.valueOf(parts.group(1).toUpperCase(Locale.ROOT));
+    String token = parts.group(2);
+    String options = parts.group(3);
+    require(!OPTION.matcher(token).find(), "a token and a space must come before each option");
+    require(options == null || !options.contains(token), "an option must not hold the token");
+    Grant grant = options == null ? Grant.UNLIMITED : Grant.parse(List.of(options.split("\\s+")));
+    require(right != Right.ADMIN || !grant.isNarrowed(), "admin takes neither datasets nor area");
+    Set<Right> rights = right == Right.ADMIN ? EnumSet.allOf(Right.class) : EnumSet.of(right);
+    Entry entry = entries.computeIfAbsent(hash(token), _ -> new Entry(number, rights, grant));
+    require(
+        entry.grant().equals(grant),
+        "line " + entry.line() + " has the same token, so it must have the same options");
+    entry.rights().addAll(rights);
   }
 
   /** Whether a line of the list gives this token a right. */
@@ -69,47 +114,31 @@ public final class Tokens {
     return line.replace("\uFEFF", "").strip();
   }
 
-  /** Whether both lists give the same tokens the same rights, in whatever order. */
+  /** Whether both lists allow the same tokens the same, in whatever order. */
   public boolean isSameAs(Tokens other) {
-    return Set.copyOf(grants).equals(Set.copyOf(other.grants));
+    return digest() == other.digest();
   }
 
   /** Equal for lists that are the same, and 0 for none. No token can be worked out from it. */
   long digest() {
-    if (isEmpty()) {
-      return 0;
+    long sum = 0;
+    for (var entry : entries.entrySet()) {
+      sum += hash(entry.getKey().getLong(0) + " " + entry.getValue().terms()).getLong();
     }
-    String lines =
-        grants.stream()
-            .map(grant -> grant.right() + " " + grant.token())
-            .distinct()
-            .sorted()
-            .collect(Collectors.joining("\n"));
-    try {
-      return ByteBuffer.wrap(
-              MessageDigest.getInstance("SHA-256").digest(lines.getBytes(StandardCharsets.UTF_8)))
-          .getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return sum;
   }
 
   public boolean isEmpty() {
-    return grants.isEmpty();
+    return entries.isEmpty();
   }
 
-  /**
-   * The rights of a token, none if it is unknown. The time taken tells nothing of the real ones.
-   */
-  Set<Right> rightsOf(String token) {
-    byte[] offered = token.getBytes(StandardCharsets.UTF_8);
-    Set<Right> rights = EnumSet.noneOf(Right.class);
-    for (Grant grant : grants) {
-      // Takes time by the length of its first argument alone.
-      if (MessageDigest.isEqual(offered, grant.token().getBytes(StandardCharsets.UTF_8))) {
-        rights.add(grant.right());
-      }
+  /** A token is looked up by this, so the time taken tells nothing of the real ones. */
+  static ByteBuffer hash(String token) {
+    try {
+      return ByteBuffer.wrap(
+          MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
     }
-    return rights.contains(Right.ADMIN) ? EnumSet.allOf(Right.class) : rights;
   }
 }

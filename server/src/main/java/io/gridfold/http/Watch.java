@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from sending an event.
 final class Watch {
   /** What equal watches have in common. */
-  record Key(EventLoop loop, String dataset, Scope scope, Sliding sliding) {
+  record Key(EventLoop loop, Account account, String dataset, Scope scope, Sliding sliding) {
     Key of(Features features) {
-      return new Key(loop, dataset, scope.of(features), sliding);
+      return new Key(loop, account, dataset, scope.of(features), sliding);
     }
 
     AggregateQuery queryAt(long nowMillis) {
@@ -95,7 +95,14 @@ final class Watch {
     // One that joins later may have seen a newer cut than this query gets.
     List<Exchange> audience = List.copyOf(streams);
     AggregateQuery query = key.queryAt(clock.millis());
-    asked = query.ask(service, 0);
+    Permit permit = audience.getFirst().permit;
+    try {
+      permit.repeat();
+      asked = query.ask(service, 0);
+    } catch (HttpError refusal) {
+      asked = CompletableFuture.failedFuture(refusal);
+    }
+    var _ = asked.thenAcceptAsync(permit::searched, key.loop());
     Executor printer = Objects.requireNonNullElse(shared.poolFor(query.textBytes()), key.loop());
     asked
         .thenApplyAsync(answer -> event("data: ", query.print(answer)), printer)

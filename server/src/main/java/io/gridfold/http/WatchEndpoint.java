@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Serves {@code watch}. A stream's first event comes from a query of its own, which also settles
- * the status. It then joins the {@link Watch} of its event loop that asks the same question.
+ * the status. It then joins the {@link Watch} of its event loop that asks the same question with the same token.
  */
 final class WatchEndpoint {
   static final List<String> PARAMETERS = Scope.withRegions(List.of("bbox", "window", "step", "tz"));
@@ -46,7 +46,7 @@ final class WatchEndpoint {
       throw HttpError.badRequest("a watch's step must be " + MIN_STEP_MILLIS + "ms or longer");
     }
     return new Watch.Key(
-        exchange.channel.eventLoop(), parameters.dataset(), Scope.parse(parameters), sliding);
+        exchange.channel.eventLoop(), exchange.permit.account(), parameters.dataset(), Scope.parse(parameters), sliding);
   }
 
   private void start(Exchange exchange, Watch.Key key) {
@@ -56,7 +56,7 @@ final class WatchEndpoint {
           "this node has its limit of " + shared.limits.watches() + " watches");
     }
     AggregateQuery query = key.queryAt(clock.millis());
-    query.lease(exchange);
+    query.claim(exchange);
     exchange.await(
         query.ask(service, exchange.waitedNanos()),
         answer ->
@@ -64,6 +64,7 @@ final class WatchEndpoint {
                 query.textBytes(),
                 () -> query.print(answer),
                 first -> {
+                  exchange.permit.searched(answer);
                   exchange
                       .channel
                       .config()

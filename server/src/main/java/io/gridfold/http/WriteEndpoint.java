@@ -69,6 +69,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
 
   private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
     Rows rows = parsed.rows();
+    exchange.permit.claim(rows);
     CompletableFuture<Service.Written> stored =
         rows.size() == 0
             ? service.datasets().thenApply(all -> new Service.Written(all.cut(), all.cut(), 0))

@@ -15,12 +15,13 @@ public final class Totals {
   private static final int MIN = 3;
   private static final int MAX = 4;
   private static final int FIELDS = 5;
-  static final int WORK_FIELDS = 3;
+  static final int WORK_FIELDS = 4;
 
   private final long[] slots;
   private long cellsSummarized;
   private long rowsScanned;
   private long rowsBuffered;
+  private long searchNanos;
 
   public Totals(int buckets) {
     slots = new long[buckets * FIELDS];
@@ -78,6 +79,11 @@ public final class Totals {
     rowsBuffered += buffered;
   }
 
+  /** Notes in a share's packed result, which nobody else holds, how long it took. */
+  public static void setSearchTime(long[] packed, long nanos) {
+    packed[3] = nanos;
+  }
+
   /** The work and the buckets that are not empty, for {@link #addPacked}. */
   public long[] pack() {
     int used = 0;
@@ -88,6 +94,7 @@ public final class Totals {
     packed[0] = cellsSummarized;
     packed[1] = rowsScanned;
     packed[2] = rowsBuffered;
+    packed[3] = searchNanos;
     for (int bucket = 0, at = WORK_FIELDS; at < packed.length; bucket++) {
       if (count(bucket) != 0) {
         packed[at] = bucket;
@@ -100,6 +107,7 @@ public final class Totals {
 
   public void addPacked(long[] packed) {
     addWork(packed[0], packed[1], packed[2]);
+    searchNanos += packed[3];
     for (int at = WORK_FIELDS; at < packed.length; at += 1 + FIELDS) {
       addFields((int) packed[at], packed, at + 1);
     }
@@ -145,5 +153,10 @@ public final class Totals {
   /** The scanned rows that were not yet in cells. */
   public long rowsBuffered() {
     return rowsBuffered;
+  }
+
+  /** How long the searches took, on all nodes together. */
+  public long searchNanos() {
+    return searchNanos;
   }
 }

@@ -33,7 +33,7 @@ final class Corridor implements Figure {
     reach = angle >= Math.PI ? 3 : chord(angle);
     double within = Math.min(angle, Math.PI);
     tolerance = Math.max(GRACE / 4, chord(within) - chord(within * (1 - TOLERANCE)));
-    bounds = bounds(line);
+    bounds = line.bounds();
     corners = new Spot[line.corners()];
     for (int corner = 0; corner < corners.length; corner++) {
       corners[corner] = Spot.at((double) line.lon(corner), (double) line.lat(corner));
@@ -50,7 +50,7 @@ final class Corridor implements Figure {
     return 2 * StrictMath.sin(angle / 2);
   }
 
-  static Extent bounds(Stroke line) {
+  static Stroke.Reach reach(Stroke line) {
     double angle = Math.min(Math.PI, angle(line) * (1 + 4 * TOLERANCE));
     long south = line.south() - units(angle);
     long north = line.north() + units(angle);
@@ -59,7 +59,7 @@ final class Corridor implements Figure {
       double lat = (double) Math.max(-line.south(), line.north()) * Spot.RADIANS_A_UNIT;
       sideways = units(StrictMath.asin(Math.min(1, StrictMath.sin(angle) / StrictMath.cos(lat))));
     }
-    return Extent.wrapping(line.west() - sideways, south, line.east() + sideways, north);
+    return new Stroke.Reach(line.west() - sideways, south, line.east() + sideways, north);
   }
 
   private static long units(double radians) {

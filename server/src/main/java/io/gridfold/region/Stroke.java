@@ -58,9 +58,15 @@ public record Stroke(Kind kind, double metres, long[] cornersE7) {
     return sign * most;
   }
 
+  /** A box around all that a stroke holds, before it is wrapped and cut off at the poles. */
+  public record Reach(long west, long south, long east, long north) {}
+
+  public Reach reach() {
+    return kind == Kind.LINE ? Corridor.reach(this) : new Reach(west(), south(), east(), north());
+  }
+
   Extent bounds() {
-    return kind == Kind.LINE
-        ? Corridor.bounds(this)
-        : Extent.wrapping(west(), south(), east(), north());
+    Reach reach = reach();
+    return Extent.wrapping(reach.west, reach.south, reach.east, reach.north);
   }
 }

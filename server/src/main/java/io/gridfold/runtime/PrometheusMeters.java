@@ -1,5 +1,6 @@
 package io.gridfold.runtime;
 
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.env.Meters;
@@ -32,6 +33,7 @@ public final class PrometheusMeters implements Meters {
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Map<String, LongConsumer> meters = new ConcurrentHashMap<>();
+  private final Map<String, Counter> families = new ConcurrentHashMap<>();
 
   /** Starts with the metrics of the process and of its JVM. */
   public PrometheusMeters() {
@@ -57,6 +59,19 @@ public final class PrometheusMeters implements Meters {
     return meters.computeIfAbsent(
         name,
         _ -> Counter.builder().name(name).help(help).withoutExemplars().register(registry)::inc);
+  }
+
+  @Override
+  public Family counters(String name, String help, String... labels) {
+    Counter family =
+        families.computeIfAbsent(
+            name,
+            _ -> Counter.builder().name(name).help(help).labelNames(labels).withoutExemplars().register(registry));
+    boolean inSeconds = name.endsWith("_seconds_total");
+    return values -> {
+      CounterDataPoint counter = family.labelValues(values);
+      return inSeconds ? nanos -> counter.inc(nanos / 1e9) : counter::inc;
+    };
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.reading.Totals;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.QueryLoops;
@@ -98,6 +99,7 @@ public final class Aggregator {
     long nanos = context.nowNanos() - startedAtNanos;
     pinned.queryNanos().addAndGet(nanos);
     timer.accept(nanos);
+    Totals.setSearchTime(packed, nanos);
     return new Result(pinned.share().number(), Outcome.DONE, packed);
   }
 

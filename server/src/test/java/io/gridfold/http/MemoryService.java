@@ -36,6 +36,7 @@ final class MemoryService implements Service {
 
   record Reading(String sensor, long time, int lat, int lon, long value) {}
 
+  static final long ROW_NANOS = 1_000_000;
   private static final int PAGE_ROWS = 1000;
 
   final Map<String, Set<Reading>> readings = new TreeMap<>();
@@ -150,6 +151,9 @@ final class MemoryService implements Service {
         totals.addWork(0, 1, 0);
       }
     }
+    long[] time = new Totals(0).pack();
+    Totals.setSearchTime(time, totals.rowsScanned() * ROW_NANOS);
+    totals.addPacked(time);
     return totals;
   }
 

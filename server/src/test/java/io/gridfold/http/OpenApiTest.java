@@ -46,6 +46,8 @@ class OpenApiTest {
       setRetention||{"retention":"30d"}
       datasets||
       status||
+      token||
+      noteRestore|cut=7&datasets=2|
       bootstrap||
       drain||
       cancelDrain||

@@ -1,5 +1,9 @@
 package io.gridfold.http;
 
+import io.gridfold.store.Counters;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -68,6 +72,8 @@ final class TestNode implements AutoCloseable {
   }
 
   final MemoryService service = new MemoryService();
+  final List<String> log = new CopyOnWriteArrayList<>();
+  final Counters counters = new Counters();
   final HttpServer server;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -88,18 +94,18 @@ final class TestNode implements AutoCloseable {
       Tokens tokens, Origins origins, HttpLimits limits, long memoryBytes, InstantSource clock) {
     try {
       server =
-          new HttpServer(settings(loops, tokens, origins, memoryBytes), service, limits, clock);
+          new HttpServer(settings(loops, tokens, origins, memoryBytes, counters, log), service, limits, clock);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   static HttpSettings settings(EventLoopGroup loops, Tokens tokens, long memoryBytes) {
-    return settings(loops, tokens, Origins.NONE, memoryBytes);
+    return settings(loops, tokens, Origins.NONE, memoryBytes, Meters.NONE, new ArrayList<>());
   }
 
   private static HttpSettings settings(
-      EventLoopGroup loops, Tokens tokens, Origins origins, long memoryBytes) {
+      EventLoopGroup loops, Tokens tokens, Origins origins, long memoryBytes, Meters meters, List<String> log) {
     return new HttpSettings(
         "127.0.0.1",
         0,
@@ -110,8 +116,9 @@ final class TestNode implements AutoCloseable {
         null,
         tokens,
         origins,
-        Meters.NONE,
+        meters,
         () -> "up 1\n",
+        log::add,
         memoryBytes,
         null);
   }

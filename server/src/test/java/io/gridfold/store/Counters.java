@@ -6,10 +6,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /** Meters that add up whatever is recorded. */
-final class Counters implements Meters {
+public final class Counters implements Meters {
   private final Map<String, Long> sums = new ConcurrentHashMap<>();
 
-  long get(String name) {
+  public long get(String name) {
     return sums.getOrDefault(name, 0L);
   }
 

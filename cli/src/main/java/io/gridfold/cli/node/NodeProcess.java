@@ -1,5 +1,6 @@
 package io.gridfold.cli.node;
 
+import io.gridfold.http.Audit;
 import io.gridfold.env.Env;
 import io.gridfold.http.HttpServer;
 import io.gridfold.http.HttpSettings;
@@ -115,6 +116,7 @@ final class NodeProcess {
         Origins.of(options.origins),
         meters,
         meters::text,
+        LoggerFactory.getLogger(Audit.class)::info,
         workingBytes / 4,
         options.baseMap);
   }

@@ -90,7 +90,6 @@ final class Secrets {
   private void reload(HttpServer http) {
     if (tokens.refresh()) {
       http.use(tokens());
-      LOG.info("Took the changed tokens.");
     }
     String authority = certificates.files().authority();
     if (certificates.refresh()) {

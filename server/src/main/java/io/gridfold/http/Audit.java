@@ -1,0 +1,56 @@
+package io.gridfold.http;
+
+import io.gridfold.env.Meters;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** The record of who did what on this node: a {@link Usage} for each name. Any thread may call. */
+public final class Audit {
+  static final Duration PERIOD = Duration.ofSeconds(10);
+
+  final Consumer<String> log;
+  final Meters.Family requests;
+  final Meters.Family refusals;
+  final Meters.Family search;
+  private final Map<String, Usage> usages = new ConcurrentHashMap<>();
+  private final Set<String> datasets = ConcurrentHashMap.newKeySet();
+
+  Audit(Meters meters, Consumer<String> log) {
+    this.log = log;
+    requests =
+        meters.counters(
+            "gridfold_token_requests_total",
+            "Requests and events of watches, refused ones too",
+            "token",
+            "dataset");
+    refusals =
+        meters.counters(
+            "gridfold_token_refusals_total", "Errors, by their code", "token", "dataset", "code");
+    search =
+        meters.counters(
+            "gridfold_token_search_seconds_total",
+            "Time that all nodes searched for the answers that this one gave",
+            "token",
+            "dataset");
+  }
+
+  Usage of(String name) {
+    return usages.computeIfAbsent(name, _ -> new Usage(this, name));
+  }
+
+  /** Whether the dataset has been seen to exist, now or before. */
+  boolean knows(String dataset, boolean exists) {
+    if (exists) {
+      datasets.add(dataset);
+    }
+    return datasets.contains(dataset);
+  }
+
+  /** Ends a period. */
+  void sumUp() {
+    usages.values().forEach(Usage::sumUp);
+  }
+}

@@ -1,0 +1,113 @@
+package io.gridfold.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metrics and the log's lines of one token's name. What a client can cause at will is summed
+ * up, so that it takes a few lines in each {@link Audit#PERIOD}. Any thread may call.
+ */
+final class Usage {
+  /** A query that takes this long, or searches for this long on all cores, is logged. */
+  static final long SLOW_NANOS = 200_000_000;
+
+  private static final int SPARING_LINES = 3;
+  private static final int URL_CHARS = 500;
+  private static final HttpError.Code[] CODES = HttpError.Code.values();
+
+  /** The counters for one dataset. */
+  record Meter(String dataset, LongConsumer requests, LongConsumer searchNanos) {}
+
+  private final Audit audit;
+  private final String name;
+  private final Map<String, Meter> meters = new ConcurrentHashMap<>();
+  private final AtomicLongArray refusals = new AtomicLongArray(CODES.length);
+  private final AtomicBoolean beingRefused = new AtomicBoolean();
+  private volatile Client lastRefused = new Client(null, null);
+
+  // This period's calls of logSparingly, which the lock guards.
+  private long sparing;
+  private long highestCost = -1;
+  private String costliest = "";
+
+  Usage(Audit audit, String name) {
+    this.audit = audit;
+    this.name = name;
+  }
+
+  /** A dataset gets counters only once it is known to exist, since clients can make up names. */
+  Meter meter(@Nullable String dataset, boolean exists) {
+    Meter meter = meters.get(dataset == null ? "" : dataset);
+    if (meter != null) {
+      return meter;
+    }
+    return meters.computeIfAbsent(
+        dataset != null && audit.knows(dataset, exists) ? dataset : "",
+        label -> new Meter(label, audit.requests.of(name, label), audit.search.of(name, label)));
+  }
+
+  /** The first refusal after a quiet period is logged at once. */
+  void refused(Meter meter, HttpError.Code code, Client client) {
+    audit.refusals.of(name, meter.dataset(), code.word()).accept(1);
+    lastRefused = client;
+    refusals.incrementAndGet(code.ordinal());
+    if (!beingRefused.get() && !beingRefused.getAndSet(true)) {
+      logRefusals();
+    }
+  }
+
+  void log(Client client, String deed) {
+    audit.log.accept(line(client, deed));
+  }
+
+  private String line(Client client, String deed) {
+    return "token=" + name + " " + client + " " + deed;
+  }
+
+  /** Logs a period's first few lines at once, and the costliest of the others at its end. */
+  synchronized void logSparingly(Client client, String deed, long cost) {
+    if (++sparing <= SPARING_LINES) {
+      log(client, deed);
+    } else if (cost > highestCost) {
+      highestCost = cost;
+      costliest = line(client, deed);
+    }
+  }
+
+  /** Ends a period. */
+  synchronized void sumUp() {
+    beingRefused.set(logRefusals());
+    if (sparing > SPARING_LINES) {
+      audit.log.accept(costliest + " (the costliest of " + (sparing - SPARING_LINES) + " more)");
+    }
+    sparing = 0;
+    highestCost = -1;
+  }
+
+  private boolean logRefusals() {
+    var counts = new ArrayList<String>();
+    for (HttpError.Code code : CODES) {
+      long count = refusals.getAndSet(code.ordinal(), 0);
+      if (count > 0) {
+        counts.add(count + " " + code.word() + " (" + code.status + ")");
+      }
+    }
+    if (!counts.isEmpty()) {
+      log(lastRefused, "was refused: " + String.join(", ", counts));
+    }
+    return !counts.isEmpty();
+  }
+
+  /** The method and URL as plain text. Only for a request whose parameters have been checked. */
+  static String describe(HttpRequest request) {
+    String url = request.uri();
+    String shown = url.length() > URL_CHARS ? url.substring(0, URL_CHARS) + "..." : url;
+    return request.method() + " " + shown.replaceAll("[^!-~]", "?");
+  }
+}
