@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** How soon each kind of call is hedged, and how often it is tried. Thread-safe. */
@@ -14,6 +13,14 @@ final class Caller {
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final int MAX_DOUBLINGS = 6;
   private static final int LARGE_QUERY_BYTES = 16 << 10;
+
+  /** A token in debt may be told to wait for minutes, and a query then fails at once. */
+  private static final long QUERY_WAIT_MILLIS = 5000;
+
+  /** Whether a call is tried again, after so many rounds and the wait that a node asked for. */
+  private interface Patience {
+    boolean goesOn(int rounds, long waitMillis);
+  }
 
   /** One try at a call. */
   private interface Try<T> {
@@ -56,7 +63,7 @@ final class Caller {
               (request.streamed() || request.body().length > LARGE_QUERY_BYTES) ? bulk : queries,
               attempts);
         },
-        rounds -> rounds < 2 && budget.spend(),
+        (rounds, waitMillis) -> rounds < 2 && waitMillis <= QUERY_WAIT_MILLIS && budget.spend(),
         failure -> {});
   }
 
@@ -75,7 +82,7 @@ final class Caller {
           survey();
           return round(request, null, attempts);
         },
-        rounds -> false,
+        (rounds, waitMillis) -> false,
         failure -> {});
   }
 
@@ -112,28 +119,30 @@ final class Caller {
 
   private <T> T persist(Try<T> once) {
     long startNanos = System.nanoTime();
-    IntPredicate inTime =
-        rounds -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryWritesFor) < 0;
+    Patience inTime =
+        (rounds, waitMillis) -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryWritesFor) < 0;
     return repeat(once, inTime, onRetry);
   }
 
   private <T> T repeat(
-      Try<T> once, IntPredicate goesOnAfter, Consumer<GridfoldException> listener) {
+      Try<T> once, Patience patience, Consumer<GridfoldException> listener) {
     var attempts = new Attempts();
     budget.onCall();
     try {
       for (int rounds = 1; ; rounds++) {
+        long waitMillis;
         try {
           return once.run(attempts);
         } catch (GridfoldException e) {
-          if (!e.isTransient() || !goesOnAfter.test(rounds)) {
+          waitMillis = attempts.takeRetryAfterMillis();
+          if (!e.isTransient() || !patience.goesOn(rounds, waitMillis)) {
             throw e;
           }
           listener.accept(e);
         }
         long pause = FIRST_PAUSE_MILLIS << Math.min(rounds - 1, MAX_DOUBLINGS);
         Thread.sleep(
-            Math.max(attempts.takeRetryAfterMillis(), pause)
+            Math.max(waitMillis, pause)
                 + ThreadLocalRandom.current().nextLong(pause));
       }
     } catch (InterruptedException e) {

@@ -100,6 +100,11 @@ public final class Gridfold {
     return Objects.requireNonNull(caller.read(Request.get(path, true)).download());
   }
 
+  /** The datasets, area and rate that this client is held to. It needs the right to read. */
+  public TokenInfo token() {
+    return get("/v1/token", TokenInfo.class);
+  }
+
   /** The nodes, their health, the newest cut and the merge lag. */
   public JsonNode status() {
     return request("GET", "/v1/status", null);

@@ -1,13 +1,14 @@
 package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
-import java.util.function.Consumer;
+
 import io.gridfold.api.Changes;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Service;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +32,10 @@ record AdminEndpoints(Service service) {
               long millis = retentionMillis(bytes, length);
               replyCut(
                   exchange,
-                  "set the retention of dataset " + dataset + " to " + (millis == 0 ? "forever" : millis + "ms"),
+                  "set the retention of dataset "
+                      + dataset
+                      + " to "
+                      + (millis == 0 ? "forever" : millis + "ms"),
                   changes(exchange).setRetention(dataset, millis));
             }));
   }
@@ -69,7 +73,8 @@ record AdminEndpoints(Service service) {
 
   void cancelDrain(Exchange exchange, Parameters parameters) {
     String node = parameters.name();
-    replyCut(exchange, "cancel the drain of node " + quote(node), changes(exchange).cancelDrain(node));
+    replyCut(
+        exchange, "cancel the drain of node " + quote(node), changes(exchange).cancelDrain(node));
   }
 
   void pauseMerging(Exchange exchange, Parameters parameters) {
@@ -92,7 +97,8 @@ record AdminEndpoints(Service service) {
 
   private static void replyCut(Exchange exchange, String deed, CompletableFuture<Long> change) {
     exchange.await(
-        logged(exchange, deed, "at cut ", change), cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
+        logged(exchange, deed, "at cut ", change),
+        cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
   }
 
   /** Logs a change that was made or may have been, even if its client has gone. */

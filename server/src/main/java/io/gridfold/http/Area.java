@@ -1,18 +1,18 @@
 package io.gridfold.http;
 
-import java.util.stream.LongStream;
-import io.gridfold.region.Stroke;
-import io.gridfold.region.Region;
-import io.gridfold.reading.Rows;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Decimals;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Rows;
 import io.gridfold.region.Extent;
+import io.gridfold.region.Region;
+import io.gridfold.region.Stroke;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     antimeridian
  * @param crosses whether the area goes on from -180 after it has reached 180
  */
-record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses) implements Permit.Place {
+record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
+    implements Permit.Place {
   static final long HALF_TURN_E7 = Extent.HALF_TURN;
   static final long TURN_E7 = Extent.TURN;
   private static final int POLE_E7 = Extent.POLE;
@@ -109,7 +110,8 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
   }
 
   boolean holds(Box box) {
-    return holds(box.lonFromE7(), box.latFromE7(), box.lonUntilE7() - 1, box.latUntilE7() - 1, false);
+    return holds(
+        box.lonFromE7(), box.latFromE7(), box.lonUntilE7() - 1, box.latUntilE7() - 1, false);
   }
 
   boolean holds(Rows rows) {

@@ -20,10 +20,16 @@ record Client(@Nullable SocketAddress address, @Nullable String forwardedFor) {
   @Override
   public String toString() {
     String host =
-        address instanceof InetSocketAddress inet ? NetUtil.toAddressString(inet.getAddress()) : "?";
+        address instanceof InetSocketAddress inet
+            ? NetUtil.toAddressString(inet.getAddress())
+            : "?";
     String last =
-        forwardedFor == null ? "" : forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip();
+        forwardedFor == null
+            ? ""
+            : forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip();
     InetAddress forwarded = NetUtil.createInetAddressFromIpAddressString(last);
-    return "client=" + host + (forwarded == null ? "" : " forwarded_for=" + NetUtil.toAddressString(forwarded));
+    return "client="
+        + host
+        + (forwarded == null ? "" : " forwarded_for=" + NetUtil.toAddressString(forwarded));
   }
 }

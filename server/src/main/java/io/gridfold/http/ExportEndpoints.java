@@ -90,8 +90,16 @@ record ExportEndpoints(Service service, InstantSource clock) {
             exchange.await(
                 export.next(),
                 first -> {
-                  exchange.permit.log().accept(
-                      "began " + what + " at cut " + export.catalog().cut() + ": " + Usage.describe(exchange.request));
+                  exchange
+                      .permit
+                      .log()
+                      .accept(
+                          "began "
+                              + what
+                              + " at cut "
+                              + export.catalog().cut()
+                              + ": "
+                              + Usage.describe(exchange.request));
                   Form form = forms.apply(export.catalog());
                   exchange.replyHeaders.set("Gridfold-Cut", export.catalog().cut());
                   exchange.markFailureWith(form.brokenStart());

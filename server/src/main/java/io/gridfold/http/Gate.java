@@ -1,10 +1,5 @@
 package io.gridfold.http;
 
-import java.util.StringJoiner;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.EnumSet;
-import java.nio.ByteBuffer;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,6 +7,11 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whose a request is. Any thread may call, but one at a time changes the tokens. */
@@ -44,7 +44,12 @@ final class Gate {
       Tokens.Entry old = tokens.entries.get(hash);
       if (old == null || !old.terms().equals(entry.terms())) {
         changes.add(
-            (old == null ? "added" : "changed") + " token=" + entry.label() + " (" + entry.terms() + ")");
+            (old == null ? "added" : "changed")
+                + " token="
+                + entry.label()
+                + " ("
+                + entry.terms()
+                + ")");
       }
     });
     tokens.entries.forEach((hash, entry) -> {
@@ -53,7 +58,8 @@ final class Gate {
       }
     });
     take(replacement);
-    audit.log.accept(changes.setEmptyValue("Took the changed tokens, which allow the same.").toString());
+    audit.log.accept(
+        changes.setEmptyValue("Took the changed tokens, which allow the same.").toString());
   }
 
   /** A token keeps its debt, unless its rate changes. */

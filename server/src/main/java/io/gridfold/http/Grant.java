@@ -17,10 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param area null for everywhere
  * @param rate requests a second on each node, or 0 for any number
  */
-record Grant(
-    @Nullable String name, @Nullable Set<String> datasets, @Nullable Area area, int rate) {
+record Grant(@Nullable String name, @Nullable Set<String> datasets, @Nullable Area area, int rate) {
   static final Grant UNLIMITED = new Grant(null, null, null, 0);
-
 
   private static final List<String> OPTIONS = List.of("name", "datasets", "area", "rate");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");

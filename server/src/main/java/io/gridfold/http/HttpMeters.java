@@ -1,8 +1,8 @@
 package io.gridfold.http;
 
-import org.jspecify.annotations.Nullable;
 import io.gridfold.env.Meters;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The front end's metrics. Any thread may record. */
 final class HttpMeters {
@@ -34,8 +34,11 @@ final class HttpMeters {
         meters.counter("gridfold_http_slow_clients_total", "Connections dropped as too slow");
     replies = meters.counter("gridfold_http_replies_total", "Replies of any status");
     wrong =
-        meters.counter("gridfold_http_client_errors_total", "Replies of status 4xx, except for overload");
-    overloaded = meters.counter("gridfold_http_overloaded_total", "Replies of status 429, except for a token's rate");
+        meters.counter(
+            "gridfold_http_client_errors_total", "Replies of status 4xx, except for overload");
+    overloaded =
+        meters.counter(
+            "gridfold_http_overloaded_total", "Replies of status 429, except for a token's rate");
     unavailable = meters.counter("gridfold_http_unavailable_total", "Replies of status 5xx");
     connections = meters.gauge("gridfold_http_connections", "Open client connections");
     watches = meters.gauge("gridfold_http_watches", "Open watch streams");

@@ -1,11 +1,11 @@
 package io.gridfold.http;
 
-import java.util.function.Consumer;
 import io.gridfold.env.Meters;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

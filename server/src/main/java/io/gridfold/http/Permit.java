@@ -163,7 +163,9 @@ final class Permit {
   void searchedPieces(Service.Answer answer, long cells) {
     searched(answer);
     if (account.limit() instanceof RateLimit limit) {
-      limit.owe(Math.min(searchNanos / SEARCH_NANOS_A_REQUEST, (cells - parts) / PARTS_A_REQUEST), System.nanoTime());
+      limit.owe(
+          Math.min(searchNanos / SEARCH_NANOS_A_REQUEST, (cells - parts) / PARTS_A_REQUEST),
+          System.nanoTime());
     }
   }
 

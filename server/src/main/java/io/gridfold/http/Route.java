@@ -1,8 +1,8 @@
 package io.gridfold.http;
 
-import java.util.function.Function;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -55,44 +55,53 @@ final class Routes {
                 DATASET + "/readings",
                 WRITE,
                 InputOptions.PARAMETERS,
-                (e, p) -> writes.serve(e, WriteRequest.of(e, p))).about(Parameters::name)
+                (e, p) -> writes.serve(e, WriteRequest.of(e, p)))
+            .about(Parameters::name)
             .readingBody(),
         new Route(
                 POST,
                 InfluxWrites.V1_PATH,
                 WRITE,
                 InfluxWrites.V1_PARAMETERS,
-                (e, p) -> writes.serve(e, InfluxWrites.request(p, "db"))).about(p -> p.require("db"))
+                (e, p) -> writes.serve(e, InfluxWrites.request(p, "db")))
+            .about(p -> p.require("db"))
             .readingBody(),
         new Route(
                 POST,
                 InfluxWrites.V2_PATH,
                 WRITE,
                 InfluxWrites.V2_PARAMETERS,
-                (e, p) -> writes.serve(e, InfluxWrites.request(p, "bucket"))).about(p -> p.require("bucket"))
+                (e, p) -> writes.serve(e, InfluxWrites.request(p, "bucket")))
+            .about(p -> p.require("bucket"))
             .readingBody(),
-        new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate).about(Parameters::name),
+        new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate)
+            .about(Parameters::name),
         new Route(
                 POST,
                 DATASET + "/aggregate",
                 READ,
                 Scope.withoutPlaces(AggregateQuery.PARAMETERS),
-                regions).about(Parameters::name)
+                regions)
+            .about(Parameters::name)
             .readingBody(),
         new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid).about(Parameters::name),
-        new Route(GET, DATASET + "/pieces", READ, PiecesQuery.PARAMETERS, pieces).about(Parameters::name),
-        new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve).about(Parameters::name),
+        new Route(GET, DATASET + "/pieces", READ, PiecesQuery.PARAMETERS, pieces)
+            .about(Parameters::name),
+        new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve)
+            .about(Parameters::name),
         new Route(
                 POST,
                 DATASET + "/watch",
                 READ,
                 Scope.withoutPlaces(WatchEndpoint.PARAMETERS),
-                watches::serveBody).about(Parameters::name)
+                watches::serveBody)
+            .about(Parameters::name)
             .readingBody(),
-        new Route(
-            GET, DATASET + "/readings", EXPORT, ExportEndpoints.PARAMETERS, exports::readings).about(Parameters::name),
+        new Route(GET, DATASET + "/readings", EXPORT, ExportEndpoints.PARAMETERS, exports::readings)
+            .about(Parameters::name),
         new Route(GET, "/v1/datasets", READ, NONE, (e, _) -> status.datasets(e)).forNarrowedToo(),
-        new Route(GET, "/v1/token", READ, NONE, (e, _) -> TokenEndpoints.describe(e)).forNarrowedToo(),
+        new Route(GET, "/v1/token", READ, NONE, (e, _) -> TokenEndpoints.describe(e))
+            .forNarrowedToo(),
         new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
         new Route(PUT, DATASET, ADMIN, NONE, admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
@@ -101,7 +110,13 @@ final class Routes {
         new Route(POST, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::drain),
         new Route(DELETE, "/v1/nodes/{name}/drain", ADMIN, NONE, admin::cancelDrain),
         new Route(GET, "/v1/backup", ADMIN, NONE, (e, _) -> exports.backup(e)),
-        new Route(POST, "/v1/restores", WRITE, List.of("cut", "datasets"), TokenEndpoints::noteRestore).forNarrowedToo(),
+        new Route(
+                POST,
+                "/v1/restores",
+                WRITE,
+                List.of("cut", "datasets"),
+                TokenEndpoints::noteRestore)
+            .forNarrowedToo(),
         new Route(
             POST, "/v1/drills/pause-merging", ADMIN, List.of("stage", "for"), admin::pauseMerging),
         new Route(GET, "/metrics", READ, null, (e, _) -> status.metrics(e)),
@@ -110,6 +125,7 @@ final class Routes {
         new Route(GET, "/openapi.json", null, null, (e, _) -> page.serve(e, "openapi.json")),
         new Route(GET, "/", null, null, (e, _) -> page.serve(e, "index.html")),
         new Route(GET, "/page/{name}", null, null, (e, p) -> page.serve(e, p.name())),
-        new Route(GET, "/v1/page-settings", READ, NONE, (e, _) -> page.settings(e)).forNarrowedToo());
+        new Route(GET, "/v1/page-settings", READ, NONE, (e, _) -> page.settings(e))
+            .forNarrowedToo());
   }
 }

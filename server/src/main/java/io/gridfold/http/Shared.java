@@ -1,9 +1,9 @@
 package io.gridfold.http;
 
-import java.util.Set;
 import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
 import io.netty.util.internal.PlatformDependent;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;

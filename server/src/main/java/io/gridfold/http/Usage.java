@@ -1,11 +1,12 @@
 package io.gridfold.http;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,6 @@ final class Usage {
 
   private static final int SPARING_LINES = 3;
   private static final int URL_CHARS = 500;
-  private static final HttpError.Code[] CODES = HttpError.Code.values();
 
   /** The counters for one dataset. */
   record Meter(String dataset, LongConsumer requests, LongConsumer searchNanos) {}
@@ -27,7 +27,7 @@ final class Usage {
   private final Audit audit;
   private final String name;
   private final Map<String, Meter> meters = new ConcurrentHashMap<>();
-  private final AtomicLongArray refusals = new AtomicLongArray(CODES.length);
+  private final Map<HttpError.Code, AtomicLong> refusals = new ConcurrentSkipListMap<>();
   private final AtomicBoolean beingRefused = new AtomicBoolean();
   private volatile Client lastRefused = new Client(null, null);
 
@@ -56,7 +56,7 @@ final class Usage {
   void refused(Meter meter, HttpError.Code code, Client client) {
     audit.refusals.of(name, meter.dataset(), code.word()).accept(1);
     lastRefused = client;
-    refusals.incrementAndGet(code.ordinal());
+    refusals.computeIfAbsent(code, _ -> new AtomicLong()).incrementAndGet();
     if (!beingRefused.get() && !beingRefused.getAndSet(true)) {
       logRefusals();
     }
@@ -92,12 +92,12 @@ final class Usage {
 
   private boolean logRefusals() {
     var counts = new ArrayList<String>();
-    for (HttpError.Code code : CODES) {
-      long count = refusals.getAndSet(code.ordinal(), 0);
+    refusals.forEach((code, tally) -> {
+      long count = tally.getAndSet(0);
       if (count > 0) {
         counts.add(count + " " + code.word() + " (" + code.status + ")");
       }
-    }
+    });
     if (!counts.isEmpty()) {
       log(lastRefused, "was refused: " + String.join(", ", counts));
     }

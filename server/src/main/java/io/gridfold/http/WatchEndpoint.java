@@ -9,7 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Serves {@code watch}. A stream's first event comes from a query of its own, which also settles
- * the status. It then joins the {@link Watch} of its event loop that asks the same question with the same token.
+ * the status. It then joins the {@link Watch} of its event loop that asks the same question with
+ * the same token.
  */
 final class WatchEndpoint {
   static final List<String> PARAMETERS = Scope.withRegions(List.of("bbox", "window", "step", "tz"));
@@ -46,7 +47,11 @@ final class WatchEndpoint {
       throw HttpError.badRequest("a watch's step must be " + MIN_STEP_MILLIS + "ms or longer");
     }
     return new Watch.Key(
-        exchange.channel.eventLoop(), exchange.permit.account(), parameters.dataset(), Scope.parse(parameters), sliding);
+        exchange.channel.eventLoop(),
+        exchange.permit.account(),
+        parameters.dataset(),
+        Scope.parse(parameters),
+        sliding);
   }
 
   private void start(Exchange exchange, Watch.Key key) {

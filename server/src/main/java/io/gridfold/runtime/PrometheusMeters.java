@@ -1,10 +1,10 @@
 package io.gridfold.runtime;
 
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.env.Meters;
 import io.netty.util.internal.PlatformDependent;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -66,7 +66,13 @@ public final class PrometheusMeters implements Meters {
     Counter family =
         families.computeIfAbsent(
             name,
-            _ -> Counter.builder().name(name).help(help).labelNames(labels).withoutExemplars().register(registry));
+            _ ->
+                Counter.builder()
+                    .name(name)
+                    .help(help)
+                    .labelNames(labels)
+                    .withoutExemplars()
+                    .register(registry));
     boolean inSeconds = name.endsWith("_seconds_total");
     return values -> {
       CounterDataPoint counter = family.labelValues(values);

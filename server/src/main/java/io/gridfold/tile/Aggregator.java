@@ -1,6 +1,5 @@
 package io.gridfold.tile;
 
-import io.gridfold.reading.Totals;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.QueryLoops;
@@ -8,6 +7,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Totals;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;

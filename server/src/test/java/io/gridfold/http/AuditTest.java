@@ -146,7 +146,8 @@ class AuditTest {
   @Test
   void aFewSlowQueriesAreLoggedAndTheCostliestOfTheRest() {
     for (int i = 0; i < 30; i++) {
-      node.get(SPEED + "/grid?cols=2&rows=5&bbox=0,0," + (i == 20 ? 30 : 24.9) + ",2", as("city")).ok();
+      node.get(SPEED + "/grid?cols=2&rows=5&bbox=0,0," + (i == 20 ? 30 : 24.9) + ",2", as("city"))
+          .ok();
     }
     node.server.sumUp();
     List<String> slow = lines("token=city client=127.0.0.1 made a slow query: GET " + SPEED);

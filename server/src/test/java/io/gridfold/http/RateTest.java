@@ -1,6 +1,5 @@
 package io.gridfold.http;
 
-import java.util.stream.Collectors;
 import static io.gridfold.http.TestNode.SPEED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,12 +18,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RateTest {
   private static final long SECOND = 1_000_000_000;
   private static final String PAD = "-0123456789abcdef";
-  private static final String[] FLOOD = {"Authorization", "Bearer flood" + PAD, "Content-Type", "application/json"};
+  private static final String[] FLOOD = {
+    "Authorization", "Bearer flood" + PAD, "Content-Type", "application/json"
+  };
   private static final String[] ADMIN = {"Authorization", "Bearer admin" + PAD};
 
   @AutoClose
   private final TestNode node =
-      new TestNode(tokens("rate=1/s"), TestNode.LIMITS, 256 << 20, InstantSource.fixed(TestNode.NOW));
+      new TestNode(
+          tokens("rate=1/s"), TestNode.LIMITS, 256 << 20, InstantSource.fixed(TestNode.NOW));
 
   private static Tokens tokens(String options) {
     return Tokens.parse(List.of("admin admin" + PAD, "read flood" + PAD + " " + options));
@@ -91,7 +94,8 @@ class RateTest {
         IntStream.range(0, rows)
             .mapToObj(row -> row + ",1799136000000,1,2,3\n")
             .collect(Collectors.joining("", TestNode.HEADER, ""));
-    node.send("POST", SPEED + "/readings", csv, ADMIN[0], ADMIN[1], "Content-Type", "text/csv").ok();
+    node.send("POST", SPEED + "/readings", csv, ADMIN[0], ADMIN[1], "Content-Type", "text/csv")
+        .ok();
     long start = System.nanoTime();
     node.get(SPEED + "/pieces?level=24&pieces=0_0,1_0", FLOOD).ok();
     assertDebt(debt, start);

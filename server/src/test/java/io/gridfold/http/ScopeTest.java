@@ -225,7 +225,9 @@ class ScopeTest {
     }
     assertEquals(Set.of("rival", "speed"), node.service.readings.keySet());
     assertFalse(
-        node.get("/v1/datasets/jams/aggregate?bbox=13,52,14,53", as("city")).text().contains("rival"));
+        node.get("/v1/datasets/jams/aggregate?bbox=13,52,14,53", as("city"))
+            .text()
+            .contains("rival"));
   }
 
   @Test

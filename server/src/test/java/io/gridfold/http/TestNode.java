@@ -1,13 +1,10 @@
 package io.gridfold.http;
 
-import io.gridfold.store.Counters;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Meters;
+import io.gridfold.store.Counters;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -24,6 +21,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -94,7 +94,8 @@ final class TestNode implements AutoCloseable {
       Tokens tokens, Origins origins, HttpLimits limits, long memoryBytes, InstantSource clock) {
     try {
       server =
-          new HttpServer(settings(loops, tokens, origins, memoryBytes, counters, log), service, limits, clock);
+          new HttpServer(
+              settings(loops, tokens, origins, memoryBytes, counters, log), service, limits, clock);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -105,7 +106,12 @@ final class TestNode implements AutoCloseable {
   }
 
   private static HttpSettings settings(
-      EventLoopGroup loops, Tokens tokens, Origins origins, long memoryBytes, Meters meters, List<String> log) {
+      EventLoopGroup loops,
+      Tokens tokens,
+      Origins origins,
+      long memoryBytes,
+      Meters meters,
+      List<String> log) {
     return new HttpSettings(
         "127.0.0.1",
         0,

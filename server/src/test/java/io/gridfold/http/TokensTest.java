@@ -69,7 +69,8 @@ class TokensTest {
     String line = "read TOKEN name=a datasets=b,c area=177,1,-178,2 rate=5/s";
     assertTrue(
         parse(line)
-            .isSameAs(parse("# x // READ TOKEN\trate=5/s area=177.0,1,182,2  datasets=c,b name=a")));
+            .isSameAs(
+                parse("# x // READ TOKEN\trate=5/s area=177.0,1,182,2  datasets=c,b name=a")));
     for (String option : List.of("name=a", ",c", "area=177,1,-178,2", "rate=5/s")) {
       assertFalse(parse(line).isSameAs(parse(line.replace(option, ""))), option);
     }
@@ -81,7 +82,10 @@ class TokensTest {
   void aTokenWithoutANameGoesByItsFirstLine() {
     assertEquals(
         List.of("line-2", "b"),
-        parse("# x // read TOKEN== // admin TOKEN name=b // write TOKEN==").entries.values().stream()
+        parse("# x // read TOKEN== // admin TOKEN name=b // write TOKEN==")
+            .entries
+            .values()
+            .stream()
             .map(Tokens.Entry::label)
             .toList());
   }

@@ -68,6 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
       try (var progress = new Progress(uploader::acknowledgedRows, source::shareRead)) {
         // A feed may have created a dataset during the check, and that one exists too.
         var missing = plan.toCreate(Retention.ofAll(client).keySet());
+        persist(() -> client.request("POST", plan.notice, null));
         missing.forEach((dataset, retention) -> create(client, dataset, retention));
         var packer = new Packer(uploader);
         try (var in = source.open(file)) {
@@ -114,12 +115,18 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** The retention comes before the readings, so that the cluster counts those that it refuses. */
   private static void create(Gridfold client, String dataset, Retention retention) {
+    persist(() -> {
+      client.request("PUT", Query.of(dataset).datasetPath(), null);
+      if (!retention.isForever()) {
+        retention.applyTo(client, dataset);
+      }
+    });
+  }
+
+  private static void persist(Runnable step) {
     for (int attempt = 1; ; attempt++) {
       try {
-        client.request("PUT", Query.of(dataset).datasetPath(), null);
-        if (!retention.isForever()) {
-          retention.applyTo(client, dataset);
-        }
+        step.run();
         return;
       } catch (GridfoldException e) {
         if (!e.isTransient() || attempt == ATTEMPTS) {

@@ -27,6 +27,9 @@ final class RestorePlan {
     }
   }
 
+  /** The path that tells a node of this restore, for its log. */
+  final String notice;
+
   private final Map<String, Target> targets = new LinkedHashMap<>();
   private final boolean merges;
   private final long nowMillis;
@@ -37,6 +40,7 @@ final class RestorePlan {
       boolean merges,
       boolean setsRetention,
       long nowMillis) {
+    notice = "/v1/restores?cut=" + catalog.cut() + "&datasets=" + catalog.datasets().size();
     this.merges = merges;
     this.nowMillis = nowMillis;
     for (Backup.Dataset dataset : catalog.datasets()) {

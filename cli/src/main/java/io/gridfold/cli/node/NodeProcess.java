@@ -1,7 +1,7 @@
 package io.gridfold.cli.node;
 
-import io.gridfold.http.Audit;
 import io.gridfold.env.Env;
+import io.gridfold.http.Audit;
 import io.gridfold.http.HttpServer;
 import io.gridfold.http.HttpSettings;
 import io.gridfold.http.Origins;

@@ -1,5 +1,7 @@
 package io.gridfold.cli.security;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import io.gridfold.cli.node.Names;
 import io.gridfold.http.Right;
 import io.gridfold.http.Tokens;
@@ -17,6 +19,9 @@ import picocli.CommandLine.Parameters;
 /** Changes every node's list of tokens in the operator's folder. */
 @Command(name = "token", description = "Add or revoke a token.")
 public final class TokenCommand {
+  /** Takes the place of a token that is made only if its options are right. */
+  private static final String STAND_IN = "~".repeat(16);
+
   @Command(
       name = "add",
       mixinStandardHelpOptions = true,
@@ -29,21 +34,35 @@ public final class TokenCommand {
               arity = "1..*",
               paramLabel = "RIGHT",
               description = "read, write, export or admin.")
-          List<Right> rights)
+          List<Right> rights,
+      @Option(names = "--datasets", paramLabel = "NAME,...", description = "The only datasets that it may use.") @Nullable String datasets,
+      @Option(names = "--area", paramLabel = "W,S,E,N", description = "The box, in degrees, that its requests must stay inside.") @Nullable String area,
+      @Option(names = "--rate", paramLabel = "N/s", description = "Its requests a second on each node, as in 200/s.") @Nullable String rate)
       throws IOException {
     Map<Path, List<String>> lists = lists(secrets);
     Path file = secrets.tokenFile(Names.check(name));
     if (Files.exists(file)) {
       throw new IOException(file + " exists already. Choose another name, or revoke that token");
     }
+    String options =
+        " name=" + name + option("datasets", datasets) + option("area", area) + option("rate", rate);
+    List<String> words = rights.stream().distinct().map(Right::word).toList();
+    words.forEach(right -> Tokens.check(right + " " + STAND_IN + options));
     String token = secrets.newToken(name);
     for (var list : lists.entrySet()) {
       var lines = new ArrayList<>(list.getValue());
-      rights.stream().distinct().forEach(right -> lines.add(right.word() + " " + token));
+      words.forEach(right -> lines.add(right + " " + token + options));
       SecretsFolder.write(list.getKey(), lines);
     }
     System.out.printf("Made %s. It works on a node once that has its new list:%n", file);
     sayWhatToCopy(lists);
+  }
+
+  private static String option(String name, @Nullable String value) {
+    if (value != null && value.matches("(?s).*\\s.*")) {
+      throw new IllegalArgumentException("--" + name + " takes no spaces");
+    }
+    return value == null ? "" : " " + name + "=" + value;
   }
 
   @Command(

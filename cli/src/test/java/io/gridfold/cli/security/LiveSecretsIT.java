@@ -1,5 +1,11 @@
 package io.gridfold.cli.security;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import java.util.regex.Pattern;
+import io.gridfold.client.TokenInfo;
+import io.gridfold.client.Query;
+import io.gridfold.client.GridfoldException;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -51,6 +57,7 @@ class LiveSecretsIT {
     aRevokedTokenEndsForGood();
     aNodeWithOtherTokensIsNamed();
     aMistypedListChangesNothing();
+    aCustomerIsHeldToItsTokenAndNamed();
     anEndedCertificateIsForetoldAndRenewed();
     aNewAuthorityIsTakenWhileNamesDoNotResolve();
     assertTrue(ask(0, "admin", SPEED + "/aggregate").contains("\"count\":" + 5_000 * writes + ","));
@@ -93,6 +100,37 @@ class LiveSecretsIT {
     assertTrue(second.err().contains("line 5 of the tokens"), second.err());
     install();
     await(1, "wall", "/metrics", "gridfold_secrets_refused 0");
+  }
+
+  private void aCustomerIsHeldToItsTokenAndNamed() throws Exception {
+    Gridfold.run("token", "add", "munich", "read", "--dir", secrets, "--datasets=speed", "--area=11,48,12,49", "--rate=50/s")
+        .succeeded();
+    install();
+    await(2, "munich", "/v1/token", "<200>");
+    var client =
+        io.gridfold.client.Gridfold.at(List.of("https://127.0.0.1:" + (port + 2)))
+            .caFile(secrets.resolve("ca.pem"))
+            .token(Files.readString(secrets.resolve("munich.token")).strip())
+            .build();
+    assertEquals(
+        new TokenInfo("munich", List.of("read"), List.of("speed"), List.of(11.0, 48.0, 12.0, 49.0), 50),
+        client.token());
+    Query inside = Query.of("speed").box(11, 48, 12, 49);
+    assertEquals(5_000L * writes, client.aggregate(inside).windows().getFirst().count());
+    assertEquals(
+        403, assertThrows(GridfoldException.class, () -> client.aggregate(Query.of("speed"))).status());
+    client.grid(inside, 256, 256);
+    assertEquals(429, assertThrows(GridfoldException.class, () -> client.aggregate(inside)).status());
+    String metrics = ask(2, "wall", "/metrics");
+    for (String series :
+        List.of(
+            "refusals_total\\{code=.rate_limited.,dataset=.speed.,token=.munich.} 1",
+            "search_seconds_total\\{dataset=.speed.,token=.munich.} [0-9.]*[1-9]")) {
+      assertTrue(Pattern.compile("gridfold_token_" + series).matcher(metrics).find(), metrics);
+    }
+    assertTrue(log("c").contains("added token=munich"), log("c"));
+    assertTrue(log("c").contains("token=munich client=127.0.0.1 was refused"), log("c"));
+    assertTrue(log("a").contains("token=admin client=127.0.0.1 asked to found"), log("a"));
   }
 
   private void anEndedCertificateIsForetoldAndRenewed() throws Exception {

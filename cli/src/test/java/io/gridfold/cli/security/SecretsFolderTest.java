@@ -40,6 +40,10 @@ class SecretsFolderTest {
     return Files.readString(dir.resolve(name));
   }
 
+  private String line(String name) throws IOException {
+    return read(name + ".token").strip() + " name=" + name + "\n";
+  }
+
   @BeforeEach
   void init() {
     assertEquals("", run(new InitCommand(), "a=a.example b=[::1]"));
@@ -58,7 +62,7 @@ class SecretsFolderTest {
     for (String node : List.of("a", "b", "c")) {
       String list = read("nodes/" + node + "/tokens");
       assertFalse(list.contains(revoked));
-      assertTrue(list.endsWith("read " + read("wall.token") + "export " + read("wall.token")));
+      assertTrue(list.endsWith("read " + line("wall") + "export " + line("wall")));
     }
     try (var files = Files.walk(dir)) {
       for (Path file : files.skip(1).toList()) {
@@ -91,8 +95,30 @@ class SecretsFolderTest {
     assertTrue(run(new TokenCommand(), "revoke stray").contains("no node's list"));
     assertTrue(run(new TokenCommand(), "revoke nobody").contains("there is no"));
     assertTrue(run(new TokenCommand(), "add admin read").contains("exists already"));
-    assertEquals("admin " + read("admin.token"), list);
+    assertEquals("admin " + line("admin"), list);
     assertEquals(list, read("nodes/a/tokens"));
+  }
+
+  @Test
+  void aTokenIsNarrowedAsAskedOrNotMade() throws IOException {
+    String list = read("nodes/a/tokens");
+    for (String wrong :
+        List.of(
+            "read admin --datasets=speed",
+            "read --datasets=",
+            "read --datasets=speed\nadmin",
+            "read --area=14,52,13,53",
+            "read --rate=200")) {
+      assertTrue(run(new TokenCommand(), "add lima " + wrong).contains(" takes "), wrong);
+      assertFalse(Files.exists(dir.resolve("lima.token")));
+    }
+    String narrow = "--datasets speed,jams --area -77.2,-12.3,-76.8,-11.8 --rate 200/s";
+    assertEquals("", run(new TokenCommand(), "add lima read " + narrow));
+    assertEquals(
+        list + "read " + line("lima").strip() + " datasets=speed,jams area=-77.2,-12.3,-76.8,-11.8 rate=200/s\n",
+        read("nodes/b/tokens"));
+    assertEquals("", run(new TokenCommand(), "revoke lima"));
+    assertEquals(list, read("nodes/b/tokens"));
   }
 
   @Test
