@@ -70,3 +70,13 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="GridfoldSecretsRefused",alertstate="firing"})
         eval_time: 6m
         exp_samples: [{ labels: '{instance="a"}', value: 1 }]
+
+  - name: one customer floods, and another asks outside its area
+    interval: 1m
+    input_series:
+      - { series: 'gridfold_token_refusals_total{token="a",code="rate_limited"}', values: 0+600x20 }
+      - { series: 'gridfold_token_refusals_total{token="b",code="forbidden"}', values: 0+600x20 }
+    promql_expr_test:
+      - expr: count by (token) (ALERTS{alertname="GridfoldTokenPastItsRate",alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{ labels: '{token="a"}', value: 1 }]

@@ -39,6 +39,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps answering 429. Add nodes, memory or disk."
+      - alert: GridfoldTokenPastItsRate
+        expr: sum by (token) (rate(gridfold_token_refusals_total{code="rate_limited"}[5m])) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The token {{ $labels.token }} keeps asking past its rate. The nodes' logs give its address."
       - alert: GridfoldQueriesSlow
         expr: histogram_quantile(0.99, rate(gridfold_http_aggregate_seconds_bucket[5m])) > 0.2
         for: 10m

@@ -120,12 +120,12 @@ final class Caller {
   private <T> T persist(Try<T> once) {
     long startNanos = System.nanoTime();
     Patience inTime =
-        (rounds, waitMillis) -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryWritesFor) < 0;
+        (rounds, waitMillis) ->
+            Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryWritesFor) < 0;
     return repeat(once, inTime, onRetry);
   }
 
-  private <T> T repeat(
-      Try<T> once, Patience patience, Consumer<GridfoldException> listener) {
+  private <T> T repeat(Try<T> once, Patience patience, Consumer<GridfoldException> listener) {
     var attempts = new Attempts();
     budget.onCall();
     try {
@@ -141,9 +141,7 @@ final class Caller {
           listener.accept(e);
         }
         long pause = FIRST_PAUSE_MILLIS << Math.min(rounds - 1, MAX_DOUBLINGS);
-        Thread.sleep(
-            Math.max(waitMillis, pause)
-                + ThreadLocalRandom.current().nextLong(pause));
+        Thread.sleep(Math.max(waitMillis, pause) + ThreadLocalRandom.current().nextLong(pause));
       }
     } catch (InterruptedException e) {
       throw GridfoldException.interrupted(e);

@@ -118,7 +118,8 @@ record PiecesQuery(
 
   void serve(Exchange exchange, Service service) {
     exchange.permit.claim(
-        area -> boxes().stream().allMatch(area::holds), pieces.size() * Permit.PARTS_A_REQUEST);
+        area -> boxes().stream().allMatch(area::holds),
+        (long) pieces.size() * Permit.PARTS_A_REQUEST);
     exchange.lease.resize((long) cells() * PACKED_BYTES_A_CELL);
     long[] times = range.edges();
     List<Buckets> parts =

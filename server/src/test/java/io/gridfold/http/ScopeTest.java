@@ -233,7 +233,7 @@ class ScopeTest {
   @Test
   void aNarrowedTokenLearnsOfItselfAndOfNoOtherDataset() {
     HARMLESS.forEach((route, query) -> {
-      String[] parts = route.split(" ");
+      String[] parts = route.split(" ", 2);
       String reply = node.send(parts[0], parts[1] + "?" + query, "", as("city")).ok().toString();
       assertFalse(reply.contains("rival"), route);
     });

@@ -101,7 +101,8 @@ public final class InitCommand implements Callable<Integer> {
     for (Right right : Right.values()) {
       String name = right.word();
       boolean kept = Files.exists(secrets.tokenFile(name));
-      lines.add(name + " " + (kept ? secrets.token(name) : secrets.newToken(name)) + " name=" + name);
+      lines.add(
+          name + " " + (kept ? secrets.token(name) : secrets.newToken(name)) + " name=" + name);
     }
     return lines;
   }

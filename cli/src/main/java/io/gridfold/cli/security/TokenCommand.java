@@ -1,7 +1,5 @@
 package io.gridfold.cli.security;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.gridfold.cli.node.Names;
 import io.gridfold.http.Right;
 import io.gridfold.http.Tokens;
@@ -12,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Changes every node's list of tokens in the operator's folder. */
@@ -35,9 +35,21 @@ public final class TokenCommand {
               paramLabel = "RIGHT",
               description = "read, write, export or admin.")
           List<Right> rights,
-      @Option(names = "--datasets", paramLabel = "NAME,...", description = "The only datasets that it may use.") @Nullable String datasets,
-      @Option(names = "--area", paramLabel = "W,S,E,N", description = "The box, in degrees, that its requests must stay inside.") @Nullable String area,
-      @Option(names = "--rate", paramLabel = "N/s", description = "Its requests a second on each node, as in 200/s.") @Nullable String rate)
+      @Option(
+              names = "--datasets",
+              paramLabel = "NAME,...",
+              description = "The only datasets that it may use.")
+          @Nullable String datasets,
+      @Option(
+              names = "--area",
+              paramLabel = "W,S,E,N",
+              description = "The box, in degrees, that its requests must stay inside.")
+          @Nullable String area,
+      @Option(
+              names = "--rate",
+              paramLabel = "N/s",
+              description = "Its requests a second on each node, as in 200/s.")
+          @Nullable String rate)
       throws IOException {
     Map<Path, List<String>> lists = lists(secrets);
     Path file = secrets.tokenFile(Names.check(name));
@@ -45,7 +57,11 @@ public final class TokenCommand {
       throw new IOException(file + " exists already. Choose another name, or revoke that token");
     }
     String options =
-        " name=" + name + option("datasets", datasets) + option("area", area) + option("rate", rate);
+        " name="
+            + name
+            + option("datasets", datasets)
+            + option("area", area)
+            + option("rate", rate);
     List<String> words = rights.stream().distinct().map(Right::word).toList();
     words.forEach(right -> Tokens.check(right + " " + STAND_IN + options));
     String token = secrets.newToken(name);

@@ -1,22 +1,22 @@
 package io.gridfold.cli.security;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import java.util.regex.Pattern;
-import io.gridfold.client.TokenInfo;
-import io.gridfold.client.Query;
-import io.gridfold.client.GridfoldException;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.client.GridfoldException;
+import io.gridfold.client.Query;
+import io.gridfold.client.TokenInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -103,7 +103,16 @@ class LiveSecretsIT {
   }
 
   private void aCustomerIsHeldToItsTokenAndNamed() throws Exception {
-    Gridfold.run("token", "add", "munich", "read", "--dir", secrets, "--datasets=speed", "--area=11,48,12,49", "--rate=50/s")
+    Gridfold.run(
+            "token",
+            "add",
+            "munich",
+            "read",
+            "--dir",
+            secrets,
+            "--datasets=speed",
+            "--area=11,48,12,49",
+            "--rate=50/s")
         .succeeded();
     install();
     await(2, "munich", "/v1/token", "<200>");
@@ -113,14 +122,17 @@ class LiveSecretsIT {
             .token(Files.readString(secrets.resolve("munich.token")).strip())
             .build();
     assertEquals(
-        new TokenInfo("munich", List.of("read"), List.of("speed"), List.of(11.0, 48.0, 12.0, 49.0), 50),
+        new TokenInfo(
+            "munich", List.of("read"), List.of("speed"), List.of(11.0, 48.0, 12.0, 49.0), 50),
         client.token());
     Query inside = Query.of("speed").box(11, 48, 12, 49);
     assertEquals(5_000L * writes, client.aggregate(inside).windows().getFirst().count());
     assertEquals(
-        403, assertThrows(GridfoldException.class, () -> client.aggregate(Query.of("speed"))).status());
+        403,
+        assertThrows(GridfoldException.class, () -> client.aggregate(Query.of("speed"))).status());
     client.grid(inside, 256, 256);
-    assertEquals(429, assertThrows(GridfoldException.class, () -> client.aggregate(inside)).status());
+    assertEquals(
+        429, assertThrows(GridfoldException.class, () -> client.aggregate(inside)).status());
     String metrics = ask(2, "wall", "/metrics");
     for (String series :
         List.of(

@@ -115,7 +115,10 @@ class SecretsFolderTest {
     String narrow = "--datasets speed,jams --area -77.2,-12.3,-76.8,-11.8 --rate 200/s";
     assertEquals("", run(new TokenCommand(), "add lima read " + narrow));
     assertEquals(
-        list + "read " + line("lima").strip() + " datasets=speed,jams area=-77.2,-12.3,-76.8,-11.8 rate=200/s\n",
+        list
+            + "read "
+            + line("lima").strip()
+            + " datasets=speed,jams area=-77.2,-12.3,-76.8,-11.8 rate=200/s\n",
         read("nodes/b/tokens"));
     assertEquals("", run(new TokenCommand(), "revoke lima"));
     assertEquals(list, read("nodes/b/tokens"));
