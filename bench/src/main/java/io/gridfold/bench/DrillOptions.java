@@ -65,6 +65,12 @@ final class DrillOptions {
   private double feedLimit;
 
   @Option(
+      names = "--pages",
+      paramLabel = "N",
+      description = "Open map pages in the pages drill (3000).")
+  private int pages = 3_000;
+
+  @Option(
       names = "--watches",
       paramLabel = "N",
       description = "Open streams in the watch drill (3000).")
@@ -107,6 +113,7 @@ final class DrillOptions {
         recoveryTime,
         capacity > 0 ? capacity : found.getOrDefault("queries_s", 0.0),
         feedLimit > 0 ? feedLimit : found.getOrDefault("readings_s", 0.0),
+        pages,
         watches,
         watchStep);
   }

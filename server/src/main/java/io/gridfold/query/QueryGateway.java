@@ -52,7 +52,8 @@ public final class QueryGateway {
       this.deadlineNanos = deadlineNanos;
       long buckets = 0;
       for (Buckets part : question.parts()) {
-        buckets += part.count();
+        // A piece comes packed.
+        buckets += part.asked() == null ? part.count() : part.count() / 8;
       }
       bytes = 8_192 + 128 * buckets;
     }

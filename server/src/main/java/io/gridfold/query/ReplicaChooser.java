@@ -28,6 +28,9 @@ final class ReplicaChooser {
   /** A replica within twice the best time and this much is as good as the best. */
   private static final long NOISE_NANOS = 3 * Tuning.MILLIS;
 
+  /** The same for a piece, which another replica would first have to search. */
+  private static final long PIECE_NANOS = 200 * Tuning.MILLIS;
+
   private record Held(NodeId node, int tile) {}
 
   private record Queue(NodeId node, boolean large) {}
@@ -82,9 +85,10 @@ final class ReplicaChooser {
   /**
    * The best replica not yet asked, or null. Among those that are as good as the best, a small read
    * takes this node, or else one that it goes to anyway. Otherwise the box decides, so that it
-   * mostly meets the same cache, and a large read is spread.
+   * mostly meets the same cache, and a large read is spread. A piece takes this node too.
    */
-  @Nullable NodeId choose(Share share, List<NodeId> asked, Set<NodeId> chosen, boolean large) {
+  @Nullable NodeId choose(
+      Share share, List<NodeId> asked, Set<NodeId> chosen, boolean large, boolean piece) {
     List<Candidate> candidates = candidates(share, asked, large);
     long bestNanos = Long.MAX_VALUE;
     for (Candidate candidate : candidates) {
@@ -92,19 +96,21 @@ final class ReplicaChooser {
     }
     var good = new ArrayList<NodeId>(candidates.size());
     for (Candidate candidate : candidates) {
-      if (candidate.nanos <= 2 * bestNanos + NOISE_NANOS) {
+      if (candidate.nanos <= 2 * bestNanos + (piece ? PIECE_NANOS : NOISE_NANOS)) {
         good.add(candidate.node);
       } else {
         context.peers().timeAgain(candidate.node);
       }
     }
-    if (!large && good.contains(context.self())) {
+    if ((!large || piece) && good.contains(context.self())) {
       return context.self();
     }
     if (!large && good.stream().anyMatch(chosen::contains)) {
       good.retainAll(chosen);
     }
-    long key = (long) (share.clip().lonFromE7() + share.tile() + share.part()) << Integer.SIZE;
+    long key =
+        (long) (share.clip().lonFromE7() + share.tile() + (piece ? 0 : share.part()))
+            << Integer.SIZE;
     return good.stream()
         .min(Comparator.comparingInt(node -> Hashing.hash(key + node.hashCode())))
         .orElse(null);

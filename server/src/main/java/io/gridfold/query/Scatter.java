@@ -203,7 +203,14 @@ final class Scatter {
   }
 
   private @Nullable NodeId another(Pending pending, Set<NodeId> chosen) {
-    return pending.outdated ? null : chooser.choose(pending.share, pending.asked, chosen, large);
+    return pending.outdated
+        ? null
+        : chooser.choose(pending.share, pending.asked, chosen, large, isPiece(pending.share));
+  }
+
+  private boolean isPiece(Share share) {
+    List<Buckets> parts = request.question.parts();
+    return !parts.isEmpty() && parts.get(share.part()).asked() != null;
   }
 
   private boolean isSmall() {

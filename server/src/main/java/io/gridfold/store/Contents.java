@@ -8,6 +8,7 @@ import io.gridfold.cell.Sieve;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.hot.HotVersion;
+import io.gridfold.piece.TilePieces;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -65,7 +66,9 @@ final class Contents {
         Integer.highestOneBit(
             Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16));
     segments.forEach(segment -> node.partials.enroll(segment.run()));
-    version = new Version(node.partials, segments, List.of(), null, null, 0);
+    version =
+        new Version(
+            node.partials, new TilePieces(node.pieceMemory), segments, List.of(), null, null, 0, 0);
   }
 
   Version version() {

@@ -5,8 +5,8 @@ import io.gridfold.hot.HotIndex;
 import java.util.function.Consumer;
 
 /**
- * A store's work in memory: it gives new rows to the hot index, and lets that tend itself. Any
- * thread may leave a request. Its job owns the index.
+ * A store's work in memory: it gives new rows to the hot index and the kept pieces, and lets the
+ * index tend itself. Any thread may leave a request. Its job owns the index.
  */
 final class Folding {
   final Job job;
@@ -35,6 +35,7 @@ final class Folding {
     boolean more = false;
     if (files.isClosing()) {
       index.end();
+      now.version().pieces().close();
       contents.folded(null, now.version().unfoldedRows());
     } else if (unsettled != null || node.mayFold(job)) {
       more = fold(now.version());
@@ -50,6 +51,7 @@ final class Folding {
   private boolean fold(Version version) {
     version.forEachUnfolded((tail, first) -> index.add(tail.contents(), first, tail.rows()));
     contents.folded(index.version(), version.unfoldedRows());
+    version.pieces().keepUp(version);
     TileStore.Size size = version.size();
     try {
       if (!index.step(version, size.rows() - size.sealedRows())) {

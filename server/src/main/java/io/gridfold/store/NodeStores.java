@@ -12,6 +12,7 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Meters;
 import io.gridfold.hot.HotMemory;
+import io.gridfold.piece.PieceMemory;
 import io.gridfold.reading.Box;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens stores, and holds what they share. Any thread may call it. */
@@ -32,6 +34,7 @@ final class NodeStores implements Stores {
   final Filters filters;
   final Partials partials;
   final HotMemory hotMemory;
+  final PieceMemory pieceMemory;
 
   final LongConsumer repeatedRows;
   final LongConsumer seals;
@@ -59,12 +62,17 @@ final class NodeStores implements Stores {
   private final AtomicLong newestMillis = new AtomicLong();
 
   NodeStores(Disk disk, Executor pool, Meters meters, StoreSettings settings) {
-    this(disk, pool, pool, meters, settings);
+    this(disk, pool, pool, () -> 0, meters, settings);
   }
 
   /** New rows are folded in the foreground, since searches get slower while they wait. */
   NodeStores(
-      Disk disk, Executor foreground, Executor background, Meters meters, StoreSettings settings) {
+      Disk disk,
+      Executor foreground,
+      Executor background,
+      LongSupplier nanoClock,
+      Meters meters,
+      StoreSettings settings) {
     this.foreground = foreground;
     this.disk = disk;
     mappings = new Mappings(disk, settings.cacheBytes());
@@ -86,6 +94,11 @@ final class NodeStores implements Stores {
             settings.hotHeapBytes(),
             meters.gauge("gridfold_hot_bytes", "Memory held by the hot indexes"),
             cellSplits);
+    pieceMemory =
+        new PieceMemory(
+            settings.pieceBytes(),
+            nanoClock,
+            meters.gauge("gridfold_piece_bytes", "Heap held by the pieces of heat maps"));
     seals = meters.counter("gridfold_seals_total", "Checkpoints that wrote segments");
     compactions = meters.counter("gridfold_compactions_total", "Merges and trims of segments");
     regroupings =

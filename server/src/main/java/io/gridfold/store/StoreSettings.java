@@ -69,6 +69,11 @@ public record StoreSettings(
     return Math.max(1 << 20, cacheBytes * 3 / 2);
   }
 
+  /** The heap for the pieces of heat maps. */
+  long pieceBytes() {
+    return Math.max(1 << 20, cacheBytes);
+  }
+
   /**
    * The most rows in all merges at once. Each merge holds its output and one unpacked slab, which
    * for old rows is all of them. It grows with the heap.

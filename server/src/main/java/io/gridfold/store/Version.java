@@ -8,9 +8,11 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.hot.Columns;
 import io.gridfold.hot.HeldRows;
 import io.gridfold.hot.HotVersion;
+import io.gridfold.piece.NumberedRows;
+import io.gridfold.piece.TilePieces;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.PieceCells;
+import io.gridfold.reading.Piece;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
@@ -23,16 +25,19 @@ import org.jspecify.annotations.Nullable;
  * A tile's readings, as parts that share none: segments, closed tails and the open one. The hot
  * index holds the recent ones once more, and answers for their times.
  *
+ * @param addedRows how many the store had taken since it was opened
  * @param unfoldedRows so many of the tails' last rows have not been given to the hot index
  */
 record Version(
     Partials partials,
+    TilePieces pieces,
     List<Segment> segments,
     List<Tail> closed,
     @Nullable Tail open,
     @Nullable HotVersion hot,
+    long addedRows,
     int unfoldedRows)
-    implements TileVersion, HeldRows {
+    implements TileVersion, HeldRows, NumberedRows {
 
   /** The parts, oldest first, without the open tail. */
   List<Part> settledParts() {
@@ -52,12 +57,26 @@ record Version(
 
   /** Hands on each tail with unfolded rows, oldest first, and the first such row in it. */
   void forEachUnfolded(ObjIntConsumer<Tail> action) {
+    forEachOfLast(unfoldedRows, action);
+  }
+
+  @Override
+  public long rowsInTails() {
+    long rows = open == null ? 0 : open.rows();
+    for (Tail tail : closed) {
+      rows += tail.rows();
+    }
+    return rows;
+  }
+
+  @Override
+  public void forEachOfLast(long lastRows, ObjIntConsumer<Tail> action) {
     int first = closed.size();
-    int rows = open == null ? 0 : open.rows();
-    while (rows < unfoldedRows) {
+    long rows = open == null ? 0 : open.rows();
+    while (rows < lastRows) {
       rows += closed.get(--first).rows();
     }
-    int skipped = rows - unfoldedRows;
+    int skipped = (int) (rows - lastRows);
     for (int i = first; i < closed.size(); i++, skipped = 0) {
       action.accept(closed.get(i), skipped);
     }
@@ -82,9 +101,13 @@ record Version(
 
   @Override
   public long[] packed(Box clip, Buckets buckets) {
+    if (buckets.asked() instanceof Piece.Asked asked) {
+      var work = new Totals(0);
+      return pieces.answer(this, clip, buckets, asked, work).pack(work);
+    }
     var totals = new Totals(buckets.count());
     aggregate(clip, buckets, totals);
-    return buckets.asked() == null ? totals.pack() : PieceCells.of(totals).pack(new Totals(0));
+    return totals.pack();
   }
 
   private void search(Box clip, Buckets buckets, Totals totals, @Nullable Partials known) {
@@ -140,17 +163,19 @@ record Version(
         newlyClosed.isEmpty()
             ? closed
             : Stream.concat(closed.stream(), newlyClosed.stream()).toList();
-    return new Version(partials, segments, all, newOpen, hot, unfoldedRows + newRows);
+    return new Version(
+        partials, pieces, segments, all, newOpen, hot, addedRows + newRows, unfoldedRows + newRows);
   }
 
   /** The same readings, with an index that has been given so many more of them. */
   Version withHot(@Nullable HotVersion newHot, int foldedRows) {
-    return new Version(partials, segments, closed, open, newHot, unfoldedRows - foldedRows);
+    return new Version(
+        partials, pieces, segments, closed, open, newHot, addedRows, unfoldedRows - foldedRows);
   }
 
   /** The same readings, with these segments in place of the old ones and of some folded tails. */
   Version withSegments(List<Segment> newSegments, List<? extends Part> gone) {
     List<Tail> left = closed.stream().filter(tail -> !gone.contains(tail)).toList();
-    return new Version(partials, newSegments, left, open, hot, unfoldedRows);
+    return new Version(partials, pieces, newSegments, left, open, hot, addedRows, unfoldedRows);
   }
 }

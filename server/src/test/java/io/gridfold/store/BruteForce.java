@@ -148,6 +148,12 @@ final class BruteForce {
   }
 
   static void verifyBuckets(TileVersion version, List<Reading> all, Box clip, Buckets buckets) {
+    var totals = new Totals(buckets.count());
+    version.aggregate(clip, buckets, totals);
+    verifyAnswer(totals, all, clip, buckets);
+  }
+
+  static void verifyAnswer(Totals totals, List<Reading> all, Box clip, Buckets buckets) {
     Map<Integer, Answer> expected = new TreeMap<>();
     long[] lons = Arrays.stream(buckets.lonEdgesE7()).asLongStream().toArray();
     long[] lats = Arrays.stream(buckets.latEdgesE7()).asLongStream().toArray();
@@ -163,8 +169,6 @@ final class BruteForce {
         }
       }
     }
-    var totals = new Totals(buckets.count());
-    version.aggregate(clip, buckets, totals);
     Map<Integer, Answer> found = new TreeMap<>();
     for (int i = 0; i < totals.buckets(); i++) {
       if (totals.count(i) > 0) {

@@ -25,6 +25,7 @@ final class Rig {
   Stores stores;
   TileStore store;
   long cut;
+  long nowNanos;
 
   Rig(StoreSettings settings, Feed.Kind kind, long seed) {
     this.settings = settings;
@@ -37,7 +38,7 @@ final class Rig {
   /** Forgets all that was in memory. */
   void restart() {
     tasks.clear();
-    stores = new NodeStores(disk, tasks::add, counters, settings);
+    stores = new NodeStores(disk, tasks::add, tasks::add, () -> nowNanos, counters, settings);
   }
 
   TileVersion add(int count) {

@@ -6,6 +6,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.gridfold.bench.load.Reply;
 import io.gridfold.bench.load.Target;
 import io.gridfold.bench.workload.Batch;
+import io.gridfold.bench.workload.MapView;
 import io.gridfold.bench.workload.Query;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -111,6 +112,25 @@ public final class HttpTarget implements Target {
             timeout,
             taken)
         .thenApply(response -> answer(response, query))
+        .exceptionally(HttpTarget::silent);
+  }
+
+  /** Asks for a frame. Its reply reads the cells of one piece. */
+  public CompletableFuture<Reply> frame(int node, MapView view, int piece, Duration timeout) {
+    return queries
+        .to(node)
+        .send(
+            Connections.Kind.QUERY,
+            access.path(view.endpoint()),
+            () -> Unpooled.EMPTY_BUFFER,
+            timeout,
+            () -> {})
+        .thenApply(response ->
+            response.status() != 200
+                ? refusal(response)
+                : new Reply.Done(
+                    PackedFrame.cut(response.body()),
+                    () -> PackedFrame.cells(response.body(), piece)))
         .exceptionally(HttpTarget::silent);
   }
 

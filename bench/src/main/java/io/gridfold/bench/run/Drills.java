@@ -51,6 +51,7 @@ public final class Drills {
     MOVING,
     DISTRICTS,
     ROADS,
+    PAGES,
     CROWD;
 
     public boolean needsLocalCluster() {
@@ -85,6 +86,7 @@ public final class Drills {
       Duration recoveryTime,
       double capacity,
       double feedLimit,
+      int pages,
       int watches,
       Duration watchStep) {
     double seconds() {
@@ -137,6 +139,11 @@ public final class Drills {
       case MOVING -> focused(drill, Focus.MOVING);
       case DISTRICTS -> many(drill, Atlas.districts(run.world()), Duration.ofSeconds(1));
       case ROADS -> many(drill, Atlas.roads(run.world(), ROAD_SEGMENTS), Duration.ofMinutes(1));
+      case PAGES ->
+          led(
+              drill,
+              queries ->
+                  new MapPages(run, api.access(), settings.time()).open(settings.pages(), queries));
       case BACKFILL -> List.of(step("backfill", _ -> neighbours.backfill()));
       case CROWD ->
           List.of(step("crowd", this::crowd), step("crowded", Step.Event.waiting(settings.time())));

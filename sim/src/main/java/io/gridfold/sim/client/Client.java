@@ -5,6 +5,7 @@ import io.gridfold.api.Service.Answer;
 import io.gridfold.api.Service.Written;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Piece;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.sim.check.AggregateSeen;
@@ -97,7 +98,7 @@ public final class Client {
           for (int i = 0; i < parts.size() && scrutiny != Scrutiny.CUT_ONLY; i++) {
             dataset.observe(
                 new AggregateSeen(
-                    request.name, answer.cut(), parts.get(i), answer.totals().get(i), marks));
+                    request.name, answer.cut(), parts.get(i), totals(answer, i), marks));
           }
           onAnswer.accept(answer);
           outcome.ended(true);
@@ -112,6 +113,15 @@ public final class Client {
           var answer = service.aggregate(dataset.name(), List.of(part));
           world.after(afterNanos, () -> node.host().run(() -> answer.cancel(false)));
         });
+  }
+
+  private static Totals totals(Answer answer, int part) {
+    if (answer.pieces().get(part).isEmpty()) {
+      return answer.totals().get(part);
+    }
+    var cells = new Totals(Piece.CELLS);
+    answer.pieces().get(part).forEach(share -> share.addTo(cells));
+    return cells;
   }
 
   public void export(Member node, Dataset dataset, List<Box> boxes, Outcome outcome) {

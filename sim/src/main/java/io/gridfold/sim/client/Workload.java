@@ -30,6 +30,7 @@ public final class Workload {
   private final Sensors sensors;
   private final Questions questions;
   private final Selections selections;
+  private final Frames frames;
   private final Dataset kept;
   private final Dataset expiring;
   private final Dataset deleted;
@@ -44,6 +45,7 @@ public final class Workload {
     sensors = new Sensors(world);
     questions = new Questions(world);
     selections = new Selections(world.seed());
+    frames = new Frames(world.seed());
     kept = history.dataset("kept");
     expiring = history.dataset("expiring");
     deleted = history.dataset("deleted");
@@ -151,7 +153,7 @@ public final class Workload {
         world.chance(0.1)
             ? List.of(questions.next(dataset), questions.next(dataset))
             : List.of(questions.next(dataset));
-    ask(node, dataset, selections.besides(parts, dataset));
+    ask(node, dataset, frames.besides(selections.besides(parts, dataset), world.nowMillis()));
   }
 
   void ask(Dataset dataset, List<Buckets> parts) {
