@@ -52,7 +52,7 @@ final class AggregateQuestion implements Question {
 
   @Override
   public void onShare(Share share, NodeId node, long[] packed) {
-    if (parts.get(share.part()).asked() == null) {
+    if (totals.get(share.part()).buckets() > 0) {
       totals.get(share.part()).addPacked(packed);
     } else {
       pieces.get(share.part()).add(PieceCells.unpack(packed, totals.get(share.part())));
