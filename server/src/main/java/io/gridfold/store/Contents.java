@@ -68,7 +68,14 @@ final class Contents {
     segments.forEach(segment -> node.partials.enroll(segment.run()));
     version =
         new Version(
-            node.partials, new TilePieces(node.pieceMemory), segments, List.of(), null, null, 0, 0);
+            node.partials,
+            new TilePieces(node.pieceMemory),
+            new Segments(segments),
+            List.of(),
+            null,
+            null,
+            0,
+            0);
   }
 
   Version version() {

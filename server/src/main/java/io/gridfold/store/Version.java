@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 record Version(
     Partials partials,
     TilePieces pieces,
-    List<Segment> segments,
+    Segments segments,
     List<Tail> closed,
     @Nullable Tail open,
     @Nullable HotVersion hot,
@@ -49,6 +49,16 @@ record Version(
 
   List<Part> parts() {
     List<Part> parts = settledParts();
+    if (open != null) {
+      parts.add(open);
+    }
+    return parts;
+  }
+
+  private List<Part> partsDuring(Box box) {
+    var parts = new ArrayList<Part>();
+    segments.addDuring(box, parts);
+    parts.addAll(closed);
     if (open != null) {
       parts.add(open);
     }
@@ -115,7 +125,7 @@ record Version(
       return;
     }
     DamagedFileException.whileMapped(() -> {
-      Search.aggregate(parts(), clip, buckets, totals, known);
+      Search.aggregate(partsDuring(clip.intersect(buckets.bounds())), clip, buckets, totals, known);
       return totals;
     });
   }
@@ -176,6 +186,7 @@ record Version(
   /** The same readings, with these segments in place of the old ones and of some folded tails. */
   Version withSegments(List<Segment> newSegments, List<? extends Part> gone) {
     List<Tail> left = closed.stream().filter(tail -> !gone.contains(tail)).toList();
-    return new Version(partials, pieces, newSegments, left, open, hot, addedRows, unfoldedRows);
+    return new Version(
+        partials, pieces, new Segments(newSegments), left, open, hot, addedRows, unfoldedRows);
   }
 }
