@@ -30,14 +30,17 @@ import java.util.stream.IntStream;
 
 /**
  * Hours of the Kestrel feed on a real cluster, which {@code -Durls} names. {@code -Dstep=load} sends
- * one part of {@code -Dparts}, in step with the others, and may be run again from a later minute.
+ * one part of {@code -Dparts}, in step with the others, and may be run again from a later round.
  * {@code -Dstep=ask} times new boxes over 30 days, and checks some by brute force.
  */
 public final class HistoryBench {
   static final long ORIGIN = Instant.parse("2026-12-01T00:00:00Z").toEpochMilli();
   static final long MINUTE = 60_000;
+  static final long MONTH = 30 * 1_440 * MINUTE;
   static final int ROWS = 10_000;
+  static final long ROUND = 600;
   static final int MINUTES = Integer.getInteger("minutes", 420);
+  static final long UNTIL = ORIGIN + Integer.getInteger("until", MINUTES) * MINUTE;
   static final World WORLD = new World(Workload.kestrel(1).world());
   static final Fleet FLEET = new Fleet(0, Integer.getInteger("cars", 2_000_000), 5_000, ORIGIN);
   static final List<String> URLS = List.of(System.getProperty("urls", "").split(","));
@@ -52,14 +55,14 @@ public final class HistoryBench {
     }
   }
 
-  /** The parts meet in a dataset of their own, so that none is over a quarter of a minute ahead. */
+  /** The parts meet in a dataset of their own, so that none is over a round ahead. */
   static void load(int part, int parts) throws Exception {
-    long requestsAQuarter = 3L * FLEET.cars() / ROWS;
+    long rounds = 12L * MINUTES * FLEET.cars() / (ROUND * ROWS);
     var room = new Semaphore(Integer.getInteger("writes", 8));
-    int first = 4 * Integer.getInteger("from", 0);
+    int first = Integer.getInteger("from", 0);
     try (var senders = Executors.newCachedThreadPool()) {
-      for (int quarter = first; quarter < 4 * MINUTES; quarter++) {
-        for (long request = quarter * requestsAQuarter + part; request < (quarter + 1) * requestsAQuarter; request += parts) {
+      for (int round = first; round < rounds; round++) {
+        for (long request = round * ROUND + part; request < (round + 1) * ROUND; request += parts) {
           long slot = request * ROWS;
           room.acquire();
           senders.execute(() -> {
@@ -67,14 +70,14 @@ public final class HistoryBench {
             room.release();
           });
         }
-        String mark = "sensor,time,lat,lon,value\np%d,%d,0,0,0\n".formatted(part, ORIGIN + quarter);
+        String mark = "sensor,time,lat,lon,value\np%d,%d,0,0,0\n".formatted(part, ORIGIN + round);
         post("progress", ByteBuffer.wrap(mark.getBytes(StandardCharsets.US_ASCII)));
-        String last = "progress/aggregate?from=" + Instant.ofEpochMilli(ORIGIN + quarter - 1) + "&to=" + Instant.ofEpochMilli(ORIGIN + quarter);
-        while (quarter > first && !get(0, last).join().contains("\"count\":" + parts + ",")) {
+        String last = "progress/aggregate?from=" + Instant.ofEpochMilli(ORIGIN + round - 1) + "&to=" + Instant.ofEpochMilli(ORIGIN + round);
+        while (round > first && !get(0, last).join().contains("\"count\":" + parts + ",")) {
           Thread.sleep(100);
         }
-        if (quarter % 20 == 19) {
-          System.out.println(Instant.now() + " minute " + (quarter + 1) / 4);
+        if (round % 20 == 19) {
+          System.out.println(Instant.now() + " round " + (round + 1) + " of " + rounds);
         }
       }
     }
@@ -129,8 +132,7 @@ public final class HistoryBench {
     var settings = new QueryMix.Settings(List.of(0.0, 100.0, 0.0, 0.0), Workload.kestrel(1).queries().shapes(), Windows.trailing(MINUTE), 0, 0, 0);
     var mix = new QueryMix(WORLD, settings, ORIGIN);
     var random = new Random(Long.getLong("seed", System.nanoTime()));
-    long untilMillis = ORIGIN + (MINUTES + 30) * MINUTE;
-    String window = "&from=" + Instant.ofEpochMilli(untilMillis - 30 * 1_440 * MINUTE) + "&to=" + Instant.ofEpochMilli(untilMillis);
+    String window = "&from=" + Instant.ofEpochMilli(UNTIL - MONTH) + "&to=" + Instant.ofEpochMilli(UNTIL);
     int times = Integer.getInteger("times", 1);
     long gapNanos = (long) (1e9 / Double.parseDouble(System.getProperty("rate", "20")));
     // The client's own first requests are slow, and these read no segment.
@@ -179,7 +181,7 @@ public final class HistoryBench {
     Car car = FLEET.car(WORLD, index);
     for (long tick = 0; tick < 12L * MINUTES; tick++) {
       Reading one = FLEET.reading(car, tick, index);
-      if (box.contains(one.latE7(), one.lonE7())) {
+      if (box.contains(one.latE7(), one.lonE7()) && one.timeMillis() < UNTIL && one.timeMillis() >= UNTIL - MONTH) {
         values.accept(one.valueE6());
       }
     }

@@ -150,9 +150,9 @@ final class LastHeartbeats {
   }
 
   /** Whether damage from before the node's start would have been found in its copy by now. */
-  boolean hasChecked(NodeId node, Tile tile) {
+  boolean hasChecked(NodeId node, int tile) {
     return last(node) instanceof Heartbeat beat
-        && (beat.holdings().unchecked() == 0 || known(node).checked.get(tile.id()));
+        && (beat.holdings().unchecked() == 0 || known(node).checked.get(tile));
   }
 
   private boolean saidItHolds(NodeId node, Tile tile, long sinceCut) {

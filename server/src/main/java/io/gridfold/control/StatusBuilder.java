@@ -156,7 +156,7 @@ final class StatusBuilder {
 
   private List<NodeId> healthy(Tile tile) {
     return tile.replicas().stream()
-        .filter(node -> heartbeats.held(node, tile) && heartbeats.hasChecked(node, tile))
+        .filter(node -> heartbeats.held(node, tile) && heartbeats.hasChecked(node, tile.id()))
         .toList();
   }
 

@@ -29,6 +29,8 @@ final class FakeLeader implements Loop {
   long nowNanos;
   long tokensDigest;
   boolean verifies = true;
+  long incarnation = 1;
+  int uncheckedTiles;
   private long beats;
 
   FakeLeader() {
@@ -44,7 +46,12 @@ final class FakeLeader implements Loop {
   }
 
   static NodeInfo node(NodeId id, String machine, String zone) {
-    return new NodeInfo(id, "", "", machine, zone, 4, 1, 1, NodeInfo.Health.UP, false, false, null);
+    return node(id, machine, zone, 1);
+  }
+
+  static NodeInfo node(NodeId id, String machine, String zone, long incarnation) {
+    return new NodeInfo(
+        id, "", "", machine, zone, 4, incarnation, 1, NodeInfo.Health.UP, false, false, null);
   }
 
   /** The node says that it holds all that the map gives it, but for the tiles that it lacks. */
@@ -53,11 +60,12 @@ final class FakeLeader implements Loop {
     List<Integer> verified =
         verifies ? context.map().tiles().stream().map(Tile::id).toList() : List.of();
     var holdings =
-        new Holdings(cut, cut, List.of(), lacking, List.of(), verified, 0, true, false, 0);
+        new Holdings(
+            cut, cut, List.of(), lacking, List.of(), verified, uncheckedTiles, true, false, 0);
     heartbeats.take(
         new Heartbeat(
             node,
-            1,
+            incarnation,
             ++beats,
             cut,
             true,

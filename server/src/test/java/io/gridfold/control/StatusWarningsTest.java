@@ -1,9 +1,12 @@
 package io.gridfold.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Feature;
+import io.gridfold.tile.Holdings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,22 @@ class StatusWarningsTest {
     assertEquals(changing, warnings(NEW));
     voter(NEW, List.of());
     assertEquals(List.of(), warnings(NEW));
+  }
+
+  @Test
+  void whatANodeCheckedBeforeItRestartedDoesNotCount() {
+    NodeId node = NODES.getFirst();
+    leader.uncheckedTiles = 1;
+    leader.beat(node, Feature.LEVEL, List.of(new Holdings.Load(7, 0, 0, 0, 0, true)), List.of());
+    assertTrue(leader.heartbeats.hasChecked(node, 7));
+
+    leader.commit(draft -> draft.nodes.add(FakeLeader.node(node, node.name(), "", 2)));
+    leader.incarnation = 2;
+    leader.beat(node, Feature.LEVEL, null, List.of());
+    assertFalse(leader.heartbeats.hasChecked(node, 7));
+    leader.uncheckedTiles = 0;
+    leader.beat(node, Feature.LEVEL, null, List.of());
+    assertTrue(leader.heartbeats.hasChecked(node, 7));
   }
 
   private void voter(List<NodeId> current, List<NodeId> next) {
