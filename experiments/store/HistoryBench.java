@@ -136,7 +136,11 @@ public final class HistoryBench {
     int times = Integer.getInteger("times", 1);
     long gapNanos = (long) (1e9 / Double.parseDouble(System.getProperty("rate", "20")));
     // The client's own first requests are slow, and these read no segment.
-    IntStream.range(0, 3_000).forEach(turn -> get(turn, "progress/aggregate").join());
+    IntStream.range(0, 3_000).parallel().forEach(turn -> get(turn, "progress/aggregate").join());
+    long idleNanos = System.nanoTime();
+    IntStream.range(0, 100).forEach(turn -> get(turn, "progress/aggregate").join());
+    System.out.printf("a trivial query takes %.1f ms%n", (System.nanoTime() - idleNanos) / 1e8);
+    double searchSeconds = searchSeconds();
     var asked = new ArrayList<List<CompletableFuture<Answer>>>();
     long startNanos = System.nanoTime();
     for (int question = 0; question < Integer.getInteger("questions", 1_000); question++) {
@@ -157,8 +161,17 @@ public final class HistoryBench {
         "%d questions: p50 %.1f, p90 %.1f, p99 %.1f, most %.1f ms; %d failed %s%n",
         micros.length, micros[micros.length / 2] / 1e3, micros[micros.length * 9 / 10] / 1e3, micros[micros.length * 99 / 100] / 1e3, micros[micros.length - 1] / 1e3,
         failed.size(), failed.stream().limit(1).toList());
+    System.out.printf("%.1f ms of search a question, on all nodes%n", 1e3 * (searchSeconds() - searchSeconds) / micros.length);
     int checks = Integer.getInteger("check", 0);
     IntStream.range(0, checks).forEach(i -> check(answers.get(i * answers.size() / checks)));
+  }
+
+  static double searchSeconds() {
+    return URLS.stream()
+        .flatMap(url -> HTTP.sendAsync(HttpRequest.newBuilder(URI.create(url + "/metrics")).build(), HttpResponse.BodyHandlers.ofLines()).join().body())
+        .filter(line -> line.startsWith("gridfold_tile_query_seconds_sum"))
+        .mapToDouble(line -> Double.parseDouble(line.split(" ")[1]))
+        .sum();
   }
 
   static void check(Answer answer) {
