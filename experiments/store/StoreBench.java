@@ -48,6 +48,11 @@ public final class StoreBench {
   static final long WINDOW = Integer.getInteger("window", 600) * 1000L;
   static final long CHECKPOINT = Integer.getInteger("checkpoint", 30) * 1000L;
   static final long FOLD_MILLIS = Integer.getInteger("foldMillis", 250);
+  static final long HISTORY_STEP = Integer.getInteger("stepMillis", PERIOD / 100);
+
+  /** With one thread, the rows of the first so many seconds only warm the JIT. */
+  static final long UNTIMED = Integer.getInteger("untimed", 0) * 1000L;
+
   static final int WARM_STEPS = Integer.getInteger("warmSteps", 12_000);
   static final int QUERIES_PER_STEP = Integer.getInteger("qps", 6000) / 200;
   static final int REPEAT_EVERY = Integer.getInteger("repeatEvery", 1000);
@@ -64,7 +69,8 @@ public final class StoreBench {
   static final ThreadLocal<ArrayDeque<Runnable>> TASKS = ThreadLocal.withInitial(ArrayDeque::new);
   static final LongAdder[] ROWS = {new LongAdder(), new LongAdder()};
   static final LongAdder[] ADD_NANOS = {new LongAdder(), new LongAdder()};
-  static final LongAdder UPKEEP_NANOS = new LongAdder();
+  static final LongAdder FOLD_NANOS = new LongAdder();
+  static final LongAdder SEAL_NANOS = new LongAdder();
   static final LongAdder SCANNED = new LongAdder();
   static final LongAdder DIGEST = new LongAdder();
   static final List<Query> SAVED = new ArrayList<>();
@@ -85,7 +91,7 @@ public final class StoreBench {
             base.hotBytes());
     var disk = new FileDisk(Path.of(args[0]));
     var counters = new Counters();
-    var stores = new NodeStores(disk, task -> TASKS.get().add(task), counters, settings);
+    var stores = new NodeStores(disk, timed(FOLD_NANOS), timed(SEAL_NANOS), counters, settings);
     List<Double> sizes =
         Arrays.stream(System.getProperty("sizes", "50,35,14,1").split(",")).map(Double::valueOf).toList();
     double saved = Integer.getInteger("savedPercent", (int) (100 * WORKLOAD.queries().savedShare())) / 100.0;
@@ -124,6 +130,14 @@ public final class StoreBench {
     }
   }
 
+  static java.util.concurrent.Executor timed(LongAdder nanos) {
+    return task -> TASKS.get().add(() -> {
+      long start = THREAD.getCurrentThreadCpuTime();
+      task.run();
+      nanos.add(THREAD.getCurrentThreadCpuTime() - start);
+    });
+  }
+
   static void divide(Box box, List<Reading> sample, int tiles, List<Box> out) {
     if (tiles == 1) {
       out.add(box);
@@ -149,13 +163,16 @@ public final class StoreBench {
     tiles.forEach(tile -> tile.next = first / PERIOD * tile.cars.length);
     for (long at = first; at < last; ) {
       int phase = at < HISTORY ? 0 : 1;
-      long step = phase == 0 ? PERIOD / 100 : 5;
+      long step = phase == 0 ? HISTORY_STEP : 5;
       at += step;
+      if (at == UNTIMED) {
+        List.of(ROWS[0], ADD_NANOS[0], FOLD_NANOS, SEAL_NANOS).forEach(LongAdder::reset);
+      }
       for (Tile tile : tiles) {
         Rows rows = tile.rowsUntil(ORIGIN + at);
-        long start = System.nanoTime();
+        long start = THREAD.getCurrentThreadCpuTime();
         tile.store.add(at, List.of(rows));
-        long added = System.nanoTime();
+        long added = THREAD.getCurrentThreadCpuTime();
         if ((at + CHECKPOINT * tile.number / TILES) % CHECKPOINT < step || at == last) {
           // A job that waited for memory runs on the thread that freed it, and may fall behind.
           while (!tile.sealing.isDone()) {
@@ -166,11 +183,9 @@ public final class StoreBench {
         if (at % FOLD_MILLIS < step) {
           tile.store.foldTail();
         }
-        long cpu = THREAD.getCurrentThreadCpuTime();
         for (Runnable task; (task = TASKS.get().poll()) != null; ) {
           task.run();
         }
-        UPKEEP_NANOS.add(THREAD.getCurrentThreadCpuTime() - cpu);
         ADD_NANOS[phase].add(added - start);
         ROWS[phase].add(rows.size());
       }
@@ -224,12 +239,13 @@ public final class StoreBench {
     double rows = ROWS[0].sum() + ROWS[1].sum();
     System.out.println(settings + "\n" + WORKLOAD);
     System.out.printf(
-        "%.0f M rows: add %.0f ns (live %.0f), upkeep %.0f ns, built %.2f times, %.2f bytes a row%n",
+        "%.0f M rows: add %.0f ns (live %.0f), fold %.0f ns, seal %.0f ns, built %.2f times, %.2f bytes a row%n",
         rows / 1e6,
         ADD_NANOS[0].doubleValue() / ROWS[0].sum(),
         ADD_NANOS[1].doubleValue() / ROWS[1].sum(),
-        UPKEEP_NANOS.sum() / rows,
-        counters.get("gridfold_store_built_rows_total") / rows,
+        FOLD_NANOS.sum() / rows,
+        SEAL_NANOS.sum() / rows,
+        counters.get("gridfold_store_built_rows_total") / tiles.stream().mapToDouble(t -> t.store.size().rows()).sum(),
         tiles.stream().mapToDouble(t -> t.store.size().sealedBytes()).sum()
             / tiles.stream().mapToDouble(t -> t.store.size().sealedRows()).sum());
     System.out.printf("%d rows scanned a query, digest of answers %x%n", SCANNED.sum() / Math.max(1, QUERIES.size()), DIGEST.sum());
