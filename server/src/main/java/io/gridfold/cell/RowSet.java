@@ -33,6 +33,12 @@ public final class RowSet {
 
   /** Adds the arrivals that are neither marked nor here already. They have met the sieve. */
   public void addNew(Arrivals arrivals) {
+    int seen = 0;
+    for (int hash : arrivals.hashes()) {
+      seen += heads[chain(hash)];
+    }
+    Scratch.get().touched += seen;
+
     int from = 0;
     for (int row = 0; row < arrivals.size(); row++) {
       if (arrivals.isHeld(row) || arrivals.isLikely(row)) {
@@ -89,7 +95,7 @@ public final class RowSet {
   /** The rows so far. */
   public Tail tail() {
     long indexBytes = (long) Integer.BYTES * heads.length + (long) Long.BYTES * links.length;
-    return new Tail(rows.build(), extent.bounds(), indexBytes, this);
+    return new Tail(rows.build(), links, extent.bounds(), indexBytes, this);
   }
 
   boolean holds(Arrivals arrivals, int row) {

@@ -1,25 +1,42 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
+import io.gridfold.reading.Rows;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
 
 /**
- * Numbers the sensors of a draft from 0. In a short run few sensors come twice, so it may skip
- * looking for them. One thread uses it.
+ * Numbers the sensors of a draft from 0. If hardly any comes twice, it does not look for them, and
+ * one sensor may have several codes. One thread uses it.
  */
 final class Sensors {
-  private static final int BATCH = 256;
+  static final int BATCH = 256;
 
-  private final boolean distinct;
+  /** So many wrong guesses in a row show that a feed keeps no order. */
+  private static final int MOST_MISSES = 4;
+
+  /** Looking pays if one row in so many has a sensor that came before. */
+  private static final int WORTH_ONE_IN = 16;
+
+  private static final int SAMPLED_ROWS = 4_096;
+
+  private boolean looking;
   private HashIndex index = new HashIndex();
+
+  /** The rows of a batch that are yet to be looked for, and their hashes. */
+  private final int[] unknown = new int[BATCH];
+
+  private final int[] hashes = new int[BATCH];
   private final int[] guesses = new int[BATCH];
+  private final int[] codes = new int[BATCH];
+
   private int[] offsets = new int[16];
   private byte[] bytes = new byte[128];
   private int size;
 
-  Sensors(boolean distinct) {
-    this.distinct = distinct;
-  }
+  /** Sensors that report at fixed intervals come in much the same order every time. */
+  private int expected;
 
   int size() {
     return size;
@@ -36,41 +53,78 @@ final class Sensors {
 
   /** Gives each of so many texts its pair of a hash and a code, from a position in {@code out}. */
   void add(byte[] text, int[] starts, int count, long[] out, int outFrom) {
-    for (int from = 0; from < count; from += BATCH) {
-      int until = Math.min(count, from + BATCH);
-      makeRoom(until - from, starts[until] - starts[from]);
-      for (int i = from; i < until; i++) {
-        out[outFrom + i] = Pairs.of(Hashes.sensor(text, starts[i], starts[i + 1] - starts[i]), 0);
+    number(text, starts, 0, count);
+    for (int i = 0; i < count; i++) {
+      out[outFrom + i] = Pairs.of(hash(text, starts, i), codes[i]);
+    }
+  }
+
+  /** The codes of up to a {@link #BATCH} of texts, in an array that the next call uses again. */
+  int[] number(byte[] text, int[] starts, int from, int until) {
+    makeRoom(until - from, starts[until] - starts[from]);
+    if (!looking) {
+      for (int i = 0; i < until - from; i++) {
+        codes[i] = size + i;
       }
-      if (distinct) {
-        warm(out, outFrom + from, outFrom + until);
-        for (int i = from; i < until; i++) {
-          out[outFrom + i] |= code(text, starts, i, Pairs.high(out[outFrom + i]));
-        }
-      } else {
-        for (int i = from; i < until; i++) {
-          out[outFrom + i] |= size + i - from;
-        }
-        append(text, starts, from, until);
+      append(text, starts, from, until);
+      return codes;
+    }
+
+    int count = takeExpected(text, starts, from, until);
+    for (int i = 0; i < count; i++) {
+      hashes[i] = hash(text, starts, unknown[i]);
+    }
+    warm(count);
+    for (int i = 0; i < count; i++) {
+      int slot = slot(text, starts, unknown[i], hashes[i]);
+      if (index.number(slot) < 0) {
+        index.put(slot, hashes[i], size);
+        append(text, starts, unknown[i], unknown[i] + 1);
+      }
+      codes[unknown[i] - from] = index.number(slot);
+    }
+    return codes;
+  }
+
+  /** Numbers the texts that come in the order of their codes. It lists and counts the others. */
+  private int takeExpected(byte[] text, int[] starts, int from, int until) {
+    int count = 0;
+    for (int i = from, misses = 0; i < until; i++) {
+      if (misses < MOST_MISSES
+          && expected < size
+          && isText(expected, text, starts[i], starts[i + 1] - starts[i])) {
+        codes[i - from] = expected++;
+        misses = 0;
+        continue;
+      }
+      unknown[count++] = i;
+      // One miss may be a newcomer. After two, the order is taken up where this text stands.
+      if (++misses == 2) {
+        expected = index.number(slot(text, starts, i, hash(text, starts, i))) + 1;
       }
     }
+    return count;
+  }
+
+  private static int hash(byte[] text, int[] starts, int i) {
+    return Hashes.sensor(text, starts[i], starts[i + 1] - starts[i]);
   }
 
   /**
    * Reads what the look-ups will read. Each step has a short loop of its own with no branches, so
    * that the cache misses overlap.
    */
-  private void warm(long[] hashes, int from, int until) {
-    int count = until - from;
+  private void warm(int count) {
     for (int i = 0; i < count; i++) {
-      guesses[i] = index.guess(Pairs.high(hashes[from + i]));
+      guesses[i] = index.guess(hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      guesses[i] = Math.max(0, index.number(index.first(Pairs.high(hashes[from + i]))));
+      guesses[i] = Math.max(0, index.number(index.first(hashes[i])));
     }
     for (int i = 0; i < count; i++) {
       guesses[i] = offsets[guesses[i]];
     }
+
     int seen = 0;
     for (int i = 0; i < count; i++) {
       seen += bytes[guesses[i]];
@@ -78,17 +132,14 @@ final class Sensors {
     Scratch.get().touched += seen;
   }
 
-  private int code(byte[] text, int[] starts, int i, int hash) {
+  /** The slot that has a text, or else the free one that would. */
+  private int slot(byte[] text, int[] starts, int i, int hash) {
     int slot = index.first(hash);
-    for (; index.number(slot) >= 0; slot = index.next(hash, slot)) {
-      int code = index.number(slot);
-      if (isText(code, text, starts[i], starts[i + 1] - starts[i])) {
-        return code;
-      }
+    while (index.number(slot) >= 0
+        && !isText(index.number(slot), text, starts[i], starts[i + 1] - starts[i])) {
+      slot = index.next(hash, slot);
     }
-    index.put(slot, hash, size);
-    append(text, starts, i, i + 1);
-    return size - 1;
+    return slot;
   }
 
   /** Three words that may overlap cover a usual sensor, in less time than a call takes. */
@@ -119,21 +170,43 @@ final class Sensors {
     if (offsets[size] + moreBytes >= bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(offsets[size] + moreBytes + 1, 2 * bytes.length));
     }
-    if (distinct) {
+    if (looking) {
       index.expect(size + moreSensors);
     }
   }
 
   /** Forgets all sensors, and makes room for what some parts will probably add. */
   void begin(List<? extends Part> parts) {
-    var counts = parts.stream().mapToInt(Part::sensorCount).summaryStatistics();
-    var texts = parts.stream().mapToLong(Part::sensorBytes).summaryStatistics();
-    // The last run's sensors are the best guess at how many are distinct.
-    long likely = Math.clamp(size, Math.max(0, counts.getMax()), counts.getSum());
+    long offered = parts.stream().mapToLong(Part::sensorCount).sum();
+    long text = parts.stream().mapToLong(Part::sensorBytes).sum();
+    boolean fresh = parts.stream().allMatch(Tail.class::isInstance);
+    long likely =
+        fresh
+            ? Math.min(offered, estimateDistinct(parts, offered))
+            : parts.stream().mapToInt(Part::sensorCount).max().orElse(0);
+    looking = !fresh || WORTH_ONE_IN * (offered - likely) >= offered;
+    likely = looking ? likely : offered;
+
     size = 0;
+    expected = 0;
     index = new HashIndex();
-    makeRoom(
-        Math.toIntExact(distinct ? likely : counts.getSum()),
-        Math.toIntExact(distinct ? Math.max(0, texts.getMax()) : texts.getSum()));
+    makeRoom(Math.toIntExact(likely), Math.toIntExact(text * likely / Math.max(1, offered)));
+  }
+
+  /** Counts the sensors whose hashes begin with zeros, and scales that up. */
+  private static long estimateDistinct(List<? extends Part> tails, long rows) {
+    int zeros = Planes.bits(rows / SAMPLED_ROWS);
+    var seen = new IntHashSet();
+    for (Part part : tails) {
+      Turn.giveWay();
+      Rows some = ((Tail) part).contents();
+      for (int row = 0; row < some.size(); row++) {
+        int hash = Hashes.sensor(some, row);
+        if (Integer.numberOfLeadingZeros(hash) >= zeros) {
+          seen.add(hash);
+        }
+      }
+    }
+    return (long) seen.size() << zeros;
   }
 }

@@ -14,11 +14,16 @@ public final class Tail implements Part {
   private static final int BATCH_ROWS = 1024;
 
   private final Rows rows;
+
+  /** Each has a row's hash in its high half. */
+  private final long[] links;
+
   private final Box bounds;
   private final long indexBytes;
   private final RowSet source;
 
-  Tail(Rows rows, Box bounds, long indexBytes, RowSet source) {
+  Tail(Rows rows, long[] links, Box bounds, long indexBytes, RowSet source) {
+    this.links = links;
     this.rows = rows;
     this.bounds = bounds;
     this.indexBytes = indexBytes;
@@ -53,6 +58,10 @@ public final class Tail implements Part {
     return rows;
   }
 
+  int hash(int row) {
+    return Pairs.high(links[row]);
+  }
+
   TailCells cells() {
     return source.cells;
   }
@@ -69,7 +78,7 @@ public final class Tail implements Part {
             Arrays.copyOfRange(rows.valueE6(), from, until),
             new int[until - from + 1],
             new byte[0]);
-    return new Tail(nameless, bounds, 0, source);
+    return new Tail(nameless, Arrays.copyOfRange(links, from, until), bounds, 0, source);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Rows of a run that is being built, unpacked and in no order. A row's fields share a cache line,
@@ -17,11 +18,15 @@ import java.util.List;
  * slab. One thread uses it.
  */
 final class UnpackedRows {
-  private static final int TIME = 0;
-  private static final int PLACE = 1;
-  private static final int VALUE = 2;
-  private static final int HASH_AND_SENSOR = 3;
   private static final int WORDS = 4;
+
+  /** With the array's header, these make the first row begin on half a cache line. */
+  private static final int SKIPPED_WORDS = 2;
+
+  private static final int TIME = SKIPPED_WORDS;
+  private static final int PLACE = TIME + 1;
+  private static final int VALUE = TIME + 2;
+  private static final int HASH_AND_SENSOR = TIME + 3;
 
   /** A slab, and for each sensor of its run the pair of a hash and a new code. */
   private record Packed(Run run, int slab, long[] renamed) {
@@ -54,13 +59,16 @@ final class UnpackedRows {
     for (Part part : parts) {
       if (!kept.contains(part.bounds())) {
         switch (part) {
-          case Tail tail -> tail.scan(kept).forEachRemaining(this::add);
+          case Tail tail ->
+              tail.scan(kept)
+                  .forEachRemaining(rows ->
+                      add(rows, row -> Hashes.reading(Hashes.sensor(rows, row), rows, row)));
           case Run run -> addPartOf(run, kept);
         }
         continue;
       }
       switch (part) {
-        case Tail tail -> add(tail.contents());
+        case Tail tail -> add(tail.contents(), tail::hash);
         case Run run -> {
           long[] renamed = run.sensors().addTo(sensors);
           for (int slab = 0; slab < run.slabs().size(); slab++) {
@@ -101,14 +109,15 @@ final class UnpackedRows {
     }
     size = 0;
     for (int row = kept.nextSetBit(0); row >= 0; row = kept.nextSetBit(row + 1)) {
-      System.arraycopy(words, WORDS * row, words, WORDS * size++, WORDS);
+      System.arraycopy(words, WORDS * row + TIME, words, WORDS * size++ + TIME, WORDS);
     }
   }
 
   private void makeRoom(int rows) {
     if (capacity() < rows) {
       // Once it has been used, it grows in steps, so as to grow seldom.
-      words = Arrays.copyOf(words, WORDS * Math.max(rows, capacity() + capacity() / 4));
+      words =
+          Arrays.copyOf(words, SKIPPED_WORDS + WORDS * Math.max(rows, capacity() + capacity() / 4));
     }
   }
 
@@ -116,12 +125,20 @@ final class UnpackedRows {
     return words.length / WORDS;
   }
 
-  private void add(Rows rows) {
-    long[] named = new long[rows.size()];
-    sensors.add(rows.sensorBytes(), rows.sensorOffsets(), rows.size(), named, 0);
-    for (int row = 0; row < rows.size(); row++) {
-      long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
-      add(named[row], rows.timeMillis()[row], place, rows.valueE6()[row]);
+  private void add(Rows rows, IntUnaryOperator hashes) {
+    for (int from = 0; from < rows.size(); from += Sensors.BATCH) {
+      Turn.giveWay();
+      int until = Math.min(rows.size(), from + Sensors.BATCH);
+      int[] codes = sensors.number(rows.sensorBytes(), rows.sensorOffsets(), from, until);
+      for (int row = from; row < until; row++) {
+        long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
+        put(
+            hashes.applyAsInt(row),
+            codes[row - from],
+            rows.timeMillis()[row],
+            place,
+            rows.valueE6()[row]);
+      }
     }
   }
 
@@ -169,12 +186,16 @@ final class UnpackedRows {
   }
 
   private void add(long sensorHashAndCode, long time, long place, long value) {
-    int at = WORDS * size++;
     int hash = Hashes.reading(Pairs.high(sensorHashAndCode), time, place, value);
+    put(hash, Pairs.low(sensorHashAndCode), time, place, value);
+  }
+
+  private void put(int hash, int code, long time, long place, long value) {
+    int at = WORDS * size++;
     words[at + TIME] = time;
     words[at + PLACE] = place;
     words[at + VALUE] = value;
-    words[at + HASH_AND_SENSOR] = Pairs.of(hash, Pairs.low(sensorHashAndCode));
+    words[at + HASH_AND_SENSOR] = Pairs.of(hash, code);
   }
 
   int size() {

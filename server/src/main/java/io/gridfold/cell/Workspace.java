@@ -6,7 +6,7 @@ package io.gridfold.cell;
  * uses it at a time.
  */
 public final class Workspace {
-  final UnpackedRows draft = new UnpackedRows(new Sensors(true));
+  final UnpackedRows draft = new UnpackedRows(new Sensors());
   final Splitter splitter = new Splitter(draft);
   final Image.Writer out = new Image.Writer();
 }
