@@ -44,6 +44,9 @@ final class Head {
   private final long[] parts;
   private final int[] rooms;
 
+  /** Each part's west, east, south and north, which the bounds are given after each add. */
+  private final int[] sides;
+
   /** Its size is where the free room begins. Views share it, so a larger one replaces it. */
   private Columns columns = new Columns();
 
@@ -58,6 +61,8 @@ final class Head {
     bounds = Bounds.tree(1 << depth);
     parts = new long[WORDS << depth];
     rooms = new int[1 << depth];
+    sides = new int[4 << depth];
+    Arrays.setAll(sides, side -> side % 2 == 0 ? Integer.MAX_VALUE : Integer.MIN_VALUE);
     for (int at = 0; at < parts.length; at += WORDS) {
       parts[at + MIN] = Long.MAX_VALUE;
       parts[at + MAX] = Long.MIN_VALUE;
@@ -117,47 +122,48 @@ final class Head {
     if (added.size == 0) {
       return;
     }
-    int[] ends = scratch.sort.byKey(added.nodes, 0, added.size, 0, depth);
-    makeRoom(ends);
+    int[] counts = scratch.sort.count(added.nodes, 0, added.size, 0, depth);
+    makeRoom(counts);
     long seen = 0;
-    for (int part = 0, from = 0; part < rooms.length; from = ends[part++]) {
-      int needed = count(part) + ends[part] - from;
+    for (int part = 0; part < rooms.length; part++) {
       // A store that misses the cache holds up the next, so the lines are loaded first.
-      int last = (int) parts[WORDS * part + START] + needed;
-      int next = last - (ends[part] - from);
+      int next = (int) parts[WORDS * part + START] + count(part);
+      int last = next + counts[part];
       seen += columns.lons[next] + columns.lats[next] + columns.times[next] + columns.values[next];
       seen += columns.lons[last] + columns.lats[last] + columns.times[last] + columns.values[last];
     }
     scratch.lines.seen += seen;
-    for (int part = 0, from = 0; part < rooms.length; from = ends[part++]) {
-      if (ends[part] > from) {
-        append(part, added, scratch.sort.order, from, ends[part]);
-      }
+
+    append(added);
+    for (int part = 0; part < rooms.length; part++) {
+      firstMillis = Math.min(firstMillis, parts[WORDS * part + FIRST_MILLIS]);
+      lastMillis = Math.max(lastMillis, parts[WORDS * part + LAST_MILLIS]);
+      bounds.cover(
+          part, sides[4 * part], sides[4 * part + 1], sides[4 * part + 2], sides[4 * part + 3]);
     }
     rows += added.size;
     view = null;
   }
 
-  private void append(int part, Columns added, int[] order, int from, int until) {
-    int at = WORDS * part;
-    int row = (int) (parts[at + START] + parts[at + COUNT]);
-    int west = Integer.MAX_VALUE;
-    int east = Integer.MIN_VALUE;
-    int south = Integer.MAX_VALUE;
-    int north = Integer.MIN_VALUE;
-    for (int i = from; i < until; i++, row++) {
-      int lon = added.lons[order[i]];
-      int lat = added.lats[order[i]];
-      long time = added.times[order[i]];
-      long value = added.values[order[i]];
-      columns.lons[row] = lon;
-      columns.lats[row] = lat;
-      columns.times[row] = time;
-      columns.values[row] = value;
-      west = Math.min(west, lon);
-      east = Math.max(east, lon);
-      south = Math.min(south, lat);
-      north = Math.max(north, lat);
+  /** A part gets only a few rows at a time, so a loop for each would cost more than its rows. */
+  private void append(Columns added) {
+    Columns to = columns;
+    for (int i = 0; i < added.size; i++) {
+      int part = added.nodes[i] & (rooms.length - 1);
+      int at = WORDS * part;
+      int row = (int) (parts[at + START] + parts[at + COUNT]++);
+      int lon = added.lons[i];
+      int lat = added.lats[i];
+      long time = added.times[i];
+      long value = added.values[i];
+      to.lons[row] = lon;
+      to.lats[row] = lat;
+      to.times[row] = time;
+      to.values[row] = value;
+      sides[4 * part] = Math.min(sides[4 * part], lon);
+      sides[4 * part + 1] = Math.max(sides[4 * part + 1], lon);
+      sides[4 * part + 2] = Math.min(sides[4 * part + 2], lat);
+      sides[4 * part + 3] = Math.max(sides[4 * part + 3], lat);
       parts[at + SUM] += value;
       parts[at + HIGH_HALVES] += value >> 32;
       parts[at + MIN] = Math.min(parts[at + MIN], value);
@@ -165,10 +171,6 @@ final class Head {
       parts[at + FIRST_MILLIS] = Math.min(parts[at + FIRST_MILLIS], time);
       parts[at + LAST_MILLIS] = Math.max(parts[at + LAST_MILLIS], time);
     }
-    parts[at + COUNT] += until - from;
-    firstMillis = Math.min(firstMillis, parts[at + FIRST_MILLIS]);
-    lastMillis = Math.max(lastMillis, parts[at + LAST_MILLIS]);
-    bounds.cover(part, west, east, south, north);
   }
 
   private int count(int part) {
@@ -176,10 +178,10 @@ final class Head {
   }
 
   /** A full part moves to the free room. Once that is used up, all parts move to new columns. */
-  private void makeRoom(int[] ends) {
+  private void makeRoom(int[] counts) {
     boolean fits = true;
-    for (int part = 0, from = 0; part < rooms.length && fits; from = ends[part++]) {
-      int needed = count(part) + ends[part] - from;
+    for (int part = 0; part < rooms.length && fits; part++) {
+      int needed = count(part) + counts[part];
       if (needed > rooms[part]) {
         rooms[part] = grown(needed);
         fits = columns.size + rooms[part] + SPARE_ROWS <= columns.lons.length;
@@ -189,8 +191,8 @@ final class Head {
       }
     }
     if (!fits) {
-      for (int part = 0, from = 0; part < rooms.length; from = ends[part++]) {
-        rooms[part] = grown(count(part) + ends[part] - from);
+      for (int part = 0; part < rooms.length; part++) {
+        rooms[part] = grown(count(part) + counts[part]);
       }
       pack();
     }

@@ -72,7 +72,7 @@ public final class HotMemory {
 
   /** Heads grow with a feed's disorder, and dropping slabs would not shrink them. */
   synchronized boolean mustEnd(HotIndex index) {
-    return headBytes > mostHeapBytes / 2
+    return headBytes > mostHeapBytes / 3 * 2
         && uses.getOrDefault(index, Use.NONE).headBytes * uses.size() >= headBytes;
   }
 

@@ -29,6 +29,14 @@ public record HotShape(int binRows, int savedBoxes, long spanMillis) {
     return new HotShape(Math.max(2, binRows / 16), savedBoxes, spanMillis);
   }
 
+  /**
+   * The rows for a bin of so many bits of milliseconds. Each bin that closes copies the head, which
+   * holds several of a very fast feed's bins. So those are twice as full.
+   */
+  int binRows(int binBits) {
+    return binRows >= MOST_BIN_ROWS / 4 && binBits < 9 ? 2 * binRows : binRows;
+  }
+
   /** The depth at which a leaf gets about eight rows of a bin. */
   int depth(int rowsOfBin) {
     int least = binRows < TINY_ROWS ? Slab.CELL_BITS + 1 : Slab.CELL_BITS;

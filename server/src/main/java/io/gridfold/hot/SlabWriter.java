@@ -25,6 +25,9 @@ final class SlabWriter {
   private int bins;
   private int rows;
 
+  /** Of the next bin's rows, those that have come since the last bin closed. */
+  private int awaitedRows;
+
   SlabWriter(Slab slab, Readers readers, int mostBins, int usualRows) {
     this.slab = slab;
     this.mostBins = mostBins;
@@ -74,7 +77,20 @@ final class SlabWriter {
     new BinWriter(slab, blocks, bins, mostBins, added, scratch).write(cellRows);
     rows += added.size;
     bins++;
+    awaitedRows = 0;
     return true;
+  }
+
+  /**
+   * Counts rows that have gone to the head, and says whether the next bin is far too long for the
+   * feed. Waiting for such a bin to close could take more heap than the index may have.
+   */
+  boolean overflowsWith(Columns taken, int binRows) {
+    long untilMillis = nextUntilMillis();
+    for (int row = 0; row < taken.size; row++) {
+      awaitedRows += (int) ((taken.times[row] - untilMillis) >>> 63);
+    }
+    return bins >= LEAST_BINS && awaitedRows > 2 * (Math.max(usualRows, binRows) + NOISE_ROWS);
   }
 
   private boolean hasDrifted(int added, int[] cellRows) {

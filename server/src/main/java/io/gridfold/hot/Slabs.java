@@ -59,6 +59,9 @@ final class Slabs {
     rows.choose(rows, 0, closedUntilMillis);
     recent.notePlaces(onTime);
     head.add(onTime, scratch);
+    if (open != null && open.overflowsWith(onTime, shape.binRows())) {
+      finish();
+    }
     if (open == null && head.rows() > 2 * dividedRows + HotShape.PART_ROWS) {
       divideHead(0, scratch);
     }
@@ -144,7 +147,7 @@ final class Slabs {
     }
     int binBits = Bins.STEP_BITS;
     int rows = rowsByBits[binBits];
-    while (10L * rows < 7L * shape.binRows()
+    while (10L * rows < 7L * shape.binRows(binBits)
         && binBits < Bins.MOST_BIN_BITS
         && fromMillis + (1L << binBits) <= settledMillis) {
       rows += rowsByBits[++binBits];

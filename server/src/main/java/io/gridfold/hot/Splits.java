@@ -13,14 +13,15 @@ final class Splits {
   /** Along an axis on which a leaf is no longer than this, its coordinates take 16 bits. */
   private static final int NARROW_E7 = 1 << Short.SIZE;
 
-  private static final int ROUTED_AT_ONCE = 512;
-
   final int depth;
 
   /** The chance that two of the sampled places share a cell. */
   final double crowding;
 
-  /** For each inner node: twice the least coordinate of its second child, plus the axis. */
+  /**
+   * For each inner node: the greatest coordinate of its first child, and a byte with 32 times the
+   * axis.
+   */
   private final long[] nodes;
 
   /** For each leaf, the place that its coordinates count from. Those from 0 take 32 bits. */
@@ -78,21 +79,43 @@ final class Splits {
     descend(rows, toDepth);
   }
 
-  /** Takes many rows down a level at a time, so that no row waits for its own last step. */
+  /** Takes four rows down together, so that none waits for its own last step. */
   void descend(Columns rows, int levels) {
     int[] lons = rows.lons;
     int[] lats = rows.lats;
     int[] at = rows.nodes;
-    for (int from = 0; from < rows.size; from += ROUTED_AT_ONCE) {
-      int until = Math.min(rows.size, from + ROUTED_AT_ONCE);
+    int row = 0;
+    for (; row + 3 < rows.size; row += 4) {
+      long placeA = place(lons[row], lats[row]);
+      long placeB = place(lons[row + 1], lats[row + 1]);
+      long placeC = place(lons[row + 2], lats[row + 2]);
+      long placeD = place(lons[row + 3], lats[row + 3]);
+      int a = at[row];
+      int b = at[row + 1];
+      int c = at[row + 2];
+      int d = at[row + 3];
       for (int level = 0; level < levels; level++) {
-        for (int row = from; row < until; row++) {
-          long node = nodes[at[row]];
-          int coordinate = lons[row] ^ ((lons[row] ^ lats[row]) & -((int) node & 1));
-          at[row] = 2 * at[row] + 1 + (int) ((coordinate - (node >> 1)) >> 63);
-        }
+        a = child(a, placeA);
+        b = child(b, placeB);
+        c = child(c, placeC);
+        d = child(d, placeD);
+      }
+      at[row] = a;
+      at[row + 1] = b;
+      at[row + 2] = c;
+      at[row + 3] = d;
+    }
+    for (; row < rows.size; row++) {
+      for (int level = 0; level < levels; level++) {
+        at[row] = child(at[row], place(lons[row], lats[row]));
       }
     }
+  }
+
+  /** A shift counts modulo 64, so a node's low bits move its axis to the place's high half. */
+  private int child(int node, long place) {
+    long word = nodes[node];
+    return 2 * node + (int) (((word >> 8) - (place << word >> 32)) >>> 63);
   }
 
   /** The region is the node's least and greatest longitude, and then latitude. */
@@ -108,9 +131,10 @@ final class Splits {
       origins[leaf] = place(middle(region[0], region[1]), middle(region[2], region[3]));
       return;
     }
-    nodes[node] = SplitChoice.of(sample, from, until, region);
-    int axis = (int) (nodes[node] & 1);
-    long line = nodes[node] >> 1;
+    long choice = SplitChoice.of(sample, from, until, region);
+    int axis = (int) (choice & 1);
+    long line = choice >> 1;
+    nodes[node] = (line - 1) << 8 | axis << 5;
     int middle = SplitChoice.partition(sample, from, until, axis, line);
     long least = region[2 * axis];
     long most = region[2 * axis + 1];
