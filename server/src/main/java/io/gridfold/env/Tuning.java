@@ -3,7 +3,7 @@ package io.gridfold.env;
 /**
  * The thresholds and time-outs of a node. None affects what an answer is.
  *
- * @param memoryBytes the heap, from which queues and unsealed rows take their shares
+ * @param memoryBytes the measure of every {@link HeapShare}
  * @param electionNanos silence after which the ledger elects another leader
  * @param behindNanos how late a replica may apply a cut; credits keep most replicas within it
  * @param downNanos silence after which a node gets no new work
@@ -59,10 +59,14 @@ public record Tuning(
   public static final long HEDGE_NANOS = 30 * MILLIS;
 
   /** Nodes with less than this come many to a machine, and often wait long for a core. */
-  private static final long SMALL_BYTES = 400 << 20;
+  private static final long SMALL_BYTES = 257 << 20;
 
   public boolean isSmall() {
     return memoryBytes < SMALL_BYTES;
+  }
+
+  public long bytesFor(HeapShare share) {
+    return share.of(memoryBytes);
   }
 
   public static Tuning standard(long memoryBytes) {

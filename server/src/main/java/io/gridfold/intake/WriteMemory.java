@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.Tuning;
 
 /**
@@ -12,7 +13,7 @@ public final class WriteMemory {
   private long usedBytes;
 
   public WriteMemory(Tuning tuning) {
-    limitBytes = tuning.memoryBytes() / 8;
+    limitBytes = tuning.bytesFor(HeapShare.WRITE_QUEUES);
   }
 
   public Share newShare() {

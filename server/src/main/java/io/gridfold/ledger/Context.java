@@ -1,6 +1,7 @@
 package io.gridfold.ledger;
 
 import io.gridfold.env.Env;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.Loop;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
@@ -55,7 +56,7 @@ public record Context(
    * little of its disk, but each cut stays in every node's heap and in the ledger's snapshots.
    */
   public double bufferFill() {
-    int mostCuts = Math.clamp(tuning.memoryBytes() / 4_096, 1_024, 100_000);
+    int mostCuts = Math.clamp(tuning.bytesFor(HeapShare.CUTS) / 128, 1_024, 100_000);
     return Math.max(
         (double) cuts().fullestShareBytes(map()) / tuning.bufferBytes(),
         (double) cuts().after(view().trim()).size() / mostCuts);

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import io.gridfold.env.Tuning;
@@ -26,7 +27,7 @@ public final class LedgerView {
   public LedgerView(NodeId self, long bootNonce, Tuning tuning) {
     this.self = self;
     this.bootNonce = bootNonce;
-    this.recentBytesLimit = tuning.memoryBytes() / 256;
+    this.recentBytesLimit = tuning.bytesFor(HeapShare.RECENT_ENTRIES);
   }
 
   public long cut() {

@@ -5,6 +5,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
 import io.gridfold.api.Service;
 import io.gridfold.env.Backoff;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -149,7 +150,7 @@ public final class QueryGateway {
     var read = new Admitted(question, deadlineNanos, large);
     boolean full =
         reads.size() >= MAX_READS
-            || admittedBytes + read.bytes > context.tuning().memoryBytes() / 16;
+            || admittedBytes + read.bytes > context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
     // Opening a scan is cheap, and hand-overs must go on under overload.
     if (full && !reads.isEmpty() && !question.parts().isEmpty()) {
       aggregator.load(large).onReplicaFull();

@@ -10,6 +10,7 @@ import io.gridfold.cell.Workspace;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.Meters;
 import io.gridfold.hot.HotMemory;
 import io.gridfold.piece.PieceMemory;
@@ -80,8 +81,10 @@ final class NodeStores implements Stores {
     this.settings = settings;
     merging = new RoomQueue(settings.mergingRows());
     policy = new MergePolicy(settings);
-    filters = new Filters(settings.cacheBytes() / 4);
-    partials = new Partials(settings.cacheBytes() / 4, settings.leafRows(), background);
+    filters = new Filters(settings.bytesFor(HeapShare.FILTERS));
+    partials =
+        new Partials(
+            settings.bytesFor(HeapShare.REMEMBERED_TOTALS), settings.leafRows(), background);
     repeatedRows =
         meters.counter("gridfold_store_repeated_rows_total", "Rows dropped as already held");
     builtRows =

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.RunShape;
+import io.gridfold.env.HeapShare;
 import io.gridfold.hot.HotShape;
 
 /**
@@ -12,7 +13,7 @@ import io.gridfold.hot.HotShape;
  * @param slabRows about how many rows, close in time, share one tree
  * @param segmentRows the most rows that are merged into one run
  * @param recentMillis a segment this far behind the node's newest rows becomes a single slab
- * @param cacheBytes memory for what can be recomputed, shared by all tiles
+ * @param cacheBytes an eighth of the measure of the stores' {@link HeapShare}s
  * @param hotBytes memory for the tiles' hot indexes
  */
 public record StoreSettings(
@@ -38,7 +39,10 @@ public record StoreSettings(
    */
   private static final int LARGE_TAIL_ROWS = (1 << 18) - 8;
 
-  private static final int CACHE_BYTES_A_ROW = 80;
+  /** What a row takes while it is merged. */
+  private static final int BUILD_BYTES_A_ROW = 80;
+
+  private static final int CACHES_IN_MEMORY = 8;
 
   public StoreSettings {
     var _ = new RunShape(leafRows, slabRows, false);
@@ -51,13 +55,17 @@ public record StoreSettings(
 
   /** A node with a smaller cache has a smaller heap, and so builds smaller segments. */
   public static StoreSettings standard(long cacheBytes, long hotBytes) {
-    int segmentRows = Math.clamp(cacheBytes / CACHE_BYTES_A_ROW, 1 << 17, 1 << 22);
-    int tailRows = segmentRows < 1 << 22 ? segmentRows / 64 : LARGE_TAIL_ROWS;
+    int segmentRows = Math.clamp(buildRows(cacheBytes) * 3 / 4, 1 << 17, 1 << 22);
+    int tailRows = segmentRows < 1 << 21 ? segmentRows / 64 : LARGE_TAIL_ROWS;
     int binRows =
         Integer.highestOneBit(
             Math.clamp(hotBytes / HOT_BYTES_A_BIN_ROW, 1 << 10, HotShape.MOST_BIN_ROWS));
     return new StoreSettings(
         1024, tailRows, binRows, 1 << 20, segmentRows, 3_600_000, cacheBytes, hotBytes);
+  }
+
+  long bytesFor(HeapShare share) {
+    return share.of(CACHES_IN_MEMORY * cacheBytes);
   }
 
   HotShape hotShape() {
@@ -66,12 +74,12 @@ public record StoreSettings(
 
   /** The heap for the indexes' heads, bounds and saved boxes. */
   long hotHeapBytes() {
-    return Math.max(1 << 20, cacheBytes * 3 / 2);
+    return Math.max(1 << 20, bytesFor(HeapShare.HOT_INDEXES));
   }
 
   /** The heap for the pieces of heat maps. */
   long pieceBytes() {
-    return Math.max(1 << 20, cacheBytes);
+    return Math.max(1 << 20, bytesFor(HeapShare.PIECES));
   }
 
   /**
@@ -79,7 +87,11 @@ public record StoreSettings(
    * for old rows is all of them. It grows with the heap.
    */
   long mergingRows() {
-    return Math.max(segmentRows, cacheBytes / CACHE_BYTES_A_ROW) * 3 / 2;
+    return Math.max(segmentRows * 4L / 3, buildRows(cacheBytes));
+  }
+
+  private static long buildRows(long cacheBytes) {
+    return HeapShare.BUILDS.of(CACHES_IN_MEMORY * cacheBytes) / BUILD_BYTES_A_ROW;
   }
 
   /** So small that a few dozen rows make cells split, seal and compact. */

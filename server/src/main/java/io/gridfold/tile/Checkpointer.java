@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.store.Stores;
@@ -21,8 +22,8 @@ import java.util.function.LongConsumer;
 final class Checkpointer {
   private static final int AT_ONCE = 3;
 
-  /** The heap that a drill's backlog may take. Sealing begins a tenth below it. */
-  private static final int PAUSED_TENTHS = 5;
+  /** Unfolded rows may come to one for so many bytes of the share. */
+  private static final int BYTES_AN_UNFOLDED_ROW = 384;
 
   private static final int SLICE_BYTES_A_ROW = 25;
 
@@ -52,12 +53,18 @@ final class Checkpointer {
    * kept version and scan holds those of its moment even after they are folded.
    */
   boolean hasRoom() {
-    long tenths = foldingPaused ? PAUSED_TENTHS : 3;
-    return memoryBytes < context.tuning().memoryBytes() * tenths / 10 && !hasTooManyTails();
+    return memoryBytes < shareBytes() && !hasTooManyTails();
+  }
+
+  /** A drill's backlog borrows the room of the builds, which wait for it. */
+  private long shareBytes() {
+    Tuning tuning = context.tuning();
+    return tuning.bytesFor(HeapShare.UNSEALED_ROWS)
+        + (foldingPaused ? tuning.bytesFor(HeapShare.BUILDS) : 0);
   }
 
   private boolean hasTooManyTails() {
-    return unfoldedRows >= context.tuning().memoryBytes() / 1_024 && !foldingPaused;
+    return unfoldedRows >= shareBytes() / BYTES_AN_UNFOLDED_ROW && !foldingPaused;
   }
 
   /** Counts slices that are about to be added, until the next tick measures them. */
@@ -71,8 +78,8 @@ final class Checkpointer {
    * before it has to stop applying. A drill's backlog does not count.
    */
   double fill() {
-    double heapBytes = (double) context.tuning().memoryBytes();
-    return foldingPaused ? 0 : Math.max(4.0 * memoryBytes, 2_048.0 * unfoldedRows) / heapBytes;
+    double bytes = Math.max(1.2 * memoryBytes, 2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows);
+    return foldingPaused ? 0 : bytes / shareBytes();
   }
 
   void pauseFolding(boolean paused) {
@@ -127,7 +134,7 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
-    if (foldingPaused && !urgent && memoryBytes < tuning.memoryBytes() * (PAUSED_TENTHS - 1) / 10) {
+    if (foldingPaused && !urgent && memoryBytes < shareBytes() / 4 * 3) {
       // Sealing would fold the drill's backlog.
       return;
     }
@@ -135,7 +142,7 @@ final class Checkpointer {
     // Tiles that are born together drift apart, because each falls due at an age of its own.
     long dueNanos =
         tuning.checkpointNanos() / (urgent ? 8 : 1) / 16 * (9 + oldest.replica.id() % 8);
-    if (memoryBytes > tuning.memoryBytes() / 7) {
+    if (memoryBytes > tuning.bytesFor(HeapShare.UNSEALED_ROWS) / 2) {
       start(Collections.max(dirty, Comparator.comparingLong(Dirty::bytes)).replica);
     } else if (oldest.nanos > (busy && !urgent ? dueNanos * 3 / 2 : dueNanos)) {
       start(oldest.replica);

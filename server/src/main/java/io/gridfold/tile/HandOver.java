@@ -4,6 +4,7 @@ import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.HeapShare;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Rows;
@@ -67,7 +68,8 @@ final class HandOver {
     attempt.onDisk(
         () -> store.add(0, List.of(rows)),
         _ -> {
-          if (store.size().memoryBytes() > context.tuning().memoryBytes() / 32) {
+          if (store.size().memoryBytes()
+              > context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 12) {
             context.loop().after(store.checkpoint(), _ -> next(export, store), this::fail);
           } else {
             next(export, store);

@@ -3,6 +3,7 @@ package io.gridfold.tile;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.env.HeapShare;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -29,7 +30,9 @@ public final class LoadShedder {
    */
   record Limits(int few, int most, long targetNanos, long burstNanos, int samples) {
     static Limits small(int cores, long memoryBytes) {
-      int most = Math.clamp(memoryBytes / 16 / 8_192, 256, 1_024 * Math.max(4, cores));
+      int most =
+          Math.clamp(
+              HeapShare.WAITING_SEARCHES.of(memoryBytes) / 8_192, 256, 1_024 * Math.max(4, cores));
       return new Limits(128, most, 10 * MILLIS, 2 * SECONDS, 256);
     }
 

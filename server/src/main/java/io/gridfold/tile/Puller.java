@@ -1,6 +1,7 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.DataLossException;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -126,7 +127,8 @@ final class Puller {
         continue;
       }
       boolean caughtUp = follower.hasCaughtUp();
-      for (Backlog.Need need : follower.backlog.missing(context.tuning().memoryBytes() / 64)) {
+      for (Backlog.Need need :
+          follower.backlog.missing(context.tuning().bytesFor(HeapShare.PULLED_SLICES))) {
         pacer.later();
         ChunkKey key = need.chunk.key();
         var lane = new Lane(key.stream(), caughtUp);

@@ -1,6 +1,7 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -126,7 +127,7 @@ final class Scans {
    */
   private void shed() {
     long[] keptBytes = {0};
-    long heapBytes = context.tuning().memoryBytes();
+    long shareBytes = context.tuning().bytesFor(HeapShare.EXPORTS);
     var counted = new ArrayList<Scan>();
     reads.endIf(scans -> {
       shedder.later();
@@ -135,7 +136,7 @@ final class Scans {
               .filter(scan -> isLingering(scan) && counted.stream().noneMatch(scan::sharesRowsWith))
               .toList();
       long bytes = own.stream().mapToLong(scan -> scan.memoryBytes).sum();
-      long limitBytes = bytes > heapBytes / 32 ? heapBytes / 8 : heapBytes / 4;
+      long limitBytes = bytes > shareBytes / 5 ? shareBytes / 5 * 4 : shareBytes;
       if (bytes > 0 && keptBytes[0] > 0 && keptBytes[0] + bytes > limitBytes) {
         LOG.warn(
             "an export was broken off, because older ones hold the memory for them; run fewer at once, or read them faster");

@@ -1,6 +1,7 @@
 package io.gridfold.cli.node;
 
 import io.gridfold.env.Env;
+import io.gridfold.env.MemoryAccount;
 import io.gridfold.http.Audit;
 import io.gridfold.http.HttpServer;
 import io.gridfold.http.HttpSettings;
@@ -26,18 +27,9 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
-  /** Heap that no queue or cache may claim: the program's own, and room for the collector. */
-  private static final long UNSHARED_BYTES = 160 << 20;
+  /** The launcher has sized the JVM by the same account. */
+  private final MemoryAccount memory = new MemoryAccount(Long.getLong("gridfold.memoryMib", 512));
 
-  private final long heapBytes = Runtime.getRuntime().maxMemory();
-
-  /** The launcher divides the memory. Requests are sized by the heap and what it gave the index. */
-  private final long hotBytes = Long.getLong("gridfold.hotMib", heapBytes >> 23) << 20;
-
-  /** The heap that queues, tails and caches divide. */
-  private final long sharedBytes = Long.getLong("gridfold.sharedMib", heapBytes >> 20) << 20;
-
-  private final long workingBytes = Long.getLong("gridfold.workingMib", heapBytes >> 20) << 20;
   private final PrometheusMeters meters = new PrometheusMeters();
   private final NodeOptions options;
   private final NodeConfig config;
@@ -57,13 +49,8 @@ final class NodeProcess {
     new NodeProcess(options).run();
   }
 
-  /** A small heap keeps most of itself for the largest requests, and for sealing their rows. */
-  private long budgetBytes() {
-    return Math.max(sharedBytes * 3 / 8, sharedBytes - UNSHARED_BYTES);
-  }
-
   private void run() throws IOException, InterruptedException {
-    var thresholds = Thresholds.of(budgetBytes(), hotBytes, options.thresholds);
+    var thresholds = Thresholds.of(memory.memoryBytes(), memory.hotBytes(), options.thresholds);
     var scheduler = new Scheduler(config.cores(), meters);
     HttpSettings httpSettings = httpSettings(scheduler);
     PeerSettings peerSettings = peerSettings();
@@ -80,7 +67,7 @@ final class NodeProcess {
       announce();
       if (warmUp.isPositive()) {
         new WarmUp(env, options.dir, config.cores(), httpSettings)
-            .run(warmUp, budgetBytes(), hotBytes);
+            .run(warmUp, memory.memoryBytes(), memory.hotBytes());
       }
       node.start();
       if (secrets != null) {
@@ -99,7 +86,7 @@ final class NodeProcess {
         NodeOptions.addresses(options.founders),
         NodeOptions.addresses(options.peerAddresses),
         Node.messageTypes(),
-        sharedBytes / 10,
+        memory.peerBytes(),
         secrets == null ? null : secrets.peerTls());
   }
 
@@ -117,7 +104,7 @@ final class NodeProcess {
         meters,
         meters::text,
         LoggerFactory.getLogger(Audit.class)::info,
-        workingBytes / 4,
+        memory.requestBytes(),
         options.baseMap);
   }
 
@@ -126,7 +113,7 @@ final class NodeProcess {
         "Node {} starts on {} cores and {} MiB of heap. Clients: {}, peers: {}, data: {}",
         config.self(),
         config.cores(),
-        heapBytes >> 20,
+        Runtime.getRuntime().maxMemory() >> 20,
         config.url(),
         config.address(),
         options.dir.toAbsolutePath());
