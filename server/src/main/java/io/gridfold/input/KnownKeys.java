@@ -15,8 +15,9 @@ final class KnownKeys {
   /** The index of an object's member, which has text in its place. */
   private static final int NO_INDEX = -1;
 
+  /** Most keys fit in their first word, the {@code head}, which is quicker to compare. */
   @SuppressWarnings("ArrayRecordComponent") // never compared or handed out
-  private record Known(InputKey parent, int index, byte[] text, InputKey key) {}
+  private record Known(InputKey parent, int index, byte[] text, long head, InputKey key) {}
 
   private final PlainText text;
   private final @Nullable Known[] known = new Known[MOST_KEYS];
@@ -45,10 +46,15 @@ final class KnownKeys {
     }
     int slot = next++ % MOST_KEYS;
     Known last = known[slot];
+    int length = text.at - from;
+    long head = length >= Long.BYTES ? text.word(from) : text.word(from) & ~(-1L << (8 * length));
     if (last != null
         && last.parent == parent
         && last.index == index
-        && Arrays.equals(last.text, 0, last.text.length, text.bytes, from, text.at)) {
+        && last.head == head
+        && last.text.length == length
+        && (length <= Long.BYTES
+            || Arrays.equals(last.text, 0, length, text.bytes, from, text.at))) {
       return last.key;
     }
     byte[] name = Arrays.copyOfRange(text.bytes, from, text.at);
@@ -57,7 +63,7 @@ final class KnownKeys {
             index == NO_INDEX
                 ? new String(name, StandardCharsets.US_ASCII)
                 : Integer.toString(index));
-    known[slot] = new Known(parent, index, name, key);
+    known[slot] = new Known(parent, index, name, head, key);
     return key;
   }
 }
