@@ -50,7 +50,7 @@ public final class Arrivals {
    * Marks the rows that these parts hold, newest part first, and adds every arrival to the last
    * filter. The filters must hold every row of the parts.
    */
-  public void markHeldIn(List<Part> parts, List<Filter> filters) {
+  public void markHeldIn(List<Tail> parts, List<Filter> filters) {
     Filter newest = filters.getLast();
     newest.addAndFlag(hashes, likely);
     for (Filter older : filters.reversed().subList(1, filters.size())) {
@@ -79,8 +79,8 @@ public final class Arrivals {
     earlyUntilMillis = Long.MIN_VALUE;
   }
 
-  public boolean beginBefore(long timeMillis) {
-    return bounds.fromMillis() < timeMillis;
+  public long firstMillis() {
+    return bounds.fromMillis();
   }
 
   Rows rows() {

@@ -99,12 +99,10 @@ final class Contents {
     try {
       // Whatever can meet damage comes first, so that an add is whole or not at all.
       var batches = new ArrayDeque<>(batches(offered));
-      List<Part> parts = before.version.settledParts().reversed();
-      int inMemory = parts.size() - before.version.segments().size();
       for (Arrivals batch : batches) {
         DamagedFileException.whileMapped(() -> {
-          batch.markHeldIn(parts.subList(0, inMemory), before.filters);
-          locators.markHeld(before.version.segments(), batch);
+          batch.markHeldIn(before.version.closed().reversed(), before.filters);
+          locators.markHeld(before.version.segments().reaching(batch.firstMillis()), batch);
           return batch;
         });
       }

@@ -76,7 +76,7 @@ final class Locators {
       group.damaged = true;
       return false;
     }
-    if (arrivals.beginBefore(group.times.untilMillis())) {
+    if (arrivals.firstMillis() < group.times.untilMillis()) {
       group.used = true;
     }
     Locator.markHeld(arrivals, located, run -> runs.get(group.members.get(run).number));

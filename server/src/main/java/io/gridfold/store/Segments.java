@@ -10,12 +10,17 @@ import java.util.List;
  * looked at each one's own bounds would wait for memory as often. Immutable.
  */
 final class Segments extends AbstractList<Segment> {
+  final long rows;
+  final long bytes;
+
   private final List<Segment> all;
   private final long[] fromMillis;
   private final long[] untilMillis;
 
   Segments(List<Segment> segments) {
     all = List.copyOf(segments);
+    rows = all.stream().mapToLong(one -> one.run().rows()).sum();
+    bytes = all.stream().mapToLong(one -> one.file().bytes()).sum();
     fromMillis = all.stream().mapToLong(one -> one.run().bounds().fromMillis()).toArray();
     untilMillis = all.stream().mapToLong(one -> one.run().bounds().untilMillis()).toArray();
   }
@@ -27,6 +32,15 @@ final class Segments extends AbstractList<Segment> {
         parts.add(all.get(i).run());
       }
     }
+  }
+
+  /** Leaves out the first segments, for as long as they end by a time. */
+  List<Segment> reaching(long timeMillis) {
+    int first = 0;
+    while (first < untilMillis.length && untilMillis[first] <= timeMillis) {
+      first++;
+    }
+    return all.subList(first, all.size());
   }
 
   @Override

@@ -39,16 +39,11 @@ record Version(
     int unfoldedRows)
     implements TileVersion, HeldRows, NumberedRows {
 
-  /** The parts, oldest first, without the open tail. */
-  List<Part> settledParts() {
+  /** The parts, oldest first. */
+  List<Part> parts() {
     var parts = new ArrayList<Part>(segments.size() + closed.size() + 1);
     segments.forEach(segment -> parts.add(segment.run()));
     parts.addAll(closed);
-    return parts;
-  }
-
-  List<Part> parts() {
-    List<Part> parts = settledParts();
     if (open != null) {
       parts.add(open);
     }
@@ -151,20 +146,14 @@ record Version(
   }
 
   TileStore.Size size() {
-    long sealedRows = 0;
-    long sealedBytes = 0;
     long unsealedRows = open == null ? 0 : open.rows();
     long memoryBytes = open == null ? 0 : open.memoryBytes();
-    for (Segment segment : segments) {
-      sealedRows += segment.run().rows();
-      sealedBytes += segment.file().bytes();
-    }
     for (Tail tail : closed) {
       unsealedRows += tail.rows();
       memoryBytes += tail.memoryBytes();
     }
     return new TileStore.Size(
-        sealedRows + unsealedRows, sealedRows, sealedBytes, memoryBytes, unfoldedRows);
+        segments.rows + unsealedRows, segments.rows, segments.bytes, memoryBytes, unfoldedRows);
   }
 
   /** The tails have so many rows more than before. */
