@@ -91,7 +91,7 @@ public final class StoreBench {
             base.hotBytes());
     var disk = new FileDisk(Path.of(args[0]));
     var counters = new Counters();
-    var stores = new NodeStores(disk, timed(FOLD_NANOS), timed(SEAL_NANOS), counters, settings);
+    var stores = new NodeStores(disk, timed(FOLD_NANOS), timed(SEAL_NANOS), () -> 0, counters, settings);
     List<Double> sizes =
         Arrays.stream(System.getProperty("sizes", "50,35,14,1").split(",")).map(Double::valueOf).toList();
     double saved = Integer.getInteger("savedPercent", (int) (100 * WORKLOAD.queries().savedShare())) / 100.0;
