@@ -20,5 +20,5 @@ export default [
     files: ["src/main/**"],
     languageOptions: { globals: { ...globals.browser, L: "readonly", uPlot: "readonly" } },
   },
-  { files: ["src/test/**"], languageOptions: { globals: globals.node } },
+  { files: ["src/test/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
 ];

@@ -1,5 +1,5 @@
 // What to orient by: a graticule, a scale, the countries' outlines and, if set, a base map.
-import { get } from "./api.js";
+import { ask } from "./api.js";
 import { make } from "./dom.js";
 import { keepFresh } from "./freshness.js";
 
@@ -23,10 +23,10 @@ export function showBackdrop(map) {
   const loading = new AbortController();
   void keepFresh("backdrop", 0, loading.signal, async () => {
     const settings = /** @type {{base_map_url: string | null}} */ (
-      await get("v1/page-settings", {}, loading.signal)
+      await ask("v1/page-settings", {}, loading.signal)
     );
     const outlines = /** @type {{lines: L.LatLngTuple[][]}} */ (
-      await get("page/outlines.json", {}, loading.signal)
+      await ask("page/outlines.json", {}, loading.signal)
     );
     loading.abort();
     addOutlines(map, outlines.lines);

@@ -1,5 +1,7 @@
 // A line chart over time that fills its parent's width.
-import { figure } from "./format.js";
+import { clock, figure } from "./format.js";
+
+/** @typedef {[seconds: number, value: number | null]} Point */
 
 const RULE = { stroke: "#232d3d", width: 1 };
 const AXIS = {
@@ -27,45 +29,48 @@ function range(_, low, high) {
 }
 
 /**
- * A point between two gaps is on no line, so it gets a dot even where the others get none.
+ * A point between two gaps is on no line, so it gets a dot even where the others get none. A gap
+ * is null; a time that only another line has is undefined.
  * @type {(self: uPlot, series: number, showAll: boolean) => number[] | null}
  */
 function lonePoints(self, series, showAll) {
-  const filled = Array.from(self.data[series] ?? [], (value) => typeof value === "number");
-  return showAll
-    ? null
-    : [...filled.keys()].filter((i) => filled[i] && !filled[i - 1] && !filled[i + 1]);
+  const values = Array.from(self.data[series] ?? []);
+  const own = [...values.keys()].filter((i) => values[i] !== undefined);
+  const filled = own.map((i) => values[i] !== null);
+  return showAll ? null : own.filter((_, k) => filled[k] && !filled[k - 1] && !filled[k + 1]);
 }
 
 /**
- * Each line has its own scale, the first on the left and the second on the right, since a maximum
- * would otherwise flatten the average.
+ * A line's value where the pointer is, or else its last.
+ * @type {(show: (value: number) => string) => uPlot.Series.Value}
+ */
+const pointedOrLast = (show) => (self, _value, series, index) => {
+  const shown = Array.from(self.data[series] ?? [])
+    .slice(0, index === null ? undefined : index + 1)
+    .findLast((value) => value !== undefined);
+  return typeof shown === "number" ? show(shown) : "–";
+};
+
+/**
+ * All lines share one scale, so that a higher line is a higher value.
  * @param {HTMLElement} parent
- * @param {Record<string, string>} lines one or two colours, by their lines' labels
- * @returns {(points: (number | null)[][]) => void} shows points: epoch seconds, then the values
+ * @param {{label: string, stroke: string, dash?: number[]}[]} lines
+ * @returns {(points: Point[][]) => void} shows the points of each line
  */
 export function chart(parent, lines) {
-  const height = () => (innerWidth < 700 ? 110 : 190);
-  /** @type {(show: (value: number) => string) => uPlot.Series.Value} */
-  const pointedOrLast = (show) => (self, value, series, index) => {
-    const shown = index === null ? self.data[series]?.at(-1) : value;
-    return typeof shown === "number" ? show(shown) : "–";
-  };
-  const entries = Object.entries(lines);
+  const height = () => (innerWidth < 700 || innerHeight < 600 ? 110 : 170);
   const plot = new uPlot(
     {
       width: 300,
       height: height(),
       cursor: { drag: { x: false }, y: false },
-      scales: Object.fromEntries(entries.map(([label]) => [label, { range }])),
+      scales: { y: { range } },
       series: [
-        { label: "at", value: pointedOrLast((seconds) => timeLabel(seconds, 1)) },
-        ...entries.map(([label, stroke]) => ({
-          label,
-          stroke,
-          scale: label,
+        { label: "at", value: pointedOrLast((seconds) => clock(1000 * seconds)) },
+        ...lines.map((line) => ({
+          ...line,
           width: 2,
-          points: { fill: stroke, filter: lonePoints },
+          points: { fill: line.stroke, filter: lonePoints },
           value: pointedOrLast(figure),
         })),
       ],
@@ -80,15 +85,7 @@ export function chart(parent, lines) {
           values: (_, splits, _axis, _space, spacing) =>
             splits.map((at) => (Number.isInteger(at) ? timeLabel(at, spacing) : null)),
         },
-        ...entries.map(([scale, stroke], i) => ({
-          ...AXIS,
-          scale,
-          stroke,
-          size: 56,
-          space: 24,
-          side: i === 0 ? 3 : 1,
-          grid: { ...RULE, show: i === 0 },
-        })),
+        { ...AXIS, size: 48, space: 24 },
       ],
     },
     [[]],
@@ -98,7 +95,11 @@ export function chart(parent, lines) {
     if (parent.clientWidth > 0) plot.setSize({ width: parent.clientWidth, height: height() });
   }).observe(parent);
   return (points) => {
-    const columns = plot.series.map((_, i) => points.map((point) => point[i] ?? null));
-    plot.setData(/** @type {uPlot.AlignedData} */ (columns));
+    const tables = lines.map((_, i) => {
+      const line = points[i] ?? [];
+      const table = [line.map(([at]) => at), line.map(([, value]) => value)];
+      return /** @type {uPlot.AlignedData} */ (table);
+    });
+    plot.setData(uPlot.join(tables));
   };
 }

@@ -1,9 +1,10 @@
 // The cluster view: nodes, merge lag, tiles and their replicas, from `/v1/status`.
-import { get } from "./api.js";
+import { ask } from "./api.js";
 import { chart } from "./chart.js";
 import { element, make } from "./dom.js";
 import { bytes, figure, moment } from "./format.js";
 import { keepFresh } from "./freshness.js";
+import { permit } from "./permit.js";
 import { follow, state } from "./state.js";
 
 /**
@@ -26,22 +27,23 @@ const MOODS = new Map([
 ]);
 
 export function showCluster() {
-  const plot = chart(element("lag-chart"), { "slowest node": "#45c8d8" });
+  const plot = chart(element("lag-chart"), [{ label: "slowest node", stroke: "#45c8d8" }]);
   /** @type {[number, number | null][]} */
   let lags = [];
   follow(["view"], (signal) => {
     if (state.view !== "cluster") return;
     void keepFresh("cluster", 1000, signal, async (fresh) => {
-      const status = /** @type {Status} */ (await get("v1/status", {}, signal));
+      await permit();
+      const status = /** @type {Status} */ (await ask("v1/status", {}, signal));
       showSummary(status);
       showNodes(status);
       showTiles(status);
       if (!status.fresh) throw new Error(`${status.node} cannot reach the ledger's leader`);
-      fresh(status.cut);
+      fresh();
       const now = Date.now() / 1000;
       if (now - (lags.at(-1)?.[0] ?? now) > LAG_GAP_SECONDS) lags.push([now - 1, null]);
       lags = [...lags.slice(-LAG_POINTS), [now, status.merge_lag_ms]];
-      plot(lags);
+      plot([lags]);
     });
   });
 }

@@ -1,6 +1,7 @@
-// Colours the heat map's cells, and explains them in the legend.
-import { element } from "./dom.js";
-import { rangeEnd } from "./format.js";
+// Turns the chosen figure into a colour.
+import { numbers, state } from "./state.js";
+
+/** @typedef {import("./api.js").Figures} Figures */
 
 /** Low values are hot, since a jam is what a dispatcher looks for. No step is red against green. */
 const VALUES = [
@@ -17,41 +18,38 @@ const COUNTS = [
   [255, 164, 70],
   [255, 244, 170],
 ];
-const TITLES = { avg: "Average", max: "Maximum", min: "Minimum", count: "Readings of" };
 
-/** The share of cells at each end that may lie beyond the scale. */
+/** The share of cells at each end that may lie beyond a scale that follows the view. */
 const OUTLIERS = 0.02;
 
-/**
- * @param {import("./api.js").Cell[]} cells not empty
- * @param {keyof typeof TITLES} measure
- * @param {string} dataset
- * @returns {(cell: import("./api.js").Cell) => string}
- */
-export function colourScale(cells, measure, dataset) {
-  const sorted = Float64Array.from(cells, (cell) => cell[measure] ?? 0).sort();
+export const measure = () => /** @type {keyof Figures} */ (state.colour);
+
+/** @returns {[low: number, high: number] | null} */
+export function fixedEnds() {
+  const [low = 0, high = low] = numbers(state.scale);
+  return low < high ? [low, high] : null;
+}
+
+/** @param {Figures[]} shown */
+export function colourScale(shown) {
+  const key = measure();
+  const sorted = Float64Array.from(shown, (figures) => figures[key] ?? 0).sort();
   const skipped = Math.floor(sorted.length * OUTLIERS);
-  const low = sorted[skipped] ?? 0;
-  const high = sorted.at(-1 - skipped) ?? 0;
-  const [ramp, stretch] = measure === "count" ? [COUNTS, Math.log] : [VALUES, Number];
-  const most = cells.reduce((count, cell) => Math.max(count, cell.count), 1);
+  const [low, high] = fixedEnds() ?? [sorted[skipped] ?? 0, sorted.at(-1 - skipped) ?? 0];
+  const ramp = key === "count" ? COUNTS : VALUES;
+  /** @type {(value: number) => number} */
+  const stretch = (value) => (key === "count" ? Math.log1p(Math.max(value, 0)) : value);
+  const width = stretch(high) - stretch(low);
 
-  element("legend-title").textContent = `${TITLES[measure]} ${dataset}`;
-  element("legend-ramp").style.background =
-    `linear-gradient(to right, ${ramp.map((stop) => `rgb(${stop.join()})`).join()})`;
-  element("legend-low").textContent = rangeEnd(low, high - low);
-  element("legend-high").textContent = rangeEnd(high, high - low);
-
-  return (cell) => {
-    const share =
-      high > low
-        ? (stretch(cell[measure] ?? 0) - stretch(low)) / (stretch(high) - stretch(low))
-        : 0.5;
+  /** @param {Figures} figures */
+  function colourOf(figures) {
+    const share = width > 0 ? (stretch(figures[key] ?? 0) - stretch(low)) / width : 0.5;
     const place = Math.min(Math.max(share, 0), 0.999) * (ramp.length - 1);
     const [below = [], above = []] = ramp.slice(Math.floor(place));
-    const rgb = below.map((part, i) => Math.round(part + ((above[i] ?? 0) - part) * (place % 1)));
-    // Cells with few readings are fainter.
-    const opacity = 0.4 + (0.6 * Math.log1p(cell.count)) / Math.log1p(most);
-    return `rgba(${rgb.join()},${opacity.toFixed(2)})`;
-  };
+    return rgb(below.map((part, i) => Math.round(part + ((above[i] ?? 0) - part) * (place % 1))));
+  }
+  return { low, high, stops: ramp.map(rgb), colourOf };
 }
+
+/** @param {number[]} parts */
+const rgb = (parts) => `rgb(${parts.join()})`;

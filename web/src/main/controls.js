@@ -1,51 +1,106 @@
-// The bar at the top: the views, the dataset, the time and the colour.
-import { get } from "./api.js";
-import { element, field } from "./dom.js";
+// The bar at the top: the views, the dataset, the time, the values and the colour.
+import { ask } from "./api.js";
+import { element, field, setField, setText } from "./dom.js";
+import { findTime, wholeMinutes } from "./find.js";
+import { ZONE } from "./format.js";
 import { keepFresh } from "./freshness.js";
-import { follow, range, state, update } from "./state.js";
+import { everywhere, permit } from "./permit.js";
+import { series } from "./series.js";
+import { follow, go, range, state, timeBounds, update, valueBounds } from "./state.js";
 
 const HOUR_MILLIS = 3_600_000;
+
+/** The filter starts on the usual one, which leaves out parked cars. */
+const MOVING = "3,";
 
 export function showControls() {
   for (const view of ["map", "cluster"]) {
     const tab = element(`tab-${view}`);
-    tab.addEventListener("click", () => update({ view }));
+    tab.addEventListener("click", () => go({ view }));
     follow(["view"], () => tab.setAttribute("aria-current", String(state.view === view)));
   }
-  field("dataset").addEventListener("change", () => update({ dataset: field("dataset").value }));
-  field("colour").addEventListener("change", () => update({ colour: field("colour").value }));
-  field("range").addEventListener("change", () => chooseRange(field("range").value));
-  for (const bound of ["from", "to"]) {
-    field(bound).addEventListener("change", () => {
-      const local = field(bound).value;
-      update({ [bound]: local && new Date(local).toISOString() });
-    });
-  }
-  follow(["range", "from", "to", "colour"], () => {
-    field("range").value = range();
-    field("colour").value = state.colour;
-    for (const bound of /** @type {const} */ (["from", "to"])) {
-      field(bound)
-        .closest("label")
-        ?.toggleAttribute("hidden", range() !== "between");
-      // Setting a field while somebody types in it would move the caret.
-      if (document.activeElement !== field(bound)) field(bound).value = localTime(state[bound]);
-    }
+  field("dataset").addEventListener("change", () => {
+    go({ dataset: field("dataset").value, map: "", values: "", scale: "" });
   });
+  field("colour").addEventListener("change", () => {
+    const colour = field("colour").value;
+    go({ colour, scale: [colour, state.colour].includes("count") ? "" : state.scale });
+  });
+  follow(["colour"], () => (field("colour").value = state.colour));
   follow(["view", "dataset"], (signal) => {
-    if (state.view === "map")
-      void keepFresh("datasets", 3000, signal, (fresh) => listDatasets(fresh, signal));
+    if (state.view !== "map") return;
+    void keepFresh("datasets", state.dataset ? 10_000 : 2000, signal, async (fresh) => {
+      await listDatasets(signal);
+      fresh();
+    });
+  });
+  showTime();
+  showFilter();
+  showSummary();
+}
+
+/** A small screen folds the controls away behind a button, which sums them up. */
+function showSummary() {
+  const button = element("controls-open");
+  button.addEventListener("click", () => {
+    button.ariaExpanded = String(button.ariaExpanded !== "true");
+  });
+  follow(["dataset", "range", "values"], () => {
+    button.textContent = [state.dataset, range(), state.values && "filtered"]
+      .filter(Boolean)
+      .join(" · ");
   });
 }
 
-/** @param {string} chosen */
-function chooseRange(chosen) {
-  const minute = Math.ceil(Date.now() / 60_000) * 60_000;
-  const between = chosen === "between";
-  update({
-    range: chosen,
-    from: between ? new Date(minute - HOUR_MILLIS).toISOString() : "",
-    to: between ? new Date(minute).toISOString() : "",
+function showTime() {
+  element("zone").textContent = ZONE;
+  field("range").addEventListener("change", () => {
+    if (field("range").value === "between") void startBetween().catch(() => {});
+    else go({ range: field("range").value, from: "", to: "" });
+  });
+  for (const bound of ["from", "to"]) {
+    field(bound).addEventListener("change", () => {
+      const local = field(bound).value;
+      // Each keystroke is a change, and those in one field are one step for Back.
+      const typing = field(bound).dataset.link === location.hash;
+      (typing ? update : go)({ [bound]: local && new Date(local).toISOString() });
+      field(bound).dataset.link = location.hash;
+    });
+  }
+  follow(["range", "from", "to"], () => {
+    field("range").value = range();
+    element("between").hidden = range() !== "between";
+    setField("from", localTime(state.from));
+    setField("to", localTime(state.to));
+  });
+}
+
+/**
+ * Starts on the last hour and, if that is empty, moves to when there are readings. If the node
+ * fails, the page's other questions say so.
+ */
+async function startBetween() {
+  go({ range: "between", ...wholeMinutes(Date.now() - HOUR_MILLIS, Date.now()) });
+  const chosen = () => [state.dataset, state.range, state.from, state.to].join();
+  const [before, { signal }] = [chosen(), new AbortController()];
+  const [hour] = await series(await everywhere(), timeBounds(), signal);
+  const time = hour?.count ? null : await findTime(signal);
+  if (time && chosen() === before) update(time);
+}
+
+function showFilter() {
+  const [least, greatest] = [field("min-value"), field("max-value")];
+  field("filter").addEventListener("change", () => {
+    go({ values: field("filter").checked ? MOVING : "" });
+  });
+  for (const input of [least, greatest]) {
+    input.addEventListener("change", () => go({ values: `${least.value},${greatest.value}` }));
+  }
+  follow(["values"], () => {
+    field("filter").checked = state.values !== "";
+    element("values").hidden = state.values === "";
+    setField("min-value", valueBounds().min_value ?? "");
+    setField("max-value", valueBounds().max_value ?? "");
   });
 }
 
@@ -56,15 +111,12 @@ function localTime(instant) {
   return new Date(date.getTime() - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
 }
 
-/**
- * @param {(cut: number) => void} fresh
- * @param {AbortSignal} signal
- */
-async function listDatasets(fresh, signal) {
-  const catalog = /** @type {{cut: number, datasets: {name: string}[]}} */ (
-    await get("v1/datasets", {}, signal)
+/** @param {AbortSignal} signal */
+async function listDatasets(signal) {
+  await permit();
+  const catalog = /** @type {{datasets: {name: string}[]}} */ (
+    await ask("v1/datasets", {}, signal)
   );
-  fresh(catalog.cut);
   const names = catalog.datasets.map((dataset) => dataset.name).sort();
   if (state.dataset && !names.includes(state.dataset)) names.push(state.dataset);
   const select = field("dataset");
@@ -73,7 +125,7 @@ async function listDatasets(fresh, signal) {
   }
   if (!state.dataset) {
     element("notice").hidden = names.length > 0;
-    element("notice").textContent = "No readings yet. The first write creates a dataset.";
+    setText(element("notice"), "No readings yet. The first write creates a dataset.");
     update({ dataset: names.includes("speed") ? "speed" : (names[0] ?? "") });
   }
   select.value = state.dataset;

@@ -13,6 +13,22 @@ export function field(id) {
 }
 
 /**
+ * Screen readers repeat a text whenever it is set, so an equal one is left alone.
+ * @type {(target: HTMLElement, text: string) => void}
+ */
+export function setText(target, text) {
+  if (target.textContent !== text) target.textContent = text;
+}
+
+/**
+ * Setting a field while somebody types in it would move the caret, so an equal text is left alone.
+ * @type {(id: string, value: string) => void}
+ */
+export function setField(id, value) {
+  if (field(id).value !== value) field(id).value = value;
+}
+
+/**
  * @param {string} tag
  * @param {string} className
  * @param {...(Node | string)} children

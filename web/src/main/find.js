@@ -1,5 +1,8 @@
-// Finds where a dataset's readings are thickest, by asking for ever finer grids.
+// Finds when a dataset has readings, and where they are thickest.
 import { grid } from "./api.js";
+import { everywhere, permit } from "./permit.js";
+import { endOf, filledWindows, startOf, written } from "./series.js";
+import { state, timeBounds, valueBounds } from "./state.js";
 
 const SIDE = 48;
 const ROUNDS = 4;
@@ -11,17 +14,36 @@ const THIN = 0.002;
 /** The share of the readings that the view may leave out on each side. */
 const OUTSKIRTS = 0.03;
 
+const MINUTE_MILLIS = 60_000;
+
+/** @type {(from: number, to: number) => {from: string, to: string}} */
+export const wholeMinutes = (from, to) =>
+  written({
+    from: Math.floor(from / MINUTE_MILLIS) * MINUTE_MILLIS,
+    to: Math.ceil(to / MINUTE_MILLIS) * MINUTE_MILLIS,
+  });
+
 /**
- * @param {string} dataset
- * @param {import("./api.js").Query} time
+ * The time from the first reading to the last, if there is any.
+ * @param {AbortSignal} signal
+ */
+export async function findTime(signal) {
+  const windows = await filledWindows(await everywhere(), null, signal);
+  const [first, last] = [windows[0], windows.at(-1)];
+  return first && last ? wholeMinutes(startOf(first), endOf(last)) : null;
+}
+
+/**
+ * Asks for ever finer grids of the chosen time.
  * @param {AbortSignal} signal
  * @returns {Promise<L.LatLngBounds | null>}
  */
-export async function findData(dataset, time, signal) {
-  let [west, south, east, north] = [-180, -90, 180, 90];
-  for (let round = 0; round < ROUNDS && east - west > SMALLEST_DEGREES; round++) {
-    const bbox = [west, south, east, north].join();
-    const { cells } = await grid(dataset, { ...time, bbox, cols: SIDE, rows: SIDE }, signal);
+export async function findPlace(signal) {
+  let [west, south, east, north] = (await permit()).area ?? [-180, -90, 180, 90];
+  for (let round = 0; round === 0 || (round < ROUNDS && east - west > SMALLEST_DEGREES); round++) {
+    const bbox = [west, south, east, north].map((edge) => edge.toFixed(7)).join();
+    const query = { ...timeBounds(), ...valueBounds(), bbox, cols: SIDE, rows: SIDE };
+    const { cells } = await grid(state.dataset, query, signal);
     if (cells.length === 0) return null;
     const patch = fullestPatch(cells);
     const detailed = patch.length > 2 * SIDE;

@@ -1,5 +1,7 @@
 // Figures and times as people read them, in the browser's language and zone.
 
+export const ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
+
 const FIGURE = new Intl.NumberFormat(undefined, { maximumFractionDigits: 2 });
 const SMALL = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 3 });
 const VALUE_DECIMALS = 6;
@@ -20,6 +22,9 @@ export function rangeEnd(value, width) {
 }
 
 /** @param {number} count */
+export const readings = (count) => `${figure(count)} reading${count === 1 ? "" : "s"}`;
+
+/** @param {number} count */
 export function bytes(count) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
   const power = Math.min(Math.floor(Math.log2(Math.max(count, 1)) / 10), units.length - 1);
@@ -28,7 +33,24 @@ export function bytes(count) {
 
 /** @param {number} millis */
 export function moment(millis) {
-  return new Date(millis).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+  return new Date(millis).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
+}
+
+/** @param {number} millis */
+export function clock(millis) {
+  return new Date(millis).toLocaleTimeString(undefined, { timeStyle: "long" });
+}
+
+/** @param {{min_value?: string, max_value?: string}} values */
+export function valueRange({ min_value, max_value }) {
+  if (min_value && max_value) return `values from ${min_value} to ${max_value}`;
+  return min_value ? `values from ${min_value}` : max_value ? `values up to ${max_value}` : "";
+}
+
+/** @param {import("./api.js").Figures} figures */
+export function summary({ count, avg, max }) {
+  if (count === 0) return "no readings";
+  return `average ${figure(avg)} · maximum ${figure(max)} · count ${figure(count)}`;
 }
 
 /** @param {number} metres */

@@ -1,6 +1,7 @@
 // Repeats the page's questions, and says plainly when an answer on the screen is not fresh.
-import { element } from "./dom.js";
-import { figure } from "./format.js";
+import { Refusal } from "./api.js";
+import { element, setText } from "./dom.js";
+import { clock } from "./format.js";
 
 /** How late an answer may be before the page says so. */
 const GRACE_MILLIS = 4000;
@@ -19,17 +20,16 @@ const RETRY_MILLIS = 1000;
 const sources = new Set();
 /** @type {Map<string, {at: number, dueAt: number}>} The last answer in each part of the page. */
 const shown = new Map();
-let newestCut = 0;
 /** What the red bar says, if it shows. */
 let trouble = "";
 
 /**
  * Runs a task again and again until the signal ends it. Trouble that the page is in lasts until the
- * task has an answer.
+ * task has an answer. A tab that nobody sees asks nothing.
  * @param {string} part
  * @param {number} periodMillis
  * @param {AbortSignal} signal
- * @param {(fresh: (cut?: number) => void) => Promise<void>} task reports each fresh answer
+ * @param {(fresh: () => void) => Promise<void>} task reports each fresh answer
  */
 export async function keepFresh(part, periodMillis, signal, task) {
   const source = { part, answered: false, dueAt: Date.now(), failure: trouble };
@@ -37,17 +37,25 @@ export async function keepFresh(part, periodMillis, signal, task) {
   signal.addEventListener("abort", () => sources.delete(source));
   show();
   while (!signal.aborted) {
+    if (document.hidden) {
+      Object.assign(source, { answered: false, dueAt: Infinity });
+      await new Promise((resolve) =>
+        document.addEventListener("visibilitychange", resolve, { once: true }),
+      );
+      source.dueAt = Date.now();
+      show();
+      continue;
+    }
     let restMillis = periodMillis;
     try {
-      await task((cut = newestCut) => {
-        newestCut = cut;
+      await task(() => {
         Object.assign(source, { answered: true, dueAt: Date.now() + periodMillis, failure: "" });
         shown.set(part, { at: Date.now(), dueAt: source.dueAt });
         show();
       });
     } catch (error) {
       source.failure = error instanceof Error ? error.message : String(error);
-      restMillis = RETRY_MILLIS;
+      restMillis = error instanceof Refusal ? error.waitMillis : RETRY_MILLIS;
       show();
     }
     await new Promise((resolve) => setTimeout(resolve, restMillis));
@@ -67,21 +75,10 @@ function show() {
   element("stale").hidden = !worst;
   if (worst) {
     const at = shown.get(worst.part)?.at;
-    const since = at ? ` since ${new Date(at).toLocaleTimeString()}` : "";
-    announce("stale", `Not fresh${since}: ${trouble}. Trying again.`);
+    const since = at ? ` since ${clock(at)}` : "";
+    setText(element("stale"), `Not fresh${since}: ${trouble}. Trying again.`);
   }
-  announce(
-    "freshness",
-    worst ? "Not fresh" : live ? `Live · cut ${figure(newestCut)}` : "Updating",
-  );
-}
-
-/**
- * Screen readers repeat an alert whenever its text is set.
- * @type {(id: string, text: string) => void}
- */
-function announce(id, text) {
-  if (element(id).textContent !== text) element(id).textContent = text;
+  setText(element("freshness"), worst ? "Not fresh" : live ? "Live" : "Updating");
 }
 
 setInterval(show, 500);

@@ -1,136 +1,99 @@
-// The heat map: one `grid` of the view, painted as an image over the map.
-import { grid } from "./api.js";
-import { colourScale } from "./colours.js";
-import { element, make } from "./dom.js";
-import { figure } from "./format.js";
+// The heat map: each frame's patches, painted as images over the map.
+import { cellTooltip } from "./cell-tooltip.js";
+import { chosenFile } from "./district-file.js";
+import { element, setText } from "./dom.js";
+import { fetchFrame, placeIn } from "./frame.js";
 import { keepFresh } from "./freshness.js";
-import { follow, state, timeBounds } from "./state.js";
-
-const CELL_PIXELS = 4;
-const MOST_CELLS = 48_000;
-const MERCATOR_DEGREES = 85;
-const PERIOD_MILLIS = 2000;
+import { hideLegend, showLegend } from "./legend.js";
+import { areaNear } from "./permit.js";
+import { follow, READINGS, state } from "./state.js";
 
 /**
  * @typedef {import("./api.js").Cell} Cell
- * @typedef {ReturnType<typeof latticeOf>} Lattice
+ * @typedef {import("./frame.js").Patch} Patch
  */
+
+const PERIOD_MILLIS = 2000;
+const AREA_STYLE = { color: "#97a4b7", weight: 1, dashArray: "6", fill: false, interactive: false };
 
 /** @param {L.Map} map */
 export function showHeat(map) {
   const layer = L.layerGroup().addTo(map);
-  const tooltip = L.tooltip({ direction: "top", offset: [0, -8] });
-  /** @type {(place: L.LatLng) => Cell | undefined} */
-  let cellAt = () => undefined;
+  const showCells = cellTooltip(map);
 
-  follow(["dataset", "range", "from", "to"], () => {
+  follow([...READINGS, "file"], () => {
     layer.clearLayers();
-    element("legend").hidden = true;
+    showCells([]);
+    hideLegend();
     if (state.dataset) element("notice").hidden = true;
-    cellAt = () => undefined;
   });
-  follow(["view", "dataset", "range", "from", "to", "colour", "map"], (signal) => {
-    if (state.view !== "map" || !state.dataset) return;
+  follow(["view", ...READINGS, "file", "colour", "scale", "map"], (signal) => {
+    if (state.view !== "map" || !state.dataset || chosenFile()) return;
     void keepFresh("heat", PERIOD_MILLIS, signal, async (fresh) => {
-      const lattice = latticeOf(map);
-      const { west, south, east, north, cols, rows } = lattice;
-      const query = { ...timeBounds(), bbox: [west, south, east, north].join(), cols, rows };
-      const { cut, cells } = await grid(state.dataset, query, signal);
-      fresh(cut);
-      element("legend").hidden = cells.length === 0;
-      element("notice").hidden = cells.length > 0;
-      element("notice").textContent =
-        "No readings here in this time. Try Find data, or a longer time.";
-      const old = layer.getLayers();
-      L.imageOverlay(
-        paint(map, lattice, cells),
-        [
-          [south, west],
-          [north, east],
-        ],
-        { className: "heat", zIndex: -1 },
-      )
-        .once("load", () => old.forEach((image) => layer.removeLayer(image)))
-        .addTo(layer);
-      cellAt = ({ lat, lng }) => {
-        const col = Math.floor(((lng - west) / (east - west)) * cols);
-        const row = Math.floor(((lat - south) / (north - south)) * rows);
-        return cells.find((cell) => cell.col === col && cell.row === row);
-      };
+      const patches = await fetchFrame(map, signal);
+      signal.throwIfAborted();
+      const seen = patches.flatMap((patch) => cellsIn(patch, map.getBounds()));
+      const colourOf = showLegend(seen);
+      const most = seen.reduce((count, cell) => Math.max(count, cell.count), 1);
+      const filled = patches.filter((patch) => patch.cells.length > 0);
+      const images = await Promise.all(filled.map((patch) => paint(map, patch, colourOf, most)));
+      signal.throwIfAborted();
+      layer.clearLayers();
+      images.forEach((image) => image.addTo(layer));
+      const area = areaNear(map.getCenter().lng);
+      if (area) L.rectangle(area, AREA_STYLE).addTo(layer);
+      showCells(patches);
+      element("notice").hidden = seen.length > 0;
+      setText(element("notice"), whyEmpty(map));
+      fresh();
     });
-  });
-
-  map.on("mouseout movestart", () => tooltip.close());
-  map.on("mousemove", ({ latlng }) => {
-    const cell = cellAt(latlng);
-    if (!cell) return void tooltip.close();
-    const text = `average ${figure(cell.avg)} · maximum ${figure(cell.max)} · count ${figure(cell.count)}`;
-    tooltip
-      .setContent(make("span", "", text))
-      .setLatLng(latlng)
-      .openOn(map);
   });
 }
 
-/**
- * Cells that cover the view. Their lines are fixed to the earth, so they hold still in a pan.
- * @param {L.Map} map
- */
-function latticeOf(map) {
-  const view = map.getBounds();
-  const size = map.getSize();
-  const pixels = Math.max(CELL_PIXELS, Math.ceil(Math.sqrt((size.x * size.y) / MOST_CELLS)));
-  const width = (pixels * 360) / (256 * 2 ** map.getZoom());
-  const latitude = Math.min(Math.abs(Math.round(map.getCenter().lat / 5) * 5), 80);
-  const height = width * Math.cos((latitude * Math.PI) / 180);
-  // In a view wider than the world, the readings go in the copy at its middle.
-  const middle = map.getCenter().lng;
-  const west = Math.floor(Math.max(view.getWest(), middle - 180) / width) * width;
-  const cols = Math.max(1, Math.ceil((Math.min(view.getEast(), middle + 180) - west) / width));
-  const [low = 0, high = 0] = [view.getSouth(), view.getNorth()].map((lat) =>
-    Math.min(Math.max(lat, -MERCATOR_DEGREES), MERCATOR_DEGREES),
+/** @param {L.Map} map */
+function whyEmpty(map) {
+  if (areaNear(map.getCenter().lng)?.intersects(map.getBounds()) === false) {
+    return "This is outside the token's area. Try Find data.";
+  }
+  return `No readings here in this time${state.values && " with these values"}. Try Find data.`;
+}
+
+/** @type {(patch: Patch, view: L.LatLngBounds) => Cell[]} */
+function cellsIn(patch, view) {
+  const [low, high] = [placeIn(patch, view.getSouthWest()), placeIn(patch, view.getNorthEast())];
+  return patch.cells.filter(
+    ({ col, row }) => col >= low.col && col <= high.col && row >= low.row && row <= high.row,
   );
-  const south = Math.max(Math.floor(low / height) * height, -90);
-  const rows = Math.max(1, Math.ceil((high - south) / height));
-  const north = Math.min(south + rows * height, 90);
-  return {
-    west,
-    south,
-    east: west + cols * width,
-    north,
-    cols,
-    rows: Math.min(rows, Math.floor(65_536 / cols)),
-  };
 }
 
 /**
  * Rows are even in degrees but not on the map, so each gets its own height in pixels.
  * @param {L.Map} map
- * @param {Lattice} lattice
- * @param {Cell[]} cells
+ * @param {Patch} patch
+ * @param {(cell: Cell) => string} colourOf
+ * @param {number} most the highest count in view; cells with fewer readings are fainter
  */
-function paint(map, { south, north, cols, rows }, cells) {
+async function paint(map, { bounds, cols, rows, cells }, colourOf, most) {
+  const [south, north] = [bounds.getSouth(), bounds.getNorth()];
+  const lines = Array.from({ length: rows + 1 }, (_, row) =>
+    Math.round(map.project([south + ((north - south) * row) / rows, 0]).y),
+  );
   /** @param {number} row */
-  const y = (row) =>
-    Math.round(
-      map.project([south + ((north - south) * row) / rows, 0]).y - map.project([north, 0]).y,
-    );
+  const y = (row) => (lines[row] ?? 0) - (lines[rows] ?? 0);
   const canvas = Object.assign(document.createElement("canvas"), {
     width: cols,
     height: Math.max(1, y(0)),
   });
-  const pen = canvas.getContext("2d", { willReadFrequently: true });
-  if (pen && cells.length > 0) {
-    const colourOf = colourScale(
-      cells,
-      /** @type {"avg" | "max" | "min" | "count"} */ (state.colour),
-      state.dataset,
-    );
-    for (const cell of cells) {
-      const top = y(cell.row + 1);
-      pen.fillStyle = colourOf(cell);
-      pen.fillRect(cell.col, top, 1, y(cell.row) - top);
-    }
+  const pen = /** @type {CanvasRenderingContext2D} */ (
+    canvas.getContext("2d", { willReadFrequently: true })
+  );
+  for (const cell of cells) {
+    pen.fillStyle = colourOf(cell);
+    pen.globalAlpha = Math.min(1, 0.4 + (0.6 * Math.log1p(cell.count)) / Math.log1p(most));
+    pen.fillRect(cell.col, y(cell.row + 1), 1, y(cell.row) - y(cell.row + 1));
   }
-  return canvas.toDataURL();
+  // Decoded beforehand, a frame takes the last one's place without a flicker.
+  const image = Object.assign(new Image(), { src: canvas.toDataURL() });
+  await image.decode();
+  return L.imageOverlay(image.src, bounds, { className: "heat", zIndex: -1 });
 }

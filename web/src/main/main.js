@@ -8,6 +8,7 @@ import { follow, state } from "./state.js";
 follow(["view"], () => {
   element("map-view").hidden = state.view !== "map";
   element("controls").hidden = state.view !== "map";
+  element("controls-open").hidden = state.view !== "map";
   element("cluster-view").hidden = state.view !== "cluster";
 });
 showControls();

@@ -10,11 +10,30 @@ const DEFAULTS = {
   colour: "avg",
   /** zoom,latitude,longitude */
   map: "",
+  /** least,greatest: the values that count. Either may be empty. */
+  values: "",
+  /** low,high: the ends of the colours. Empty if they follow the view. */
+  scale: "",
   /** west,south,east,north */
   box: "",
+  /** longitude,latitude,metres */
+  circle: "",
+  /** longitude,latitude,... */
+  polygon: "",
+  /** metres,longitude,latitude,... */
+  corridor: "",
+  /** The name of the dropped file, which only this tab has. */
+  file: "",
+  /** The index of a feature in that file. */
+  district: "",
 };
 
 /** @typedef {keyof typeof DEFAULTS} Key */
+
+/** @typedef {Partial<typeof DEFAULTS>} Change */
+
+/** @type {Key[]} The keys that decide which readings count, wherever they are. */
+export const READINGS = ["dataset", "range", "from", "to", "values"];
 
 const KEYS = /** @type {Key[]} */ (Object.keys(DEFAULTS));
 
@@ -46,7 +65,7 @@ function readUrl() {
   return read;
 }
 
-/** @param {Partial<typeof DEFAULTS>} change */
+/** @param {Change} change */
 function linkTo(change) {
   const next = { ...state, ...change };
   const set = KEYS.filter((key) => next[key] !== DEFAULTS[key]);
@@ -54,11 +73,23 @@ function linkTo(change) {
   return `#${pairs.toString().replaceAll("%2C", ",").replaceAll("%3A", ":")}`;
 }
 
-/** @param {Partial<typeof DEFAULTS>} change */
+/**
+ * Amends the present view, as the page does by itself.
+ * @param {Change} change
+ */
 export function update(change) {
   Object.assign(state, change);
   history.replaceState(null, "", linkTo({}));
   changes.dispatchEvent(new Event("change"));
+}
+
+/**
+ * Takes a step that the user chose, and that Back undoes.
+ * @param {Change} change
+ */
+export function go(change) {
+  if (linkTo(change) !== linkTo({})) history.pushState(null, "");
+  update(change);
 }
 
 /**
@@ -91,14 +122,19 @@ export function timeBounds() {
   return range() === "all" ? {} : { from: state.from, to: state.to };
 }
 
-/**
- * @param {string} text
- * @param {number} count
- * @returns {number[]} So many numbers between commas, or none if the text is anything else.
- */
-export function numbers(text, count) {
-  const parts = text.split(",").map(Number);
-  return parts.length === count && parts.every(Number.isFinite) ? parts : [];
+/** @returns {{min_value?: string, max_value?: string}} The chosen values, likewise. */
+export function valueBounds() {
+  const [min_value, max_value] = state.values.split(",");
+  return { min_value, max_value };
 }
 
-addEventListener("hashchange", () => update(readUrl()));
+/**
+ * @param {string} text
+ * @returns {number[]} The numbers between its commas, or none if it is anything else.
+ */
+export function numbers(text) {
+  const parts = text.split(",").map((part) => (part ? Number(part) : NaN));
+  return parts.every(Number.isFinite) ? parts : [];
+}
+
+addEventListener("popstate", () => update(readUrl()));

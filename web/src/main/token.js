@@ -13,9 +13,10 @@ export function askForToken(cause) {
   if (dialog.open) return;
   element("token-cause").textContent = cause
     ? `Refused: ${cause}.`
-    : "Enter one that may read. It is kept until you close this tab.";
+    : "Enter a token that may read. It is kept until you close this tab.";
   field("token").value = "";
   dialog.showModal();
 }
 
 dialog.addEventListener("submit", () => sessionStorage.setItem(KEY, field("token").value.trim()));
+element("token-change").addEventListener("click", () => askForToken(""));

@@ -1,5 +1,5 @@
 // Real Gridfold processes and a real browser, for the page's tests.
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 const LAUNCHER = fileURLToPath(new URL("../../../bin/gridfold", import.meta.url));
@@ -34,8 +35,8 @@ export async function freePorts(count) {
 }
 
 /** @param {string[]} args */
-export function run(...args) {
-  execFileSync(LAUNCHER, args, { stdio: ["ignore", "ignore", "inherit"] });
+export async function run(...args) {
+  await promisify(execFile)(LAUNCHER, args);
 }
 
 /** @param {string[]} args */

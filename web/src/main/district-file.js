@@ -1,0 +1,95 @@
+// Reads a GeoJSON file of districts or roads, and keeps it for as long as the tab lasts.
+import { state } from "./state.js";
+
+/**
+ * @typedef {{name: string, feature: GeoJSON.Feature}} District its feature has only a radius
+ * @typedef {{name: string, districts: District[], note: string}} DistrictFile
+ */
+
+const KEY = "gridfold-districts";
+const MOST_BYTES = 64 * 2 ** 20;
+const USUAL_RADIUS_METRES = 25;
+
+/** @type {DistrictFile | null} */
+let kept = JSON.parse(sessionStorage.getItem(KEY) ?? "null");
+
+/** The file that the URL names, if this tab has it. */
+export const chosenFile = () => (kept?.name === state.file ? kept : null);
+
+export const chosenDistrict = () => chosenFile()?.districts[Number.parseInt(state.district)];
+
+/** @param {DistrictFile} file */
+export function keep(file) {
+  kept = file;
+  try {
+    sessionStorage.setItem(KEY, JSON.stringify(file));
+  } catch {
+    // It is too large for the browser's store, so it lasts until a reload.
+    sessionStorage.removeItem(KEY);
+  }
+}
+
+/**
+ * The geometries are left for the node to judge.
+ * @param {File} file
+ * @returns {Promise<DistrictFile>}
+ */
+export async function readDistricts(file) {
+  if (file.size > MOST_BYTES) throw new Error("it is larger than 64 MiB; simplify its outlines");
+  /** @type {GeoJSON.GeoJSON | null} */
+  const top = await new Response(file).json().catch(() => null);
+  if (typeof top?.type !== "string" || /** @type {string} */ (top.type) === "Topology") {
+    throw new Error("it is not GeoJSON");
+  }
+  /** @type {(GeoJSON.Feature | null)[]} */
+  const all =
+    top.type === "FeatureCollection"
+      ? [top.features].flat()
+      : [top.type === "Feature" ? top : { type: "Feature", properties: {}, geometry: top }];
+  const features = all.filter((feature) => feature !== null).filter((feature) => feature?.geometry);
+  if (features.length === 0) throw new Error("it has no feature with a geometry");
+
+  const key = namingProperty(features);
+  const districts = features.map(({ id, properties, geometry }, i) => {
+    const radius = properties?.radius ?? USUAL_RADIUS_METRES;
+    /** @type {GeoJSON.Feature} */
+    const feature = { type: "Feature", properties: { radius }, geometry };
+    return { name: nameOf(properties?.[key]) || nameOf(id) || `Feature ${i + 1}`, feature };
+  });
+  const assumed = features.some(
+    ({ properties, geometry }) => !properties?.radius && !/Polygon/.test(geometry.type),
+  );
+  const notes = [
+    assumed ? `Lines and points without a "radius" reach ${USUAL_RADIUS_METRES} m.` : "",
+    all.length > features.length
+      ? `Left out for lack of a geometry: ${all.length - features.length}.`
+      : "",
+  ];
+  return { name: file.name, districts, note: notes.join(" ").trim() };
+}
+
+/** @param {unknown} value */
+const nameOf = (value) =>
+  typeof value === "string" || typeof value === "number" ? String(value).trim() : "";
+
+/**
+ * A property called `name`; or else, of those with "name" in their key or else of all, the one
+ * whose words best tell the features apart.
+ * @param {GeoJSON.Feature[]} features
+ */
+function namingProperty(features) {
+  const sample = features.slice(0, 1000).map((feature) => feature.properties ?? {});
+  const keys = [...new Set(sample.flatMap((properties) => Object.keys(properties)))].slice(0, 200);
+  const counted = keys.map((key) => {
+    const words = sample.map((all) => nameOf(all[key])).filter((text) => /\p{L}/u.test(text));
+    return { key, distinct: new Set(words).size };
+  });
+  const best = counted
+    .filter(({ distinct }) => distinct > 0)
+    .sort((a, b) => b.distinct - a.distinct);
+  return (
+    keys.find((key) => /^name$/i.test(key)) ??
+    (best.find(({ key }) => /name/i.test(key)) ?? best[0])?.key ??
+    ""
+  );
+}

@@ -1,0 +1,126 @@
+// A dropped file's districts in place of the heat map: coloured, ranked, and all at one cut.
+import { aggregate, geoJsonBody } from "./api.js";
+import { chosenFile } from "./district-file.js";
+import { element, make } from "./dom.js";
+import { figure, summary } from "./format.js";
+import { keepFresh } from "./freshness.js";
+import { showLegend } from "./legend.js";
+import { ranking } from "./ranking.js";
+import { NO_REGION, pixels } from "./shapes.js";
+import { follow, go, READINGS, state, timeBounds, valueBounds } from "./state.js";
+
+/** @typedef {import("./district-file.js").District} District */
+
+const PERIOD_MILLIS = 2000;
+/** Each question carries the outlines, so a large file is asked about less often. */
+const BYTES_A_MILLI = 100;
+const EMPTY = "#566277";
+const THINNEST_ROAD_PIXELS = 3;
+
+/** @param {number} index */
+const choose = (index) => go({ ...NO_REGION, district: `${index}` });
+
+/** @param {L.Map} map */
+export function showDistricts(map) {
+  const renderer = L.canvas({ tolerance: 4 });
+  const group = L.layerGroup().addTo(map);
+  /** @type {L.GeoJSON[]} */
+  let layers = [];
+  /** @type {(import("./api.js").Figures | undefined)[]} */
+  let figures = [];
+  /** @type {(figures: import("./api.js").Figures) => string} */
+  let colourOf = () => EMPTY;
+  const rank = ranking((index) => {
+    choose(index);
+    const bounds = layers[index]?.getBounds();
+    if (bounds && !map.getBounds().intersects(bounds)) map.panTo(bounds.getCenter());
+  });
+
+  function paint() {
+    const districts = chosenFile()?.districts ?? [];
+    const colours = districts.map((_, i) => (figures[i]?.count ? colourOf(figures[i]) : EMPTY));
+    districts.forEach((district, i) => {
+      const chosen = state.district === `${i}`;
+      layers[i]?.setStyle(styleOf(district, colours[i] ?? EMPTY, chosen, map));
+      if (chosen) layers[i]?.bringToFront();
+      if (layers[i]?.isTooltipOpen()) layers[i].getTooltip()?.update();
+    });
+    rank(
+      districts.map(({ name }, i) => ({ name, figures: figures[i], colour: colours[i] ?? EMPTY })),
+    );
+  }
+
+  follow(["file"], () => {
+    const file = chosenFile();
+    element("districts").hidden = !file;
+    element("districts-title").textContent = file?.name ?? "";
+    group.clearLayers();
+    figures = [];
+    layers = (file?.districts ?? []).map(({ name, feature }, i) =>
+      layerOf(feature, renderer)
+        .bindTooltip(
+          () => make("span", "", make("strong", "", name), figures[i] ? summary(figures[i]) : ""),
+          { sticky: true, direction: "top" },
+        )
+        .on("click", () => map.getContainer().classList.contains("drawing") || choose(i))
+        .addTo(group),
+    );
+  });
+  follow(["file", ...READINGS], () => {
+    figures = [];
+    paint();
+  });
+  follow(["district"], paint);
+  map.on("zoomend", paint);
+
+  follow(["view", "file", ...READINGS, "colour", "scale"], async (signal) => {
+    const file = chosenFile();
+    if (!file || !state.dataset || state.view !== "map") return;
+    const body = await geoJsonBody(file.districts.map(({ feature }) => feature));
+    if (signal.aborted) return;
+    const periodMillis = PERIOD_MILLIS + body.size / BYTES_A_MILLI;
+    element("districts-note").textContent =
+      `${figure(file.districts.length)} in all, renewed every ${Math.round(periodMillis / 1000)} s. ${file.note}`;
+    void keepFresh("districts", periodMillis, signal, async (fresh) => {
+      const query = { ...timeBounds(), ...valueBounds() };
+      figures = (await aggregate(state.dataset, { body }, query, signal)).map(([all]) => all);
+      colourOf = showLegend(figures.flatMap((all) => (all?.count ? [all] : [])));
+      paint();
+      fresh();
+    });
+  });
+
+  element("districts-close").addEventListener("click", () => {
+    go({ file: "", district: "" });
+    element("districts-open").focus();
+  });
+}
+
+/** @returns {L.LatLngBounds | undefined} What holds all districts, if there are any. */
+export function districtBounds() {
+  const features = chosenFile()?.districts.map(({ feature }) => feature);
+  return features && L.geoJSON(features).getBounds();
+}
+
+/** @type {(feature: GeoJSON.Feature, renderer: L.Renderer) => L.GeoJSON} */
+function layerOf(feature, renderer) {
+  const radius = Number(feature.properties?.radius);
+  return L.geoJSON(feature, {
+    style: { renderer },
+    pointToLayer: (_, centre) => L.circle(centre, { radius, renderer }),
+  });
+}
+
+/** @type {(district: District, colour: string, chosen: boolean, map: L.Map) => L.PathOptions} */
+function styleOf({ feature }, colour, chosen, map) {
+  const fill = { fillColor: colour, fillOpacity: colour === EMPTY ? 0.25 : 0.85 };
+  if (!/LineString|Collection/.test(feature.geometry.type)) {
+    return { ...fill, color: chosen ? "#fff" : "#0c1118", weight: chosen ? 3 : 1 };
+  }
+  const width = 2 * pixels(Number(feature.properties?.radius), map.getCenter().lat, map);
+  return {
+    ...fill,
+    color: chosen ? "#fff" : colour,
+    weight: Math.max(width, THINNEST_ROAD_PIXELS),
+  };
+}

@@ -1,0 +1,62 @@
+// Explains the colours, and lets one fix their ends.
+import { colourScale, fixedEnds, measure } from "./colours.js";
+import { element, field, setField, setText } from "./dom.js";
+import { rangeEnd, valueRange } from "./format.js";
+import { follow, go, state, valueBounds } from "./state.js";
+
+/** @typedef {import("./api.js").Figures} Figures */
+
+const TITLES = { avg: "Average", max: "Maximum", min: "Minimum", count: "Readings of" };
+
+/** The ends on the screen, from which a fixed scale starts. */
+let ends = { low: 0, high: 1 };
+
+/**
+ * @param {Figures[]} shown all that is to be coloured
+ * @returns {(figures: Figures) => string} the colour of each
+ */
+export function showLegend(shown) {
+  const { low, high, stops, colourOf } = colourScale(shown);
+  ends = { low, high };
+  element("legend").hidden = shown.length === 0;
+  setText(
+    element("legend-title"),
+    [`${TITLES[measure()]} ${state.dataset}`, valueRange(valueBounds())].filter(Boolean).join(", "),
+  );
+  element("legend-ramp").style.background = `linear-gradient(to right, ${stops.join()})`;
+  setText(element("legend-low"), rangeEnd(low, high - low));
+  setText(element("legend-high"), rangeEnd(high, high - low));
+  return colourOf;
+}
+
+export function hideLegend() {
+  element("legend").hidden = true;
+}
+
+export function showScaleSwitch() {
+  follow(["scale"], () => {
+    const fixed = fixedEnds();
+    field("scale-fixed").checked = fixed !== null;
+    element("legend").classList.toggle("fixed", fixed !== null);
+    setField("scale-low", `${fixed?.[0] ?? ""}`);
+    setField("scale-high", `${fixed?.[1] ?? ""}`);
+    field("scale-high").setCustomValidity("");
+  });
+  field("scale-fixed").addEventListener("change", () => {
+    go({ scale: field("scale-fixed").checked ? roundedOut(ends).join() : "" });
+  });
+  for (const id of ["scale-low", "scale-high"]) {
+    field(id).addEventListener("change", () => {
+      const [low, high] = [field("scale-low").valueAsNumber, field("scale-high").valueAsNumber];
+      field("scale-high").setCustomValidity(low < high ? "" : "This must be above the other end.");
+      if (low < high) go({ scale: `${low},${high}` });
+    });
+  }
+}
+
+/** @param {{low: number, high: number}} ends */
+function roundedOut({ low, high }) {
+  const unit = 10 ** Math.floor(Math.log10(high - low || Math.abs(high) || 1));
+  const [below, above] = [Math.floor(low / unit), Math.ceil(high / unit)];
+  return [below, Math.max(above, below + 1)].map((units) => Number((units * unit).toPrecision(15)));
+}

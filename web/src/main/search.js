@@ -1,0 +1,43 @@
+// Chooses where to look while the URL names no place: at the start, and for "Find data".
+import { districtBounds } from "./districts.js";
+import { element } from "./dom.js";
+import { findPlace, findTime } from "./find.js";
+import { keepFresh } from "./freshness.js";
+import { areaNear } from "./permit.js";
+import { follow, go, range, READINGS, state, update } from "./state.js";
+
+const PERIOD_MILLIS = 3000;
+
+/** @param {(bounds: L.LatLngBounds) => void} moveTo */
+export function showSearch(moveTo) {
+  /** Only a search that somebody asked for may leave a time that they chose. */
+  let asked = false;
+  element("find").addEventListener("click", () => {
+    asked = true;
+    go({ map: "" });
+  });
+
+  /** @param {AbortSignal} signal */
+  async function search(signal) {
+    const districts = asked ? null : districtBounds();
+    if (districts) return moveTo(districts);
+    const found = await findPlace(signal);
+    if (!found && (asked || !state.range)) {
+      const time = range() === "between" ? await findTime(signal) : { range: "all" };
+      if (time) update(time);
+    }
+    signal.throwIfAborted();
+    const target = asked ? (found ?? areaNear(0)) : (areaNear(0) ?? found);
+    if (!target) return;
+    asked = false;
+    moveTo(target);
+  }
+
+  follow(["view", "map", ...READINGS, "file"], (signal) => {
+    if (state.view !== "map" || !state.dataset || state.map) return;
+    void keepFresh("search", PERIOD_MILLIS, signal, async (fresh) => {
+      await search(signal);
+      fresh();
+    });
+  });
+}

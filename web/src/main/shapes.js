@@ -1,0 +1,126 @@
+// The shapes that one can draw: how each is kept in the URL, shown on the map and asked about.
+import { geoJsonBody } from "./api.js";
+import { distance } from "./format.js";
+import { numbers, state } from "./state.js";
+
+/**
+ * @typedef {typeof KINDS[number]} Kind
+ * @typedef {object} Shape
+ * @property {Kind} kind
+ * @property {L.LatLng[]} points two opposite corners, a centre and a point of the edge, or corners
+ * @property {number} metres how far a corridor reaches to each side
+ */
+
+export const KINDS = /** @type {const} */ (["box", "circle", "polygon", "corridor"]);
+
+/** The change of state that leaves no region chosen. */
+export const NO_REGION = { box: "", circle: "", polygon: "", corridor: "", district: "" };
+
+/** On the sphere that the nodes measure on. */
+const METRES_A_DEGREE = 111_195.08;
+
+/** @type {(kind: Kind) => number} */
+export const fewestPoints = (kind) => (kind === "polygon" ? 3 : 2);
+
+/** @returns {Shape | null} The shape in the URL. */
+export function chosenShape() {
+  const kind = KINDS.find((key) => state[key]);
+  if (!kind) return null;
+  const given = numbers(state[kind]);
+  const metres = (kind === "circle" ? given.pop() : kind === "corridor" ? given.shift() : 0) ?? 0;
+  const points = Array.from({ length: given.length / 2 }, (_, i) =>
+    L.latLng(given[2 * i + 1] ?? 0, given[2 * i] ?? 0),
+  );
+  const [first, second] = points;
+  if (first && kind === "circle") {
+    points.push(
+      L.latLng(first.lat + (first.lat > 0 ? -metres : metres) / METRES_A_DEGREE, first.lng),
+    );
+  }
+  if (first && second && kind === "box" && second.lng < first.lng) second.lng += 360;
+  return points.length < fewestPoints(kind) ? null : { kind, points, metres };
+}
+
+/** @type {(shape: Shape) => [centre: L.LatLng, metres: number]} */
+function circleOf({ points: [centre = L.latLng(0, 0), edge = centre] }) {
+  return [centre, Math.max(1, Math.round(centre.distanceTo(edge)))];
+}
+
+/** @type {(point: L.LatLng) => number[]} */
+const position = ({ lng, lat }) => [lng, lat].map((degrees) => Number(degrees.toFixed(7)));
+
+/**
+ * @param {Shape} shape
+ * @returns {import("./state.js").Change} what makes it the chosen region
+ */
+export function choiceOf(shape) {
+  const bounds = L.latLngBounds(shape.points);
+  const [centre, radius] = circleOf(shape);
+  const written = {
+    box: [bounds.getSouthWest(), bounds.getNorthEast()].flatMap(position),
+    circle: [...position(centre), radius],
+    polygon: shape.points.flatMap(position),
+    corridor: [shape.metres, ...shape.points.flatMap(position)],
+  };
+  return { ...NO_REGION, [shape.kind]: written[shape.kind].join() };
+}
+
+/**
+ * @param {Shape} shape the chosen one
+ * @returns {Promise<import("./api.js").Place>}
+ */
+export async function placeOf({ kind, points, metres }) {
+  if (kind !== "corridor") return { query: { [kind === "box" ? "bbox" : kind]: state[kind] } };
+  /** @type {GeoJSON.LineString} */
+  const geometry = { type: "LineString", coordinates: points.map(position) };
+  return {
+    body: await geoJsonBody([{ type: "Feature", properties: { radius: metres }, geometry }]),
+  };
+}
+
+/** @type {(metres: number, latitude: number, map: L.Map) => number} */
+export function pixels(metres, latitude, map) {
+  const degrees = metres / METRES_A_DEGREE / Math.cos((latitude * Math.PI) / 180);
+  return (degrees * 256 * 2 ** map.getZoom()) / 360;
+}
+
+/**
+ * @param {Shape} shape
+ * @param {L.Map} map a corridor's width suits its present zoom
+ * @returns {L.Layer[]}
+ */
+export function layersOf(shape, map) {
+  const style = { color: "#fff", weight: 2, fillOpacity: 0.08, interactive: false };
+  const bounds = L.latLngBounds(shape.points);
+  if (shape.kind === "box") return [L.rectangle(bounds, style)];
+  if (shape.kind === "polygon") return [L.polygon(shape.points, style)];
+  if (shape.kind === "circle") {
+    const [centre, radius] = circleOf(shape);
+    return [L.circle(centre, { ...style, radius })];
+  }
+  const weight = 2 * pixels(shape.metres, bounds.getCenter().lat, map);
+  return [
+    L.polyline(shape.points, { ...style, weight, opacity: 0.35, noClip: true }),
+    L.polyline(shape.points, style),
+  ];
+}
+
+/** @param {Shape} shape */
+export function sizeOf(shape) {
+  const bounds = L.latLngBounds(shape.points);
+  const { lat, lng } = bounds.getCenter();
+  if (shape.kind === "circle") {
+    const [centre, metres] = circleOf(shape);
+    return `${distance(metres)} around ${centre.lat.toFixed(4)}, ${centre.lng.toFixed(4)}`;
+  }
+  if (shape.kind === "corridor") {
+    const legs = shape.points.map((point, i) => point.distanceTo(shape.points[i - 1] ?? point));
+    return `${distance(legs.reduce((sum, leg) => sum + leg))} long`;
+  }
+  const height = (bounds.getNorth() - bounds.getSouth()) * METRES_A_DEGREE;
+  const width =
+    Math.min(bounds.getEast() - bounds.getWest(), 360) *
+    METRES_A_DEGREE *
+    Math.cos((lat * Math.PI) / 180);
+  return `${distance(width)} × ${distance(height)} at ${lat.toFixed(4)}, ${lng.toFixed(4)}`;
+}

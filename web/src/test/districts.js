@@ -1,0 +1,130 @@
+// Dropped files of districts and roads.
+import assert from "node:assert/strict";
+import { eventually } from "./nodes.js";
+import { BERLIN, focused, pageTest, pixel, shows, url, write } from "./site.js";
+
+/** @typedef {import("./site.js").Page} Page */
+
+const MARKUP = "<img id=x src=x onerror=alert(1)>";
+
+/** @type {(name: string, geometry: object | null) => object} */
+const feature = (name, geometry) => ({
+  type: "Feature",
+  properties: { code: 7, state_name: "Hesse", ward_name: name },
+  geometry,
+});
+
+/** @param {number} west */
+const square = (west) => ({
+  type: "Polygon",
+  coordinates: [
+    [
+      [west, 50],
+      [west + 0.01, 50],
+      [west + 0.01, 50.01],
+      [west, 50.01],
+    ],
+  ],
+});
+
+const FEATURES = [
+  feature("Empty", square(10.02)),
+  feature("Nowhere", null),
+  feature("East", square(10.01)),
+  feature(MARKUP, square(10)),
+  feature("Ring road", {
+    type: "LineString",
+    coordinates: [
+      [10, 50.02],
+      [10.03, 50.02],
+    ],
+  }),
+];
+
+/** @type {(page: Page, text: string) => Promise<void>} */
+async function drop(page, text) {
+  const dataTransfer = await page.evaluateHandle((text) => {
+    const transfer = new DataTransfer();
+    transfer.items.add(new File([text], "wards.geojson"));
+    return transfer;
+  }, text);
+  await page.dispatchEvent("#map", "dragover", { dataTransfer });
+  await shows(page, "#drop", "Drop a GeoJSON file");
+  await page.dispatchEvent("#drop", "drop", { dataTransfer });
+}
+
+/** @type {(page: Page, names: string[]) => Promise<void>} */
+const ranks = (page, names) =>
+  eventually(`the order is ${names}`, async () => {
+    return (await page.locator("#ranking .name").allTextContents()).join() === names.join();
+  });
+
+/** @type {(page: Page, at: [number, number]) => Promise<number>} */
+const redAt = (page, at) =>
+  page.locator("#map canvas").evaluate((/** @type {HTMLCanvasElement} */ canvas, [x, y]) => {
+    const { left, top } = canvas.getBoundingClientRect();
+    return canvas.getContext("2d")?.getImageData(x - left, y - top, 1, 1).data[0] ?? NaN;
+  }, at);
+
+export function testDistricts() {
+  pageTest(
+    "dropped districts are coloured and ranked, live, and their names stay text",
+    async (visit) => {
+      const now = Date.now() - 1000;
+      await write(
+        "wards",
+        `a,${now},50.005,10.005,20\nb,${now},50.005,10.015,40\nc,${now},50.0201,10.01,90\n`,
+      );
+      const page = await visit(`${url}/#dataset=wards&scale=20,90`);
+      await drop(
+        page,
+        "\ufeff" + JSON.stringify({ type: "FeatureCollection", features: FEATURES }),
+      );
+      await ranks(page, [MARKUP, "East", "Ring road", "Empty"]);
+      await shows(page, "#districts-note", /reach 25 m.*lack of a geometry: 1/);
+      const west = await pixel(page, 50.005, 10.005);
+      await eventually("the slowest is red", async () => (await redAt(page, west)) > 230);
+
+      await page.mouse.click(...west);
+      await shows(page, ".leaflet-tooltip", `${MARKUP}average 20`);
+      await shows(page, "#region-title", `wards in ${MARKUP}`);
+      await shows(page, "#region-avg", /^20$/);
+      assert.equal(await page.locator("#x").count(), 0);
+
+      await page.focus("#ranking button");
+      await write("wards", `d,${Date.now()},50.005,10.005,170\n`);
+      await ranks(page, ["East", "Ring road", MARKUP, "Empty"]);
+      assert.equal(await page.textContent(":focus .value"), "95");
+      await eventually("the fastest is blue", async () => (await redAt(page, west)) < 70);
+      await page.selectOption("#ranking-order", "highest");
+      await ranks(page, [MARKUP, "Ring road", "East", "Empty"]);
+      await page.fill("#ranking-search", "ring");
+      await shows(page, "#ranking", /^2Ring road1 reading90$/);
+
+      await page.reload();
+      await shows(page, "#region-avg", /^95$/);
+      await page.press("#districts-close", "Enter");
+      assert.equal(await focused(page), "districts-open");
+      await page.waitForSelector("img.heat");
+    },
+  );
+
+  pageTest("a file that cannot be shown is refused with the cause", async (visit) => {
+    const page = await visit(url + BERLIN);
+    for (const [text, cause] of /** @type {const} */ ([
+      ["name,lat,lon", "not GeoJSON"],
+      ['{"type": "FeatureCollection", "features": [null, 7]}', "no feature"],
+      ['{"type": "Polygon", "coordinates": [[[13, 52], [13, 5820000], [14, 52]]]}', "latitude"],
+    ])) {
+      const file = {
+        name: `${MARKUP}.json`,
+        mimeType: "application/json",
+        buffer: Buffer.from(text),
+      };
+      await page.setInputFiles("#districts-file", file);
+      await shows(page, "#problem", cause);
+    }
+    await shows(page, "#problem", MARKUP);
+    assert.ok(await page.isHidden("#districts"));
+  });
+}

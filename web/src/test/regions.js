@@ -1,0 +1,100 @@
+// Drawing shapes, and their figures.
+import assert from "node:assert/strict";
+import { drag, focused, linked, pageTest, pixel, shows, url, write } from "./site.js";
+
+/** Each spot has another power of two of readings, so a count tells which spots are inside. */
+const [MIDDLE, EAST, NORTH, NORTHEAST] = [1, 2, 4, 8];
+
+/** @param {number} time */
+const spots = (time) =>
+  ["50,10", "50,10.015", "50.01,10", "50.01,10.015"]
+    .flatMap((place, i) =>
+      Array.from({ length: 2 ** i }, (_, k) => `car-${k},${time},${place},30\n`),
+    )
+    .join("");
+
+/** @type {(page: import("./site.js").Page, kind: string, count: number) => Promise<void>} */
+async function holds(page, kind, count) {
+  await shows(page, "#region-title", `in this ${kind}`);
+  await shows(page, "#region-count", new RegExp(`^${count}$`));
+}
+
+export function testRegions() {
+  pageTest("text in a link stays text", async (visit) => {
+    const page = await visit(`${url}/#box=1,2,3,4&dataset=${encodeURIComponent("<b id=x>bold")}`);
+    await shows(page, "#stale", "name must match");
+    await shows(page, "#region-title", "<b id=x>bold");
+    assert.equal(await page.locator("#x").count(), 0);
+  });
+
+  pageTest("a circle, a polygon and a corridor count what is inside them", async (visit) => {
+    await write("shapes", spots(Date.now() - 60_000));
+    const page = await visit(`${url}/#dataset=shapes&map=13,50,10`);
+    /** @type {(lat: number, lon: number) => Promise<[number, number]>} */
+    const at = (lat, lon) => pixel(page, lat, lon);
+
+    await page.click("#draw-circle");
+    // It reaches the east and north spots, and its bounding box would hold the one between them.
+    await drag(page, await at(50, 10), await at(50.011, 10));
+    await holds(page, "circle", MIDDLE + EAST + NORTH);
+    await drag(page, await at(49.989, 10), await at(50.005, 10));
+    await holds(page, "circle", MIDDLE);
+
+    await page.click("#draw-polygon");
+    for (const [lat, lon] of /** @type {const} */ ([
+      [50.014, 9.99],
+      [50.014, 10.02],
+      [49.992, 10.02],
+    ])) {
+      await page.mouse.click(...(await at(lat, lon)));
+    }
+    await page.mouse.click(...(await at(50.014, 9.99)));
+    await holds(page, "polygon", EAST + NORTH + NORTHEAST);
+    assert.equal(linked(page, "circle"), "");
+
+    await page.click("#draw-corridor");
+    await page.mouse.click(...(await at(50, 9.98)));
+    await page.mouse.dblclick(...(await at(50, 10.02)));
+    await holds(page, "corridor", MIDDLE + EAST);
+    assert.match(linked(page, "map"), /^13,/);
+    await page.fill("#reach", "1200");
+    await page.keyboard.press("Enter");
+    await holds(page, "corridor", MIDDLE + EAST + NORTH + NORTHEAST);
+    await page.reload();
+    await holds(page, "corridor", MIDDLE + EAST + NORTH + NORTHEAST);
+  });
+
+  pageTest("the keyboard draws, and keeps its focus when the region closes", async (visit) => {
+    await write("keys", spots(Date.now() - 60_000));
+    const page = await visit(`${url}/#dataset=keys&map=13,50,10`);
+    await page.press("#draw-corridor", "Enter");
+    await page.keyboard.press("Space");
+    await page.keyboard.press("ArrowUp");
+    await page.waitForURL(/map=13,50\.008/);
+    await page.keyboard.press("Space");
+    await page.keyboard.press("Enter");
+    await holds(page, "corridor", MIDDLE);
+    await page.press("#region-close", "Enter");
+    assert.ok(await page.isHidden("#region"));
+    assert.equal(await focused(page), "draw-corridor");
+    await page.keyboard.press("Enter");
+    await page.keyboard.press("Escape");
+    assert.ok(await page.isHidden("#hint"));
+  });
+
+  pageTest("the filter leaves parked cars out of the map and the region", async (visit) => {
+    const now = Date.now() - 1000;
+    await write("parked", `a,${now},50,10,0\nb,${now},50,10,30\nc,${now},50,10,60\n`);
+    const page = await visit(`${url}/#dataset=parked&map=13,50,10&circle=10,50.001,500`);
+    await shows(page, "#region-avg", /^30$/);
+    await page.click("#filter");
+    await shows(page, "#region-avg", /^45$/);
+    await shows(page, "#legend-low", /^45$/);
+    await shows(page, "#legend-title", "values from 3");
+    await page.fill("#max-value", "50");
+    await page.keyboard.press("Enter");
+    await shows(page, "#region-count", /^1$/);
+    await page.click("#filter");
+    await shows(page, "#region-count", /^3$/);
+  });
+}

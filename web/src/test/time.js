@@ -1,0 +1,99 @@
+// Ranges of time, and the chart.
+import assert from "node:assert/strict";
+import { pageTest, shows, town, url, write } from "./site.js";
+
+/**
+ * Runs in the browser, and counts the columns of pixels that have both lines, and those of them
+ * where the average's is the higher.
+ * @param {HTMLCanvasElement} canvas
+ * @returns {[number, number]}
+ */
+function averageAboveMaximum(canvas) {
+  const tops = Array.from({ length: canvas.width }, (_, x) => {
+    const column = canvas.getContext("2d")?.getImageData(x, 0, 1, canvas.height).data ?? [];
+    /** @type {(red: number, green: number) => number} */
+    const top = (red, green) =>
+      [...column].findIndex((part, i) => i % 4 === 0 && part === red && column[i + 1] === green);
+    return { average: top(0x45, 0xc8), maximum: top(0xff, 0xc8) };
+  }).filter(({ average, maximum }) => average >= 0 && maximum >= 0);
+  return [tops.length, tops.filter(({ average, maximum }) => average < maximum).length];
+}
+
+export function testTime() {
+  pageTest("it finds old readings by itself, and takes a range of time", async (visit) => {
+    await write("old", town(Date.parse("2020-02-03T04:05:06Z"), -33.9, 151.2));
+    const page = await visit(`${url}/#dataset=old&box=151,-34,152,-33`);
+    await page.waitForURL(/range=all.*map=[\d.]+,-33\.8\d+,151\.2\d+/);
+    await shows(page, "#region-avg", "9.5");
+    await shows(page, "#region-note", "Feb 3, 2020, 4:05:0");
+    await page.selectOption("#range", "between");
+    await page.waitForURL(/from=2020-02-03T04:05:00.*to=2020-02-03T04:06:00/);
+    await shows(page, "#region-count", "400");
+    await page.fill("#to", "2020-02-03T04:05");
+    await shows(page, "#region-count", /^0$/);
+    await page.fill("#to", "2020-02-03T04:07");
+    await shows(page, "#region-count", "400");
+  });
+
+  pageTest("a chart shows lone points, and a legend tells close values apart", async (visit) => {
+    const at = Date.parse("2021-06-01T10:00:00Z");
+    const rows = [0, 1, 2, 3, 4].map(
+      (i) => `buoy,${at + i * 900_000},${54 + i / 100},8,${997.2 + i / 20}\n`,
+    );
+    await write("pressure", rows.join(""));
+    const page = await visit(`${url}/#dataset=pressure&range=all&map=10,54.02,8&box=7,53,9,55`);
+    await shows(page, "#legend-low", /^997\.2$/);
+    await shows(page, "#legend-high", /^997\.4$/);
+    await shows(page, "#region-note", "2021");
+    await page.waitForFunction(`{
+    const canvas = document.querySelector("#region-chart canvas");
+    const area = document.querySelector("#region-chart .u-over");
+    const { data, width } = canvas.getContext("2d").getImageData(area.offsetLeft - 3, 0, area.offsetWidth + 6, canvas.height);
+    const columns = new Set();
+    for (let i = 0; i < data.length; i += 4) if (data[i] > 200 && data[i + 2] < 120) columns.add((i / 4) % width);
+    [...columns].filter((x) => !columns.has(x - 1)).length === 5;
+  }`);
+  });
+
+  pageTest("Find data moves an empty time to the readings", async (visit) => {
+    await write("buses", town(Date.parse("2016-05-30T12:00:30Z"), 30.27, -97.74));
+    const empty = "range=between&from=2024-01-01T00:00:00Z&to=2024-01-02T00:00:00Z";
+    const page = await visit(`${url}/#dataset=buses&${empty}`, { timezoneId: "America/Chicago" });
+    await shows(page, "#notice", "No readings here");
+    await page.click("#find");
+    await page.waitForURL(/from=2016-05-30T12:00:00.*map=\d+,30\.2\d+,-97\.7/);
+    assert.equal(await page.inputValue("#from"), "2016-05-30T07:00");
+    await shows(page, "#zone", "America/Chicago");
+    await page.selectOption("#range", "1h");
+    await page.click("#find");
+    await page.waitForURL(/range=all.*map=/);
+  });
+
+  pageTest("the chart has last week's average and one scale, and names its zone", async (visit) => {
+    const rows = [0, 1, 2, 3].map((i) => {
+      // The clocks went forward in between, so the same time of day is 167 hours before.
+      const [now, before] = ["2024-04-02T06:00:00Z", "2024-03-26T07:00:00Z"].map(
+        (at) => Date.parse(at) + 1000 * i,
+      );
+      return `a,${now},50,10,${10 + 10 * i}\nb,${now},50,10,${i === 0 ? 100 : 60}\nc,${before},50,10,${21 + i}\n`;
+    });
+    await write("weeks", rows.join(""));
+    const day = "range=between&from=2024-04-02T00:00:00Z&to=2024-04-03T00:00:00Z";
+    const page = await visit(`${url}/#dataset=weeks&${day}&box=9,49,11,51`, {
+      timezoneId: "Europe/Berlin",
+    });
+    await shows(page, "#region-chart", /at8:00:0\d AM GMT\+2average50maximum60last week24/);
+    await shows(page, "#region-note", "AM GMT+2");
+    const [columns, above] = await page
+      .locator("#region-chart canvas")
+      .evaluate(averageAboveMaximum);
+    assert.ok(columns > 100);
+    assert.equal(above, 0);
+
+    const now = Date.now() - 60_000;
+    await write("weeks", `a,${now},50,10,30\nb,${now - 7 * 86_400_000},50,10,55\n`);
+    const live = await visit(`${url}/#dataset=weeks&map=9,50,10&box=9,49,11,51`);
+    await shows(live, "#region-chart", /UTCaverage30maximum30last week55/);
+    await shows(live, "#region-note", "UTC time");
+  });
+}
