@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -66,12 +67,28 @@ class RecoveryIT {
     assertEquals(1, declined.status());
     assertTrue(declined.out().contains("are lost"), declined.out());
     assertFalse(Files.exists(backup));
-    Gridfold.run(Gridfold.command("recover", last, "--output", backup), "yes\n").succeeded();
+    Gridfold.run(
+            withoutWriting(last, Gridfold.command("recover", last, "--output", backup)), "yes\n")
+        .succeeded();
     assertEquals(before, hashes(last));
 
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
       Gridfold.run("restore", backup, "--url", cluster.urls()).succeeded();
       readings.assertAllIn(cluster.totals(0, "speed"));
+      assertTrue(Files.readString(cluster.log(0)).contains("began to restore a backup"));
     }
+  }
+
+  /** As on a read-only mount. Root is held to the permissions too. */
+  private static ProcessBuilder withoutWriting(Path folder, ProcessBuilder command)
+      throws Exception {
+    Gridfold.run(new ProcessBuilder("chmod", "-R", "a-w", folder.toString()), "").succeeded();
+    if (System.getProperty("user.name").equals("root")) {
+      command
+          .command()
+          .addAll(
+              0, List.of("setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"));
+    }
+    return command;
   }
 }
