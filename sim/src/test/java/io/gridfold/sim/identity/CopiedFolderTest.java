@@ -12,10 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder that starts at other addresses never dials those that it remembers. */
+@Execution(ExecutionMode.CONCURRENT)
 class CopiedFolderTest {
   private static Scene withSnapshots(int nodes) {
     var scene = new Scene(1, nodes);

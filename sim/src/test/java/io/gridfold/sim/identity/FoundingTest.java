@@ -18,11 +18,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Empty folders are never taken for a new cluster, and two clusters never mix. */
+@Execution(ExecutionMode.CONCURRENT)
 class FoundingTest {
   static LongStream seeds() {
     return LongStream.rangeClosed(1, 8);

@@ -31,11 +31,14 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes run under one name. */
+@Execution(ExecutionMode.CONCURRENT)
 class NamesakeTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
