@@ -128,6 +128,14 @@ final class Exchange {
         });
   }
 
+  /** Holds a refusal back, which slows the clients that retry at once. */
+  void refuseLate(HttpError refusal, long millis) {
+    await(
+        new CompletableFuture<HttpError>()
+            .completeOnTimeout(refusal, millis, TimeUnit.MILLISECONDS),
+        this::fail);
+  }
+
   /** Parses or prints about so many bytes, on a thread that suits that size. */
   <T> void compute(long bytes, Supplier<T> work, Consumer<T> next) {
     Executor pool = shared.poolFor(bytes);

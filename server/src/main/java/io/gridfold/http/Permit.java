@@ -24,6 +24,9 @@ final class Permit {
   /** About what the search for one box takes. */
   private static final long SEARCH_NANOS_A_REQUEST = 250_000;
 
+  /** Refusing a flood at once took two cores; see journal/tokens-for-customers.md. */
+  private static final long REFUSAL_MILLIS = 100;
+
   /** Where a request reads or writes. */
   interface Place {
     boolean isInside(Area area);
@@ -51,15 +54,23 @@ final class Permit {
   }
 
   /**
-   * Throws unless the token may use the route's dataset, whether or not that exists, and is not in
-   * debt.
+   * Counts the request against its token's rate, and throws unless the token may use the route's
+   * dataset, whether or not that exists.
+   *
+   * @return false if the token is in debt, and the request is being refused
    */
-  void admit(Parameters parameters) {
+  boolean admit(Parameters parameters) {
     if (route != null && route.dataset() != null) {
       dataset = route.dataset().apply(parameters);
-      check();
     }
-    charge();
+    try {
+      charge();
+    } catch (HttpError refusal) {
+      exchange.refuseLate(refusal, REFUSAL_MILLIS);
+      return false;
+    }
+    check();
+    return true;
   }
 
   /**

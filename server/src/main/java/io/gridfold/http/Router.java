@@ -55,7 +55,9 @@ final class Router {
     exchange.right = route.right();
     exchange.permit.open(route, gate);
     Parameters parameters = Parameters.of(name, uri, route.parameters());
-    exchange.permit.admit(parameters);
+    if (!exchange.permit.admit(parameters)) {
+      return;
+    }
     if (route.readsBody()) {
       route.endpoint().serve(exchange, parameters);
     } else {

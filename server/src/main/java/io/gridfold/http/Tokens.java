@@ -28,6 +28,9 @@ public final class Tokens {
   /** What a token would end in if the space before an option were lost, or the token itself. */
   private static final Pattern OPTION = Pattern.compile("(?i)(name|datasets?|area|rate)=[^=]");
 
+  private static final ThreadLocal<MessageDigest> HASHERS =
+      ThreadLocal.withInitial(Tokens::newHasher);
+
   /**
    * One token.
    *
@@ -134,9 +137,12 @@ public final class Tokens {
 
   /** A token is looked up by this, so the time taken tells nothing of the real ones. */
   static ByteBuffer hash(String token) {
+    return ByteBuffer.wrap(HASHERS.get().digest(token.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static MessageDigest newHasher() {
     try {
-      return ByteBuffer.wrap(
-          MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Serves writes: it collects the body, has it parsed, and hands the rows to the service. */
 record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
@@ -26,15 +25,7 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
     var parser =
         new BodyParser(write.format(), write.options(), gzip, exchange.lease, clock.millis());
     if (service.isFullOfWrites(write.dataset())) {
-      exchange.await(
-          new CompletableFuture<HttpError>()
-              .completeOnTimeout(
-                  HttpError.overloaded(Service.TOO_MANY_WRITES),
-                  REFUSAL_MILLIS,
-                  TimeUnit.MILLISECONDS),
-          refusal -> {
-            throw refusal;
-          });
+      exchange.refuseLate(HttpError.overloaded(Service.TOO_MANY_WRITES), REFUSAL_MILLIS);
       return;
     }
     exchange.timeWith(meters.writeNanos);

@@ -112,6 +112,20 @@ class RateTest {
   }
 
   @Test
+  void aWriteInDebtStoresNothingAndItsConnectionGoesOn() throws IOException {
+    String options = " flood" + PAD + " rate=1/s";
+    node.server.use(Tokens.parse(List.of("read" + options, "write" + options)));
+    node.get(SPEED + "/grid?cols=256&rows=256", FLOOD).ok();
+    String body = TestNode.HEADER + "a,1799136000000,1,2,3\n";
+    try (RawClient client = node.connect()) {
+      client.post("Authorization: " + FLOOD[1] + "\r\nContent-Length: " + body.length());
+      client.send(body + "GET /healthz HTTP/1.1\r\n\r\n").reply().refused(429, "1/s");
+      client.reply().ok();
+    }
+    assertEquals(0, node.service.readings.get("speed").size());
+  }
+
+  @Test
   void anOpenWatchIsHeldToARateThatItsTokenIsGivenLater() throws IOException {
     node.server.use(tokens(""));
     try (RawClient watch = node.connect()) {
