@@ -172,8 +172,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${vector.module} --enable-native-access=ALL-UNNAMED</argLine>
-          <!-- A test starts a cluster, so there is one at a time for each ten cores. -->
-          <forkCount>0.1C</forkCount>
+          <!-- A test starts a cluster, so there is one at a time for each eight cores. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <gridfold.fork>0${surefire.forkNumber}</gridfold.fork>
             <gridfold.launcher>${project.parent.basedir}/bin/gridfold</gridfold.launcher>
