@@ -69,6 +69,12 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean javaClient;
 
   @Option(
+      names = "--in-turn",
+      description =
+          "Send queries to the nodes in turn, as a balancer would, not to their boxes' holders.")
+  private boolean inTurn;
+
+  @Option(
       names = "--part",
       paramLabel = "I/N",
       description = "This load machine's number, from 0, and how many there are (0/1).")
@@ -142,7 +148,7 @@ public final class BenchCommand implements Callable<Integer> {
       try (var target =
               javaClient
                   ? new ClientTarget(remote.client(urls), dataset, urls.size(), connections)
-                  : new HttpTarget(access, connections);
+                  : new HttpTarget(access, connections).goingHome(!inTurn);
           var api = new Api(access)) {
         var traffic = new Traffic(target, workload.patience());
         return drive(plan, traffic, api, meeting, cluster, log);

@@ -67,6 +67,17 @@ final class Caller {
         failure -> {});
   }
 
+  /** A query of a box goes where that is held. The node refuses a box that is no box. */
+  Body read(Request request, Query query) {
+    Homes.Place place;
+    try {
+      place = Homes.Place.parse(query.dataset(), query.parameters().getOrDefault("bbox", ""));
+    } catch (IllegalArgumentException noBox) {
+      return read(request);
+    }
+    return read(request.about(place, nodes.homes.shouldAsk()));
+  }
+
   /** A dataset is a set, so a write may reach any number of nodes, though of one cluster only. */
   WriteResult write(Request request) {
     return persist(attempts -> {

@@ -66,7 +66,8 @@ public final class Gridfold {
   }
 
   public Answer aggregate(Query query) {
-    return get(query.path("aggregate"), Answer.class);
+    Request request = Request.get(query.path("aggregate"), false);
+    return Json.read(caller.read(request, query).bytes(), Answer.class);
   }
 
   /**

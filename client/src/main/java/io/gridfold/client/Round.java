@@ -65,7 +65,7 @@ final class Round {
     this.hedge = hedge;
     this.budget = budget;
     this.attempts = attempts;
-    untried = nodes.order();
+    untried = nodes.order(request);
     ended = new ArrayBlockingQueue<>(untried.size());
   }
 
@@ -117,6 +117,7 @@ final class Round {
     open.add(attempt);
     attempts.started();
     attempt.reply().whenComplete((reply, cause) -> ended.add(attempt));
+    nodes.onSent(node, request, attempt.reply());
     nextStartNanos = now + (hedge == null ? 0 : hedge.nanos() * open.size());
   }
 

@@ -20,8 +20,24 @@ record Transport(HttpClient http, @Nullable String token, ClusterId cluster, Adm
    *
    * @param contentType empty if there is no body
    * @param streamed whether a reply of success comes as a {@link Download}
+   * @param place the box of a query that may go to its home
    */
-  record Request(String method, String path, String contentType, byte[] body, boolean streamed) {
+  record Request(
+      String method,
+      String path,
+      String contentType,
+      byte[] body,
+      boolean streamed,
+      Homes.@Nullable Place place,
+      boolean asksHomes) {
+    Request(String method, String path, String contentType, byte[] body, boolean streamed) {
+      this(method, path, contentType, body, streamed, null, false);
+    }
+
+    Request about(Homes.Place newPlace, boolean asks) {
+      return new Request(method, path, contentType, body, streamed, newPlace, asks);
+    }
+
     static Request get(String path, boolean streamed) {
       return new Request("GET", path, "", new byte[0], streamed);
     }
@@ -76,6 +92,9 @@ record Transport(HttpClient http, @Nullable String token, ClusterId cluster, Adm
     }
     cluster.get().ifPresent(id -> built.header(ClusterId.HEADER, id));
     adminCut.addTo(built);
+    if (request.asksHomes()) {
+      built.header(Homes.HEADER, "1");
+    }
     return built.build();
   }
 

@@ -53,6 +53,37 @@ class GridfoldTest {
   }
 
   @Test
+  void queriesLearnToGoWhereTheirBoxesAreHeldAndPassAHomeThatIsGone() throws IOException {
+    Gridfold client =
+        cluster(telling("a"), telling("b"), telling("c")).hedgeAfter(Duration.ofMinutes(1)).build();
+    Query west = Query.of("speed").box(-2, 1, -1, 2);
+    for (int i = 0; i < 48; i++) {
+      client.aggregate(west);
+    }
+    nodes.forEach(node -> node.seen.clear());
+    for (int i = 0; i < 16; i++) {
+      client.aggregate(west);
+    }
+    assertTrue(nodes.get(1).seen.size() >= 15, () -> nodes.get(1).seen.size() + " at home");
+
+    nodes.get(1).close();
+    for (int i = 0; i < 4; i++) {
+      assertEquals(9, client.aggregate(west).cut());
+    }
+  }
+
+  private static StubNode.Script telling(String self) {
+    return (exchange, request) -> {
+      if (exchange.getRequestHeaders().containsKey(Homes.HEADER)) {
+        exchange
+            .getResponseHeaders()
+            .add(Homes.HEADER, self + "; -180,-90,0,90 b unknown; 0.0000001,-90,180,90 a c");
+      }
+      ANSWER.answer(exchange, request);
+    };
+  }
+
+  @Test
   void aWriteGoesOnPastDeadPausedAndBusyNodes() throws IOException {
     StubNode.Script dies = (exchange, request) -> exchange.close();
     Gridfold client = cluster(dies, StubNode.PAUSED, BUSY, ACCEPT).build();

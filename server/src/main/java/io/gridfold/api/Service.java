@@ -1,5 +1,6 @@
 package io.gridfold.api;
 
+import io.gridfold.env.NodeId;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
@@ -73,6 +74,19 @@ public interface Service extends Changes {
   default CompletableFuture<Answer> aggregate(String dataset, List<Buckets> parts) {
     return aggregate(dataset, parts, 0);
   }
+
+  /** A place whose newest readings these nodes hold. */
+  record Home(Box place, List<NodeId> nodes) {}
+
+  /**
+   * This node's name, and some homes.
+   *
+   * @param homes empty where any node would do as well
+   */
+  record Homes(NodeId self, List<Home> homes) {}
+
+  /** The homes that a box meets, as far as this node knows. Only speed rests on them. */
+  @Nullable Homes homes(String dataset, Box box);
 
   /** Opens the selected readings in some disjoint boxes, at a fresh cut, for one region at most. */
   CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection);

@@ -11,13 +11,19 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts moves from the most loaded nodes, one at a time from each: of warm tiles by the cores that
  * they take, or of the others by their size. A move must narrow the gap by a margin, so none is
- * undone.
+ * undone. A warm tile's move costs its new node about a core for a minute, and the cores that tiles
+ * take are a noisy figure, so that gap must also be wide. Any gap must have lasted.
  */
 final class Balancer {
+  private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+  static final double WARM_RATIO = 2;
   private static final double ABOVE_MEAN = 1.2;
   private static final double MARGIN = 1.6;
   private static final int TILES_TRIED = 4;
@@ -34,7 +40,8 @@ final class Balancer {
     this.measure = measure;
   }
 
-  void plan() {
+  /** Only those of the overloaded nodes that pass the test lose a tile. */
+  void plan(Predicate<NodeId> ripe) {
     ClusterMap map = plan.draft.map;
     var nodes =
         map.nodes().stream()
@@ -62,7 +69,9 @@ final class Balancer {
       }
     }
     for (NodeId node : nodes) {
-      if (placement.load(node, measure) > ABOVE_MEAN * mean && !busy.contains(node)) {
+      if (placement.load(node, measure) > Math.max(ABOVE_MEAN * mean, ratio() * least)
+          && ripe.test(node)
+          && !busy.contains(node)) {
         unload(
             node,
             movable.getOrDefault(node, List.of()),
@@ -83,14 +92,25 @@ final class Balancer {
       List<NodeId> rest = NodeLists.without(tile.replicas(), node);
       NodeId to = plan.draft.changes(tile) ? null : plan.candidate(tile, rest);
       if (to != null
+          && placement.load(node, measure) > ratio() * placement.load(to, measure)
           && placement.load(node, measure) - placement.load(to, measure)
               > MARGIN * Math.max(size(tile, node), size(tile, to))
           && placement.spread(NodeLists.with(rest, to)) >= placement.spread(tile.replicas())) {
+        LOG.info(
+            "moving tile {} from {} to {}, to even out their {}",
+            tile.id(),
+            node,
+            to,
+            measure == Measure.HEAT ? "load" : "size");
         plan.addIncoming(tile, List.of(to));
         busy.addAll(tile.replicas());
         return;
       }
     }
+  }
+
+  private double ratio() {
+    return measure == Measure.HEAT ? WARM_RATIO : 1;
   }
 
   /** What the tile adds to a node's load. */

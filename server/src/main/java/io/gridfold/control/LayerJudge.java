@@ -20,7 +20,7 @@ final class LayerJudge {
   /** A tile with this many times its share is too heavy. */
   static final double UNEVEN = 1.9;
 
-  private static final double HEAVY = 8;
+  static final double HEAVY = 8;
   private static final int TOO_FINE = 3;
   private static final int PATIENT_LOOKS = 60;
 

@@ -5,9 +5,11 @@ import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -17,6 +19,11 @@ final class PendingReports {
   private final Context context;
   private final Map<Integer, TreeMap<Long, ChunkRef>> reported = new TreeMap<>();
 
+  /** The streams of the last cut that have not reported since. */
+  private final Set<Integer> awaited = new HashSet<>();
+
+  private boolean awaitsAny;
+
   PendingReports(Context context) {
     this.context = context;
   }
@@ -25,6 +32,17 @@ final class PendingReports {
     reported
         .computeIfAbsent(chunk.key().stream(), _ -> new TreeMap<>())
         .put(chunk.key().index(), chunk);
+    awaited.remove(chunk.key().stream());
+  }
+
+  void onCut(List<ChunkRef> chunks) {
+    awaited.clear();
+    chunks.forEach(chunk -> awaited.add(chunk.key().stream()));
+    awaitsAny = !awaited.isEmpty();
+  }
+
+  boolean hasAllOfLastCut() {
+    return awaitsAny && awaited.isEmpty();
   }
 
   void clear() {

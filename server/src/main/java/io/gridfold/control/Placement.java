@@ -62,7 +62,7 @@ final class Placement {
       }
       for (NodeId voter : map.header().voters().current()) {
         loadOf(voter).streams += 4;
-        addTile(voter, 0.02 * Math.min(map.nodes().size(), 50), 0);
+        addTile(voter, 0.01 * Math.min(map.nodes().size(), 50), 0);
       }
     }
   }
@@ -123,6 +123,10 @@ final class Placement {
     load.rows += (double) rows;
   }
 
+  void cool(Tile tile) {
+    tile.holders().forEach(node -> addTile(node, -heat(tile), 0));
+  }
+
   void addStream(StreamInfo stream) {
     stream.replicas().forEach(node -> loadOf(node).streams += node.equals(stream.writer()) ? 3 : 1);
   }
@@ -148,6 +152,13 @@ final class Placement {
       set.add(node);
     }
     return set;
+  }
+
+  /** The first replicas of an earlier tile, unless a new set would be a better one. */
+  List<NodeId> refill(List<NodeId> earlier) {
+    List<NodeId> same = earlier.stream().limit(COPIES).toList();
+    List<NodeId> fresh = fill(List.of(), Measure.HEAT);
+    return quality(same) >= quality(fresh) ? same : fresh;
   }
 
   /** Orders replica sets as {@link #fill} prefers them. */

@@ -8,10 +8,13 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -25,13 +28,18 @@ final class Replicas implements Policy {
   private static final double ADD_READER_CORES = 0.35;
   private static final double KEEP_READER_CORES = 0.2;
   private static final double MOVE_BELOW_FILL = 0.5;
+  private static final int LASTING_RETILES = 3;
   private static final double USUAL_ROWS_PER_SECOND = Tuning.standard(0).tileRowsPerSecond();
+
+  /** A node has far more than its share. */
+  private record Excess(NodeId node, Measure measure) {}
 
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Absences absences;
   private final LongConsumer movesCounter;
   private final LongConsumer readersCounter;
+  private Map<Excess, Long> excessSinceNanos = Map.of();
 
   Replicas(Context context, LastHeartbeats heartbeats, Absences absences) {
     this.absences = absences;
@@ -61,9 +69,22 @@ final class Replicas implements Policy {
       }
     }
     if (roomy) {
-      for (Measure measure : List.of(Measure.HEAT, Measure.ROWS)) {
-        new Balancer(heartbeats, plan, measure).plan();
-      }
+      balance(plan);
+    }
+  }
+
+  private void balance(MovePlan plan) {
+    Map<Excess, Long> before = excessSinceNanos;
+    excessSinceNanos = new HashMap<>();
+    long now = context.nowNanos();
+    for (Measure measure : List.of(Measure.HEAT, Measure.ROWS)) {
+      new Balancer(heartbeats, plan, measure)
+          .plan(node -> {
+            var excess = new Excess(node, measure);
+            long since = before.getOrDefault(excess, now);
+            excessSinceNanos.put(excess, since);
+            return now - since > LASTING_RETILES * context.tuning().retileNanos();
+          });
     }
   }
 
@@ -89,7 +110,7 @@ final class Replicas implements Policy {
     }
     if (tile.replicas().size() > Math.min(wanted, Math.max(plan.copies, staying.size()))) {
       dropWorst(plan, tile);
-    } else if (staying.size() >= plan.copies && roomy) {
+    } else if (staying.size() >= plan.copies && roomy && !isOutgrown(plan, tile)) {
       addReaders(plan, tile);
     }
   }
@@ -111,12 +132,15 @@ final class Replicas implements Policy {
 
   /**
    * Adds up to as many readers as there are replicas. Each must also write the tile's rows, so it
-   * is added only where it leaves a node clearly cooler than they are.
+   * is added only where it leaves a node clearly cooler than they are. While the tile is being
+   * written, a copy costs so much that the node must be far cooler now. Otherwise an overload would
+   * add readers everywhere, and they would keep it going.
    */
   private void addReaders(MovePlan plan, Tile tile) {
     Placement placement = plan.placement;
     int replicas = tile.replicas().size();
     double cores = placement.activity(tile).queryCores();
+    double margin = tile.box().untilMillis() == Box.FOREVER ? Balancer.WARM_RATIO : 1;
     var readers = new ArrayList<NodeId>();
     while (readers.size() < replicas
         && cores > scaled(ADD_READER_CORES) * (replicas + readers.size())) {
@@ -131,7 +155,8 @@ final class Replicas implements Policy {
               .mapToDouble(one -> placement.heatWith(one, -relief))
               .average()
               .orElseThrow();
-      if (placement.heatWith(node, placement.heat(tile) - relief) > theirs) {
+      if (placement.heatWith(node, placement.heat(tile) - relief) > theirs
+          || margin * placement.heatWith(node, 0) > theirs) {
         break;
       }
       readers.add(node);
@@ -140,6 +165,12 @@ final class Replicas implements Policy {
       plan.addIncoming(tile, readers);
       readersCounter.accept(readers.size());
     }
+  }
+
+  /** Such a tile is about to be divided, and a new reader could not even keep up with its rows. */
+  private boolean isOutgrown(MovePlan plan, Tile tile) {
+    return tile.box().untilMillis() == Box.FOREVER
+        && plan.placement.activity(tile).rowsPerSecond() > LayerJudge.HEAVY * USUAL_ROWS_PER_SECOND;
   }
 
   /** Readers stay for as long as they have enough to do. */

@@ -6,7 +6,9 @@ import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class Retiler implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Retiler.class);
   private static final double WORTHWHILE = 1.4;
+
+  /** With fewer, pairs would be too coarse to give the voters a smaller share. */
+  private static final int PAIRED_TILES = 40;
 
   /** Queries follow a crowd, so each replica of a piece is expected to take this much. */
   private static final double CORES_PER_PIECE = 1;
@@ -111,18 +116,48 @@ final class Retiler implements Policy {
       // A lone tile throttles a heavy feed, so the sample understates it, and each redraw is slow.
       count = Math.max(count, Math.min(most, TileCounts.FEW_TILES));
     }
+    if (from > span.fromMillis() && from < span.untilMillis() && mayGoOn(layer, verdict)) {
+      goOn(draft, dataset, layer, from);
+      return;
+    }
     var drawing = LayerDrawing.of(span.during(from, span.untilMillis()), verdict.points(), count);
     boolean better = drawing.heaviest() * WORTHWHILE < verdict.heaviest();
     if (from < span.untilMillis() && (better || (!onlyUneven && from > span.fromMillis()))) {
-      // Counted high, since much of the heat that the old layer has now will leave it.
-      addLayer(
-          draft,
-          dataset,
-          drawing,
-          layer.size(),
-          Placement.withTiles(context, heartbeats),
-          8 * Placement.CORES_PER_TILE);
+      // The old layer's heat will leave it, and its nodes would then have too little to do.
+      var placement = Placement.withTiles(context, heartbeats);
+      layer.forEach(shape -> placement.cool(Objects.requireNonNull(draft.map.tile(shape.tile()))));
+      addLayer(draft, dataset, drawing, layer.size(), placement, 8 * Placement.CORES_PER_TILE);
     }
+  }
+
+  /**
+   * Whether a layer's only fault is its size. One with few tiles is drawn afresh all the same,
+   * since that is what spreads its history over all the nodes.
+   */
+  private boolean mayGoOn(List<Shape> layer, LayerJudge.Verdict verdict) {
+    return Placement.hasSpareNodes(context.map())
+        && layer.size() >= context.map().nodes().size()
+        && layer.size() * WORTHWHILE > verdict.count()
+        && layer.size() < verdict.count() * WORTHWHILE
+        && layer.stream().allMatch(shape -> shape.layer() == layer.getFirst().layer())
+        && verdict.heaviest()
+            < LayerJudge.UNEVEN * LayerDrawing.weight(verdict.points()) / layer.size();
+  }
+
+  /** The same boxes on the same nodes, so that a window over both layers is still in one place. */
+  private void goOn(Draft draft, int dataset, List<Shape> layer, long fromMillis) {
+    LOG.info("planning {} tiles from time {} on, as the last ones lay", layer.size(), fromMillis);
+    var placement = Placement.withTiles(context, heartbeats);
+    Iterator<Shape> old = layer.iterator();
+    judge.forget(dataset);
+    draft.addLayer(
+        dataset,
+        Tile.Stage.PLANNED,
+        layer.stream()
+            .map(shape -> shape.box().during(fromMillis, shape.box().untilMillis()))
+            .toList(),
+        () ->
+            placement.refill(Objects.requireNonNull(draft.map.tile(old.next().tile())).replicas()));
   }
 
   /**
@@ -144,6 +179,8 @@ final class Retiler implements Policy {
         Box box = shape.box();
         Box rest = box.during(takeOver.millis(dataset, box), box.untilMillis());
         int pieces = (int) Math.max(2, Math.round(weight / share));
+        // Two for each set are even, and more would only add to the nodes that a box meets.
+        pieces = draft.map.isLarge() ? Math.min(pieces, 2 * workingSets()) : pieces;
         var drawing = LayerDrawing.of(rest, now.pointsIn(shape), pieces);
         if (!rest.isEmpty() && drawing.heaviest() * WORTHWHILE < weight) {
           addLayer(draft, dataset, drawing, 1, placement, CORES_PER_PIECE);
@@ -168,14 +205,22 @@ final class Retiler implements Policy {
         drawing.boxes().getFirst().fromMillis(),
         replaced);
     judge.forget(dataset);
-    draft.addLayer(
-        dataset,
-        Tile.Stage.PLANNED,
-        drawing.boxes(),
-        () -> {
-          List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
-          replicas.forEach(node -> placement.addTile(node, coresEach, 0));
-          return replicas;
-        });
+    int count = drawing.boxes().size();
+    // Where there are tiles enough, neighbours share their nodes, so that a box meets fewer nodes.
+    boolean enough =
+        count == 2 * workingSets() || count > Math.max(PAIRED_TILES, 5 * workingSets());
+    int together = enough && draft.map.isLarge() ? 2 : 1;
+    var sets = new ArrayList<List<NodeId>>();
+    for (int i = 0; i < count; i++) {
+      sets.add(
+          i % together == 0 ? placement.fill(List.of(), Placement.Measure.HEAT) : sets.getLast());
+      sets.getLast().forEach(node -> placement.addTile(node, coresEach, 0));
+    }
+    draft.addLayer(dataset, Tile.Stage.PLANNED, drawing.boxes(), sets.iterator()::next);
+  }
+
+  /** How many sets of replicas the nodes make, without the voters. */
+  private int workingSets() {
+    return Math.max(1, context.map().nodes().size() / Placement.COPIES - 1);
   }
 }

@@ -3,6 +3,7 @@ package io.gridfold.control;
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
 import io.gridfold.intake.BatchGap;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkRef;
@@ -28,12 +29,15 @@ public final class Sequencer {
   private final PendingReports reports;
 
   private final Absences absences;
+  private final BatchGap gap;
   private final SlowLeader slowLeader;
   private final Pacer cutter;
+  private final Pacer earlyCutter;
   private final Pacer ticker;
   private List<NodeId> voters = List.of();
   private @Nullable Controller controller;
   private boolean proposing;
+  private long cutAtNanos;
 
   public Sequencer(Context context, Consensus consensus, BatchGap gap) {
     this.context = context;
@@ -43,7 +47,10 @@ public final class Sequencer {
 
     absences = new Absences(context);
     slowLeader = new SlowLeader(context.tuning());
-    cutter = new Pacer(context.loop(), () -> gap.nanos(context.view().cutGapNanos()), this::cut);
+    this.gap = gap;
+    cutAtNanos = context.nowNanos() - Tuning.SECONDS;
+    cutter = new Pacer(context.loop(), this::nanosUntilCut, this::cutIfDue);
+    earlyCutter = new Pacer(context.loop(), this::nanosUntilCut, this::cutIfDue);
     ticker = new Pacer(context.loop(), () -> Controller.TICK_NANOS, this::tick);
   }
 
@@ -56,7 +63,7 @@ public final class Sequencer {
       LOG.info("{} now leads its ledger", context.self());
       controller = new Controller(context, consensus, downVoters, () -> voters, absences);
       ticker.later();
-      cutter.soon();
+      wake();
     }
   }
 
@@ -99,7 +106,26 @@ public final class Sequencer {
 
   private void wake() {
     if (!proposing) {
-      cutter.soon();
+      (isEarly() ? earlyCutter : cutter).later();
+    }
+  }
+
+  /** On a beat there is nothing more to wait for, once the usual streams have all reported. */
+  private boolean isEarly() {
+    return context.view().hasBeat() && reports.hasAllOfLastCut();
+  }
+
+  private long nanosUntilCut() {
+    long gapNanos = gap.nanos(context.view().cutGapNanos());
+    return cutAtNanos + (isEarly() ? gapNanos / 2 : gapNanos) - context.nowNanos();
+  }
+
+  private void cutIfDue() {
+    if (nanosUntilCut() > 0) {
+      wake();
+    } else {
+      cutAtNanos = context.nowNanos();
+      cut();
     }
   }
 
@@ -124,6 +150,7 @@ public final class Sequencer {
     }
     proposing = true;
     long proposedAtNanos = context.nowNanos();
+    reports.onCut(chunks);
     context
         .loop()
         .after(

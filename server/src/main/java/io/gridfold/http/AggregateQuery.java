@@ -60,6 +60,7 @@ final class AggregateQuery {
         ask(service, exchange.waitedNanos()),
         answer -> {
           exchange.permit.searched(answer);
+          HomesHeader.reply(exchange, service, dataset, scope);
           if (format == AggregateFormat.CSV) {
             exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
           }

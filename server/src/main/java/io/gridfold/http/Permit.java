@@ -85,6 +85,10 @@ final class Permit {
     chargeParts();
   }
 
+  boolean isNarrowed() {
+    return account.grant().isNarrowed();
+  }
+
   void claim(Rows rows) {
     claim(area -> area.holds(rows), Math.min(1, rows.size()));
   }

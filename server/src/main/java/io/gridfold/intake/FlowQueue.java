@@ -134,6 +134,10 @@ final class FlowQueue {
     return credit.spentShare(context.nowNanos()) > 0.5;
   }
 
+  boolean lacksCredit() {
+    return isWaiting() && next() == null;
+  }
+
   boolean isWaiting() {
     return !waiting.isEmpty();
   }

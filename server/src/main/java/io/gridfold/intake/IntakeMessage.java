@@ -1,6 +1,7 @@
 package io.gridfold.intake;
 
 import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.TileSet;
 import io.gridfold.peer.Reply;
@@ -73,6 +74,18 @@ public sealed interface IntakeMessage extends Message {
    */
   record Progress(AskProgress ask, long[] cuts, List<Flow.Urgency> roomFor, boolean level)
       implements IntakeMessage {}
+
+  /** What a writer would ask one node. */
+  record MemberAsk(NodeId node, AskProgress ask) {}
+
+  /** A writer asks a {@link ProgressRelay} about the nodes of its group. */
+  record AskGroup(List<MemberAsk> members) implements IntakeMessage {}
+
+  /** What one node would have answered. */
+  record MemberProgress(NodeId node, Progress progress) {}
+
+  /** Answers {@link AskGroup}, for the nodes that replied in time. */
+  record GroupProgress(List<MemberProgress> members) implements IntakeMessage {}
 
   /** A chunk for a replica to keep. */
   record StoreChunk(ChunkKey key, Chunk chunk) implements IntakeMessage {

@@ -7,6 +7,7 @@ import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.intake.IntakeMessage.AskCredit;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.intake.WriterReplies.Sender;
+import io.gridfold.ledger.Beat;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -57,7 +58,7 @@ final class StreamWriter {
   private final StreamInfo stream;
   private final WriterReplies replies;
   private final TreeMap<Long, Unconfirmed> uncommitted = new TreeMap<>();
-  private final Pacer chunker;
+  private final Beat chunker;
   private final Pacer repeater;
   private final Map<NodeId, Progress> progress = new HashMap<>();
   private long patienceNanos = REPEAT_NANOS;
@@ -67,7 +68,7 @@ final class StreamWriter {
     this.replies = replies;
     this.context = context;
     this.stream = stream;
-    chunker = new Pacer(context.loop(), context.view()::cutGapNanos, this::makeChunk);
+    chunker = new Beat(context, this::makeChunk);
     credits = new WriterCredits(context, stream.id(), memory, replies, chunker::soon);
     repeater = new Pacer(context.loop(), () -> REPEAT_NANOS / 2, this::repeat);
   }

@@ -3,7 +3,9 @@ package io.gridfold.intake;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.Flow.Urgency;
+import io.gridfold.intake.IntakeMessage.AskGroup;
 import io.gridfold.intake.IntakeMessage.AskProgress;
+import io.gridfold.intake.IntakeMessage.MemberAsk;
 import io.gridfold.intake.IntakeMessage.Progress;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
@@ -33,6 +35,8 @@ final class TileProgress {
   /** History earns its credit this often, however many queries there are. */
   private static final long TRICKLE_NANOS = 500 * Tuning.MILLIS;
 
+  private static final int RELAYED_ASKS = 4;
+
   private static final class Holder {
     /** For each tile and urgency, the cut through which credit is earned. */
     final Map<Integer, Map<Urgency, Long>> cuts = new HashMap<>();
@@ -40,6 +44,7 @@ final class TileProgress {
     final Set<Integer> absent = new HashSet<>();
     long historyAtNanos;
     boolean leftBehind;
+    int unanswered;
 
     /** The newest cut whose credit it has kept back after a majority had applied it. */
     long awaitedCut;
@@ -50,11 +55,15 @@ final class TileProgress {
   private final Context context;
   private final Map<NodeId, Holder> holders = new HashMap<>();
 
+  private long askedGroupsAtNanos;
+
   TileProgress(Context context) {
     this.context = context;
+    askedGroupsAtNanos = context.nowNanos() - Tuning.SECONDS;
   }
 
-  void ask(int stream, BitSet tiles) {
+  /** Relays save messages and cost time, so batches that wait do without them for longer. */
+  void ask(int stream, BitSet tiles, boolean waiting) {
     var byNode = new LinkedHashMap<NodeId, List<Integer>>();
     tiles.stream()
         .forEach(id -> {
@@ -63,16 +72,37 @@ final class TileProgress {
                 .forEach(node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(id));
           }
         });
+    byNode.keySet().removeIf(node -> !context.map().isUp(node));
+    long now = context.nowNanos();
+    if (byNode.size() <= context.tuning().fanOut() / (waiting ? 1 : 2)) {
+      byNode.forEach((node, ids) -> context.send(node, new AskProgress(stream, now, ids)));
+    } else if (now - askedGroupsAtNanos >= context.view().cutGapNanos()) {
+      askedGroupsAtNanos = now;
+      askGroups(stream, byNode);
+    }
+  }
+
+  /** A node whose relay has brought nothing for long is asked directly, and the relay is probed. */
+  private void askGroups(int stream, Map<NodeId, List<Integer>> byNode) {
+    long now = context.nowNanos();
+    var byRelay = new LinkedHashMap<NodeId, List<MemberAsk>>();
     byNode.forEach((node, ids) -> {
-      if (context.map().isUp(node)) {
-        context.send(node, new AskProgress(stream, context.nowNanos(), ids));
+      var ask = new AskProgress(stream, now, ids);
+      NodeId relay = context.map().groups().relay(stream, node, context.peers()::isSilent);
+      if (holders.computeIfAbsent(node, _ -> new Holder()).unanswered++ < RELAYED_ASKS) {
+        byRelay.computeIfAbsent(relay, _ -> new ArrayList<>()).add(new MemberAsk(node, ask));
+      } else {
+        context.peers().probe(relay);
+        context.send(node, ask);
       }
     });
+    byRelay.forEach((relay, members) -> context.send(relay, new AskGroup(members)));
   }
 
   void onProgress(NodeId from, Progress progress) {
     long now = context.nowNanos();
     Holder holder = holders.computeIfAbsent(from, _ -> new Holder());
+    holder.unanswered = 0;
     Set<Urgency> served = EnumSet.noneOf(Urgency.class);
     served.addAll(progress.roomFor());
     if (served.contains(Urgency.LATE) && Math.abs(now - holder.historyAtNanos) > TRICKLE_NANOS) {

@@ -56,7 +56,9 @@ public final class WriteGateway {
     dispatcher = new Dispatcher(context, commands, new Outcomes());
     batcher =
         new Pacer(
-            context.loop(), () -> gap.nanos(context.view().cutGapNanos() / 3), this::makeBatches);
+            context.loop(),
+            () -> gap.nanos(Math.min(context.view().cutGapNanos() / 3, 5 * Tuning.MILLIS)),
+            this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
     rowsCounter =
         context.counter(

@@ -131,6 +131,6 @@ final class WriterCredits {
         asker.later();
       }
     }
-    progress.ask(stream, tiles);
+    progress.ask(stream, tiles, queues.values().stream().anyMatch(FlowQueue::lacksCredit));
   }
 }

@@ -25,6 +25,7 @@ public final class ClusterMap {
   private final Map<Integer, Tile> planned = new TreeMap<>();
   private final Map<Integer, Tiling> tilings = new HashMap<>();
   private Change.Header header = Change.Header.NONE;
+  private @Nullable Groups groups;
   private long changedAt;
   private long nodesChangedAt;
   private long tilesChangedAt;
@@ -116,6 +117,13 @@ public final class ClusterMap {
     return nodes.map(NodeInfo::machine).distinct().limit(3).count();
   }
 
+  public Groups groups() {
+    if (groups == null) {
+      groups = new Groups(this);
+    }
+    return groups;
+  }
+
   public Collection<StreamInfo> streams() {
     return Collections.unmodifiableCollection(streams.values());
   }
@@ -176,6 +184,12 @@ public final class ClusterMap {
 
   void apply(Change change) {
     Feature.checkKnown(change.header().featureLevel());
+    if (!change.nodes().isEmpty()
+        || !change.removedNodes().isEmpty()
+        || !change.streams().isEmpty()
+        || !change.header().voters().equals(header.voters())) {
+      groups = null;
+    }
     header = change.header();
     changedAt = change.cut();
     if (!change.nodes().isEmpty() || !change.removedNodes().isEmpty()) {

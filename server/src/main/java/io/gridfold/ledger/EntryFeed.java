@@ -36,6 +36,7 @@ public final class EntryFeed {
   private @Nullable NodeId knowsMore;
   private long overdueCut;
   private long fetchedAtNanos;
+  private long advancedAtNanos;
 
   public EntryFeed(Env env, Peers peers, LedgerView view, Relays relays) {
     this.env = env;
@@ -43,7 +44,8 @@ public final class EntryFeed {
     this.view = view;
     this.relays = relays;
     subscribers = new Subscribers(env, peers, view);
-    fetcher = new Pacer(env.loop(), () -> view.cutGapNanos() / 2, this::fetch);
+    fetcher =
+        new Pacer(env.loop(), () -> view.cutGapNanos() / (view.hasBeat() ? 4 : 2), this::fetch);
     fetchedAtNanos = env.loop().nanoTime();
   }
 
@@ -100,7 +102,13 @@ public final class EntryFeed {
     return view.map().header().clusterId();
   }
 
+  /** Since the view last advanced. */
+  long nanosSinceCut() {
+    return env.loop().nanoTime() - advancedAtNanos;
+  }
+
   private void advance() {
+    advancedAtNanos = env.loop().nanoTime();
     subscribers.onAdvance();
     while (!waiters.isEmpty() && waiters.element().cut <= view.cut()) {
       waiters.remove().then.run();

@@ -187,7 +187,7 @@ public final class Freshness {
   }
 
   private long gapNanos() {
-    long nanos = Math.min((view.map().nodes().size() - 1) * 200_000L, 10 * Tuning.MILLIS);
+    long nanos = Math.clamp(view.map().nodes().size() * 400_000L - 800_000, 0, 10 * Tuning.MILLIS);
     return queryLoops.isCrowded() ? Math.max(nanos, CROWDED_GAP_NANOS) : nanos;
   }
 

@@ -1,6 +1,7 @@
 package io.gridfold.merge;
 
 import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Shape;
 import io.gridfold.peer.Reply;
@@ -20,6 +21,17 @@ public sealed interface MergeMessage extends Message {
         bytes += slice.bytes() + 64;
       }
       return bytes;
+    }
+  }
+
+  /** A slice, and the nodes of one group that hold its tile. */
+  record Parcel(Slice slice, List<NodeId> to) {}
+
+  /** Slices for a relay to pass on, cut as in {@link Slices}. */
+  record Parcels(long mapCut, List<Parcel> parcels) implements MergeMessage {
+    @Override
+    public int bulkBytes() {
+      return parcels.stream().mapToInt(parcel -> parcel.slice.bytes() + 128).sum();
     }
   }
 

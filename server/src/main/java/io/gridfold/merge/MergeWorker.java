@@ -9,10 +9,9 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
-import io.gridfold.merge.MergeMessage.Slices;
+import io.gridfold.merge.MergeMessage.Parcel;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +29,7 @@ import java.util.stream.Collectors;
 public final class MergeWorker {
   private final Context context;
   private final IntakeLog log;
+  private final Shuffle shuffle;
   private final Set<ChunkKey> slicing = new HashSet<>();
   private final LongConsumer chunksCounter;
   private final WriteMemory.Share memory;
@@ -37,7 +37,8 @@ public final class MergeWorker {
   private Set<Integer> ownTiles = Set.of();
   private long ownTilesAt;
 
-  public MergeWorker(Context context, IntakeLog log, WriteMemory memory) {
+  public MergeWorker(Context context, IntakeLog log, WriteMemory memory, Shuffle shuffle) {
+    this.shuffle = shuffle;
     this.memory = memory.newShare();
     this.context = context;
     this.log = log;
@@ -100,17 +101,14 @@ public final class MergeWorker {
 
   private void push(
       ChunkKey key, Map<Integer, List<byte[]>> rowsByTile, long mapCut, Predicate<NodeId> fed) {
-    var byNode = new LinkedHashMap<NodeId, List<Slice>>();
+    var parcels = new ArrayList<Parcel>();
     rowsByTile.forEach((id, rows) -> {
       if (context.map().tile(id) instanceof Tile tile) {
-        for (NodeId node : tile.holders()) {
-          if (fed.test(node)) {
-            byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(new Slice(key, id, rows));
-          }
-        }
+        parcels.add(
+            new Parcel(new Slice(key, id, rows), tile.holders().stream().filter(fed).toList()));
       }
     });
-    byNode.forEach((node, slices) -> context.send(node, new Slices(mapCut, slices)));
+    shuffle.send(key.stream(), mapCut, parcels);
   }
 
   private Set<Integer> ownTiles() {

@@ -7,6 +7,7 @@ import io.gridfold.env.Message;
 import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.IntakeMessage;
+import io.gridfold.intake.ProgressRelay;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
@@ -67,12 +68,18 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
       case TileMessage.Read read -> roles.reads.onRead(from, read);
       case TileMessage.Results results -> roles.queries.onResults(from, results);
       case MergeMessage.Slices pushed -> roles.tiles.inbox().onSlices(from, pushed);
+      case MergeMessage.Parcels parcels -> roles.shuffle.onParcels(parcels);
       case IntakeMessage.Append append -> roles.writers.onAppend(from, append);
       case IntakeMessage.Appended appended -> roles.writes.onAppended(from, appended);
       case IntakeMessage.AskCredit ask -> roles.writers.onAskCredit(from, ask);
       case IntakeMessage.CreditReply reply -> roles.writes.onCreditReply(reply);
       case IntakeMessage.AskProgress ask -> roles.progress.onAsk(from, ask);
+      case IntakeMessage.Progress progress when progress.ask().stream() == ProgressRelay.STREAM ->
+          roles.progressRelay.onProgress(from, progress);
       case IntakeMessage.Progress progress -> roles.writers.onProgress(from, progress);
+      case IntakeMessage.AskGroup ask -> roles.progressRelay.onAsk(from, ask);
+      case IntakeMessage.GroupProgress group ->
+          group.members().forEach(one -> roles.writers.onProgress(one.node(), one.progress()));
       case IntakeMessage.StoreChunk store -> roles.intake.onStore(from, store);
       case IntakeMessage.ChunkStored stored -> roles.writers.onStored(from, stored);
       case IntakeMessage.FetchChunks fetch -> roles.intake.onFetch(from, fetch);

@@ -97,6 +97,11 @@ final class NodeService implements Service {
   }
 
   @Override
+  public @Nullable Homes homes(String dataset, Box box) {
+    return running instanceof RunningNode node ? node.roles.queries.homes(dataset, box) : null;
+  }
+
+  @Override
   public CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection) {
     return onLoop((node, done) -> node.roles.queries.export(dataset, boxes, selection, done));
   }

@@ -68,7 +68,7 @@ public final class QueryGateway {
   private final Map<Long, Admitted> byScatter = new HashMap<>();
   private final Pacer sweeper;
   private final LongConsumer restartsCounter;
-  private @Nullable TileMap map;
+  private volatile @Nullable TileMap map;
   private long admittedBytes;
   private long admittedAtNanos;
 
@@ -135,10 +135,18 @@ public final class QueryGateway {
     if (context.map().header().catalogCut() > cut || !context.view().isRegistered()) {
       return null;
     }
-    if (map == null || !map.isOf(context.map())) {
-      map = new TileMap(context.map());
+    TileMap known = map;
+    if (known == null || !known.isOf(context.map())) {
+      known = new TileMap(context.map());
+      map = known;
     }
-    return map;
+    return known;
+  }
+
+  /** By the map of the last query. Any thread may ask. */
+  public Service.Homes homes(String dataset, Box box) {
+    return new Service.Homes(
+        context.self(), map instanceof TileMap known ? known.homes(dataset, box) : List.of());
   }
 
   private void admit(Question question) {

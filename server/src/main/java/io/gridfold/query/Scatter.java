@@ -180,6 +180,10 @@ final class Scatter {
 
   /** Tells the nodes that may still be working on the read, other than those given, to stop. */
   void end(Set<NodeId> keeping) {
+    if (isSmall()) {
+      // A message for each node would cost more than the searches that it could still spare.
+      return;
+    }
     if (hedged || unanswered > 0 || request.question.parts().isEmpty()) {
       nodes.stream()
           .filter(node -> !keeping.contains(node))

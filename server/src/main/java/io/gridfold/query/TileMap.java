@@ -1,5 +1,6 @@
 package io.gridfold.query;
 
+import io.gridfold.api.Service;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
@@ -8,6 +9,7 @@ import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
 import io.gridfold.tile.TileMessage.Share;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ final class TileMap {
   private final Map<String, Dataset> datasetsByName = new HashMap<>();
   private final Map<Integer, Tiling> tilings = new HashMap<>();
   private final Set<Integer> planned = new HashSet<>();
+  private final Map<String, List<Service.Home>> homes = new HashMap<>();
 
   TileMap(ClusterMap map) {
     changedAt = map.changedAt();
@@ -30,7 +33,23 @@ final class TileMap {
       datasetsByName.put(dataset.name(), dataset);
       tilings.put(dataset.id(), map.tiling(dataset.id()));
     }
-    map.tiles().stream().filter(Tile::isPlanned).forEach(tile -> planned.add(tile.id()));
+    for (Tile tile : map.tiles()) {
+      if (tile.isPlanned()) {
+        planned.add(tile.id());
+      } else if (tile.box().untilMillis() == Box.FOREVER
+          && tile.replicas().size() < map.nodes().size()) {
+        homes
+            .computeIfAbsent(map.datasetOf(tile).name(), _ -> new ArrayList<>())
+            .add(new Service.Home(tile.box().during(0, Box.FOREVER), tile.replicas()));
+      }
+    }
+  }
+
+  /** The open tiles over a box's place, but for those that every node holds. */
+  List<Service.Home> homes(String dataset, Box box) {
+    return homes.getOrDefault(dataset, List.of()).stream()
+        .filter(home -> home.place().overlaps(box))
+        .toList();
   }
 
   boolean isOf(ClusterMap map) {

@@ -32,7 +32,8 @@ public record Holdings(
     boolean slow,
     long mergeLagNanos) {
 
-  private static final long SLOW_NANOS = 500 * Tuning.MILLIS;
+  /** Well over the second by which a backfill may keep a sound replica behind. */
+  private static final long SLOW_NANOS = 2 * Tuning.SECONDS;
 
   /**
    * One replica's size, and the time spent on its queries since the node took it.

@@ -6,6 +6,7 @@ import io.gridfold.api.Export;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.env.NodeId;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
@@ -31,6 +32,7 @@ import java.util.stream.Collectors;
 
 /** A brute-force service in memory, whose answers a test can hold back or turn into refusals. */
 final class MemoryService implements Service {
+  volatile List<Home> homes = List.of();
   volatile int earlyCuts;
   volatile int expiredRows;
 
@@ -77,6 +79,11 @@ final class MemoryService implements Service {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "no dataset " + dataset);
     }
     return readings.get(dataset);
+  }
+
+  @Override
+  public Homes homes(String dataset, Box box) {
+    return new Homes(new NodeId("a"), homes);
   }
 
   @Override

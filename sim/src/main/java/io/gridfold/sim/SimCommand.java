@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import io.gridfold.api.MergeStage;
 import io.gridfold.sim.check.Report;
+import io.gridfold.sim.drill.CostDrill;
 import io.gridfold.sim.drill.CrowdDrills;
 import io.gridfold.sim.drill.HistoryDrill;
 import io.gridfold.sim.drill.MergeDrills;
@@ -30,6 +31,7 @@ public final class SimCommand implements Callable<Integer> {
     STOPPED_SLICING,
     STOPPED_FOLDING,
     SCALE,
+    COST,
     CROWD,
     CROWD_WITH_FAULTS,
     SLOW_NETWORK,
@@ -61,8 +63,15 @@ public final class SimCommand implements Callable<Integer> {
       description = "Run one scenario at full size, with --seed or 1: ${COMPLETION-CANDIDATES}.")
   private @Nullable Drill drill;
 
-  @Option(names = "--nodes", description = "For the scale drill (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--nodes",
+      description = "For the scale and cost drills (default: ${DEFAULT-VALUE}).")
   private int nodes = 1_000;
+
+  @Option(
+      names = "--scale",
+      description = "For the cost drill: the load, as in bench (default: ${DEFAULT-VALUE}).")
+  private int scale = 50;
 
   @Option(
       names = "--trials",
@@ -88,6 +97,7 @@ public final class SimCommand implements Callable<Integer> {
       case STOPPED_FOLDING ->
           MergeDrills.stoppedMerging(world, MergeStage.FOLD, FEED_ROWS_PER_SECOND);
       case SCALE -> ScaleDrill.run(world, nodes, 1);
+      case COST -> CostDrill.run(world, nodes, scale);
       case CROWD -> CrowdDrills.crowd(world);
       case CROWD_WITH_FAULTS -> CrowdDrills.crowdWithFaults(world);
       case SLOW_NETWORK -> CrowdDrills.slowNetwork(world);

@@ -1,5 +1,6 @@
 package io.gridfold.bench.http;
 
+import io.gridfold.client.Homes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -48,10 +49,12 @@ final class Connections {
   /** What a request is. */
   enum Kind {
     WRITE,
-    QUERY
+    QUERY,
+    /** A query that asks where its box is held. */
+    SCOUT
   }
 
-  record Response(int status, byte[] body) {}
+  record Response(int status, byte[] body, @Nullable String homes) {}
 
   private final Access access;
   private final URI url;
@@ -153,6 +156,9 @@ final class Connections {
     var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, body);
     request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
     access.headers().forEach(request.headers()::set);
+    if (kind == Kind.SCOUT) {
+      request.headers().set(Homes.HEADER, "1");
+    }
     if (body.isReadable()) {
       request
           .headers()
@@ -197,7 +203,10 @@ final class Connections {
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse reply) {
       if (waiting != null) {
         waiting.complete(
-            new Response(reply.status().code(), ByteBufUtil.getBytes(reply.content())));
+            new Response(
+                reply.status().code(),
+                ByteBufUtil.getBytes(reply.content()),
+                reply.headers().get(Homes.HEADER)));
       }
       if (!HttpUtil.isKeepAlive(reply)) {
         var _ = context.close();

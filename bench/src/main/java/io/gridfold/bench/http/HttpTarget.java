@@ -6,8 +6,10 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.gridfold.bench.load.Reply;
 import io.gridfold.bench.load.Target;
 import io.gridfold.bench.workload.Batch;
+import io.gridfold.bench.workload.Box;
 import io.gridfold.bench.workload.MapView;
 import io.gridfold.bench.workload.Query;
+import io.gridfold.client.Homes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -20,10 +22,13 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Gridfold cluster, over HTTP/1.1. Writes and queries have event loops of their own, so that
@@ -65,6 +70,11 @@ public final class HttpTarget implements Target {
   private final Access access;
   private final Lanes writes;
   private final Lanes queries;
+  private final Homes<Integer> homes = new Homes<>();
+  private boolean goesHome;
+
+  /** The query that was last chosen to ask for homes. */
+  private volatile @Nullable Query scout;
 
   /**
    * Opens up to {@code connectionsPerNode} for writes, and as many for queries, or fewer if the
@@ -101,16 +111,45 @@ public final class HttpTarget implements Target {
         .exceptionally(HttpTarget::silent);
   }
 
+  /** Has queries go to the nodes that hold their boxes, as the Java client's do. */
+  public HttpTarget goingHome(boolean on) {
+    goesHome = on;
+    return this;
+  }
+
+  @Override
+  public int home(Query query, IntPredicate usable) {
+    if (!goesHome) {
+      return -1;
+    }
+    if (homes.shouldAsk()) {
+      scout = query;
+      return -1;
+    }
+    Box box = query.box();
+    var place =
+        new Homes.Place(
+            "", box.westE7() / 1e7, box.southE7() / 1e7, box.eastE7() / 1e7, box.northE7() / 1e7);
+    return Objects.requireNonNullElse(homes.choose(place, usable::test), -1);
+  }
+
   @Override
   public CompletableFuture<Reply> query(int node, Query query, Duration timeout, Runnable taken) {
+    homes.count(node, 1);
     return queries
         .to(node)
         .send(
-            Connections.Kind.QUERY,
+            query.equals(scout) ? Connections.Kind.SCOUT : Connections.Kind.QUERY,
             access.path(endpoint(query)),
             () -> Unpooled.wrappedBuffer(query.body().getBytes(UTF_8)),
             timeout,
             taken)
+        .whenComplete((response, _) -> {
+          homes.count(node, -1);
+          if (response != null && response.homes() instanceof String header) {
+            homes.learn(node, "", header);
+          }
+        })
         .thenApply(response -> answer(response, query))
         .exceptionally(HttpTarget::silent);
   }

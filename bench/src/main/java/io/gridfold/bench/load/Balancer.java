@@ -37,6 +37,10 @@ public final class Balancer {
     return fallback;
   }
 
+  boolean isUsable(int node) {
+    return Math.max(awayUntilNanos.get(node), shunnedUntilNanos.get(node)) <= Clock.nanos();
+  }
+
   void failed(int node, Reply.Failed failure) {
     if (failure.status() == Reply.Failed.SILENT) {
       shunnedUntilNanos.set(node, Clock.nanos() + SHUN_NANOS);

@@ -54,7 +54,8 @@ public final class Queries {
 
   /** The future completes once the reply has been counted. */
   public CompletableFuture<Reply> send(Query query, long dueNanos, List<Tally> tallies) {
-    int node = traffic.balancer().pick();
+    int home = traffic.target().home(query, traffic.balancer()::isUsable);
+    int node = home >= 0 ? home : traffic.balancer().pick();
     long floorCut = traffic.highestCut();
     long sentNanos = Clock.nanos();
     unanswered.incrementAndGet();

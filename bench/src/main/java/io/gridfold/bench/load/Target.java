@@ -5,6 +5,7 @@ import io.gridfold.bench.workload.Query;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * A store under load. Any thread may call it, no call blocks, and every future completes normally
@@ -26,6 +27,11 @@ public interface Target extends AutoCloseable {
 
   /** Names whom to tell of each refused write that the target then sends again by itself. */
   default void onRetry(Consumer<Reply.Failed> listener) {}
+
+  /** The node that should get a query, of those that are usable, or -1 if any will do. */
+  default int home(Query query, IntPredicate usable) {
+    return -1;
+  }
 
   CompletableFuture<Reply> write(int node, Batch batch, Duration timeout, Runnable taken);
 

@@ -77,6 +77,11 @@ final class Fleet {
     crowdedTown = world.random().nextInt(load.towns);
   }
 
+  /** Adds queries of which only the cuts are checked. */
+  void askMore(int perSecond) {
+    repeat(SECONDS / perSecond, () -> ask(Scrutiny.CUT_ONLY));
+  }
+
   private void repeat(long periodNanos, Runnable action) {
     if (!stopped) {
       action.run();
@@ -124,14 +129,19 @@ final class Fleet {
   }
 
   private void ask() {
+    ask(
+        asked++ % Math.ceilDiv(load.queriesPerSecond, CHECKS_PER_SECOND) == 0
+            ? Scrutiny.WITNESS
+            : Scrutiny.CUT_ONLY);
+  }
+
+  private void ask(Scrutiny scrutiny) {
     rig.client()
         .aggregate(
             rig.anyNode(),
             dataset,
             List.of(load.towns > 2 ? nearACar() : questions.next(dataset)),
-            asked++ % Math.ceilDiv(load.queriesPerSecond, CHECKS_PER_SECOND) == 0
-                ? Scrutiny.WITNESS
-                : Scrutiny.CUT_ONLY,
+            scrutiny,
             answer ->
                 mostRowsBuffered =
                     Math.max(mostRowsBuffered, answer.totals().getFirst().rowsBuffered()),

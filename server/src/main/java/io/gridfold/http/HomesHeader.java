@@ -1,0 +1,50 @@
+package io.gridfold.http;
+
+import io.gridfold.api.Service;
+import io.gridfold.env.NodeId;
+import io.gridfold.input.Decimals;
+import io.gridfold.reading.Box;
+import java.util.StringJoiner;
+
+/** Tells a client that asks which nodes hold the places of its query. Any thread may call. */
+final class HomesHeader {
+  private static final String NAME = "Gridfold-Homes";
+  private static final int MOST_CHARS = 2_000;
+  private static final int DEGREE_SCALE = 7;
+
+  private HomesHeader() {}
+
+  static void reply(Exchange exchange, Service service, String dataset, Scope scope) {
+    if (!exchange.request.headers().contains(NAME)
+        || scope.features() != null
+        || exchange.permit.isNarrowed()) {
+      return;
+    }
+    Box box = scope.divide(1, 1, new long[] {0, Box.FOREVER}).getFirst().bounds();
+    if (service.homes(dataset, box) instanceof Service.Homes known && !known.homes().isEmpty()) {
+      var text = new StringJoiner("; ").add(known.self().name());
+      for (Service.Home home : known.homes()) {
+        String entry = print(home);
+        if (text.length() + entry.length() < MOST_CHARS) {
+          text.add(entry);
+        }
+      }
+      exchange.replyHeaders.set(NAME, text.toString());
+    }
+  }
+
+  private static String print(Service.Home home) {
+    Box place = home.place();
+    var text =
+        new StringJoiner(" ")
+            .add(
+                String.join(
+                    ",",
+                    Decimals.format(place.lonFromE7(), DEGREE_SCALE),
+                    Decimals.format(place.latFromE7(), DEGREE_SCALE),
+                    Decimals.format(place.lonUntilE7() - 1, DEGREE_SCALE),
+                    Decimals.format(place.latUntilE7() - 1, DEGREE_SCALE)));
+    home.nodes().stream().map(NodeId::name).forEach(text::add);
+    return text.toString();
+  }
+}

@@ -1,0 +1,97 @@
+package io.gridfold.intake;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.intake.IntakeMessage.AskGroup;
+import io.gridfold.intake.IntakeMessage.AskProgress;
+import io.gridfold.intake.IntakeMessage.GroupProgress;
+import io.gridfold.intake.IntakeMessage.MemberAsk;
+import io.gridfold.intake.IntakeMessage.MemberProgress;
+import io.gridfold.intake.IntakeMessage.Progress;
+import io.gridfold.ledger.Context;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Asks the nodes of a group how far they have come, once for all the writers that want to know.
+ * Credit rests on its replies, but no promise does. Owned by the main loop.
+ */
+public final class ProgressRelay {
+  /** Stands for a stream in the relay's own asks. */
+  public static final int STREAM = -1;
+
+  private final Context context;
+  private final Pacer asker;
+  private final Map<NodeId, Progress> replies = new HashMap<>();
+  private Map<NodeId, AskGroup> waiting = new LinkedHashMap<>();
+  private Map<NodeId, AskGroup> served = Map.of();
+  private int asked;
+  private long askedAtNanos;
+
+  public ProgressRelay(Context context) {
+    this.context = context;
+    asker = new Pacer(context.loop(), context.view()::cutGapNanos, this::ask);
+  }
+
+  public void onAsk(NodeId writer, AskGroup ask) {
+    waiting.put(writer, ask);
+    asker.soon();
+  }
+
+  public void onProgress(NodeId member, Progress progress) {
+    if (progress.ask().atNanos() == askedAtNanos) {
+      replies.put(member, progress);
+      if (replies.size() == asked) {
+        answer();
+      }
+    }
+  }
+
+  private void ask() {
+    // A member that has not replied by now is left out.
+    answer();
+    served = waiting;
+    waiting = new LinkedHashMap<>();
+    var tiles = new LinkedHashMap<NodeId, Set<Integer>>();
+    for (AskGroup group : served.values()) {
+      for (MemberAsk member : group.members()) {
+        tiles.computeIfAbsent(member.node(), _ -> new TreeSet<>()).addAll(member.ask().tiles());
+      }
+    }
+    asked = tiles.size();
+    askedAtNanos = context.nowNanos();
+    tiles.forEach(
+        (node, ids) -> context.send(node, new AskProgress(STREAM, askedAtNanos, List.copyOf(ids))));
+    if (asked > 0) {
+      asker.later();
+    }
+  }
+
+  private void answer() {
+    served.forEach((writer, group) -> {
+      var members = new ArrayList<MemberProgress>();
+      for (MemberAsk member : group.members()) {
+        if (replies.get(member.node()) instanceof Progress all) {
+          members.add(new MemberProgress(member.node(), partOf(all, member.ask())));
+        }
+      }
+      context.send(writer, new GroupProgress(members));
+    });
+    served = Map.of();
+    replies.clear();
+  }
+
+  private static Progress partOf(Progress all, AskProgress ask) {
+    long[] cuts =
+        ask.tiles().stream()
+            .mapToLong(tile -> all.cuts()[Collections.binarySearch(all.ask().tiles(), tile)])
+            .toArray();
+    return new Progress(ask, cuts, all.roomFor(), all.level());
+  }
+}
