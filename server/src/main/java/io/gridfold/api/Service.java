@@ -1,6 +1,5 @@
 package io.gridfold.api;
 
-import io.gridfold.env.NodeId;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
@@ -76,14 +75,14 @@ public interface Service extends Changes {
   }
 
   /** A place whose newest readings these nodes hold. */
-  record Home(Box place, List<NodeId> nodes) {}
+  record Home(Box place, List<String> nodes) {}
 
   /**
    * This node's name, and some homes.
    *
    * @param homes empty where any node would do as well
    */
-  record Homes(NodeId self, List<Home> homes) {}
+  record Homes(String self, List<Home> homes) {}
 
   /** The homes that a box meets, as far as this node knows. Only speed rests on them. */
   @Nullable Homes homes(String dataset, Box box);

@@ -1,7 +1,6 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
-import io.gridfold.env.NodeId;
 import io.gridfold.input.Decimals;
 import io.gridfold.reading.Box;
 import java.util.StringJoiner;
@@ -22,7 +21,7 @@ final class HomesHeader {
     }
     Box box = scope.divide(1, 1, new long[] {0, Box.FOREVER}).getFirst().bounds();
     if (service.homes(dataset, box) instanceof Service.Homes known && !known.homes().isEmpty()) {
-      var text = new StringJoiner("; ").add(known.self().name());
+      var text = new StringJoiner("; ").add(known.self());
       for (Service.Home home : known.homes()) {
         String entry = print(home);
         if (text.length() + entry.length() < MOST_CHARS) {
@@ -44,7 +43,7 @@ final class HomesHeader {
                     Decimals.format(place.latFromE7(), DEGREE_SCALE),
                     Decimals.format(place.lonUntilE7() - 1, DEGREE_SCALE),
                     Decimals.format(place.latUntilE7() - 1, DEGREE_SCALE)));
-    home.nodes().stream().map(NodeId::name).forEach(text::add);
+    home.nodes().forEach(text::add);
     return text.toString();
   }
 }

@@ -146,7 +146,8 @@ public final class QueryGateway {
   /** By the map of the last query. Any thread may ask. */
   public Service.Homes homes(String dataset, Box box) {
     return new Service.Homes(
-        context.self(), map instanceof TileMap known ? known.homes(dataset, box) : List.of());
+        context.self().name(),
+        map instanceof TileMap known ? known.homes(dataset, box) : List.of());
   }
 
   private void admit(Question question) {

@@ -1,6 +1,7 @@
 package io.gridfold.query;
 
 import io.gridfold.api.Service;
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
@@ -40,7 +41,10 @@ final class TileMap {
           && tile.replicas().size() < map.nodes().size()) {
         homes
             .computeIfAbsent(map.datasetOf(tile).name(), _ -> new ArrayList<>())
-            .add(new Service.Home(tile.box().during(0, Box.FOREVER), tile.replicas()));
+            .add(
+                new Service.Home(
+                    tile.box().during(0, Box.FOREVER),
+                    tile.replicas().stream().map(NodeId::name).toList()));
       }
     }
   }

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.gridfold.api.Service;
-import io.gridfold.env.NodeId;
 import io.gridfold.reading.Box;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,8 +20,7 @@ class HomesHeaderTest {
       assertNull(node.send("GET", path, "", NAME, "1").header(NAME));
 
       var place = new Box(-5, 115_000_001, 480_000_000, 900_000_001, 0, Box.FOREVER);
-      node.service.homes =
-          List.of(new Service.Home(place, List.of(new NodeId("b"), new NodeId("c"))));
+      node.service.homes = List.of(new Service.Home(place, List.of("b", "c")));
       assertEquals(
           "a; -0.0000005,48,11.5,90 b c", node.send("GET", path, "", NAME, "1").header(NAME));
       assertNull(node.get(path).header(NAME));

@@ -6,7 +6,6 @@ import io.gridfold.api.Export;
 import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
-import io.gridfold.env.NodeId;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
@@ -83,7 +82,7 @@ final class MemoryService implements Service {
 
   @Override
   public Homes homes(String dataset, Box box) {
-    return new Homes(new NodeId("a"), homes);
+    return new Homes("a", homes);
   }
 
   @Override
