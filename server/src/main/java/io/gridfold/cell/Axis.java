@@ -3,6 +3,10 @@ package io.gridfold.cell;
 /** The intervals along one axis of a search, cut down to its clip. One thread uses it. */
 public final class Axis {
   private final long[] edges;
+
+  /** The second edge before it was clipped, and the intervals in a unit from there on. */
+  private final long origin;
+
   private final double perUnit;
 
   /** The interval last found, which is usually the next one too. */
@@ -13,8 +17,9 @@ public final class Axis {
     for (int i = 0; i < edges.length; i++) {
       edges[i] = Math.min(Math.max(unclipped[i], from), until);
     }
-    perUnit =
-        edges.length < 4 ? 0 : (edges.length - 3.0) / (double) (edges[edges.length - 2] - edges[1]);
+    origin = unclipped[1];
+    double inner = (double) unclipped[edges.length - 2] - (double) origin;
+    perUnit = edges.length < 4 ? 0 : (edges.length - 3.0) / inner;
   }
 
   public static Axis of(int[] unclipped, long from, long until) {
@@ -40,13 +45,12 @@ public final class Axis {
     if (edges.length == 2) {
       return 1 + (int) ((number - edges[0]) >> 63) + (int) ((number - edges[1]) >> 63);
     }
-    return ((number - edges[last]) | (edges[last + 1] - 1 - number)) >= 0 ? last : search(number);
+    return ((number - edges[last]) | (edges[last + 1] - 1 - number)) >= 0 ? last : guess(number);
   }
 
-  /** Most axes are divided evenly, so it guesses first. */
-  private int search(long number) {
-    int guess =
-        Math.clamp((long) ((double) (number - edges[1]) * perUnit + 1), 0, edges.length - 2);
+  /** The same for numbers that come in no order. Most axes are divided evenly. */
+  public int guess(long number) {
+    int guess = Math.clamp((long) ((double) (number - origin) * perUnit + 1), 0, edges.length - 2);
     if (((number - edges[guess]) | (edges[guess + 1] - 1 - number)) >= 0) {
       last = guess;
       return guess;

@@ -20,20 +20,23 @@ final class CellLeaves {
     this.scratch = scratch;
   }
 
-  /** Unless {@code anyWhole}, the tables that {@link #addWhole} reads are not fetched ahead. */
-  void open(Slab slab, int cell, int from, int until, boolean anyWhole) {
+  /**
+   * Unless {@code anyWhole}, the tables that {@link #addWhole} reads are not fetched ahead. An
+   * interval {@code follows} if the last one opened was of this cell, and ended where it begins.
+   */
+  void open(Slab slab, int cell, int from, int until, boolean anyWhole, boolean follows) {
     int groupBits = GROUP_BITS + slab.binBits;
     firstGroup = (from + (1 << groupBits) - 1) >> groupBits;
     endGroup = until >> groupBits;
     if (anyWhole) {
       wantGroups(slab, cell);
     }
-    findRanks(slab, cell, from, fromRanks);
+    if (follows) {
+      System.arraycopy(untilRanks, 0, fromRanks, 0, fromRanks.length);
+    } else {
+      findRanks(slab, cell, from, fromRanks);
+    }
     findRanks(slab, cell, until, untilRanks);
-  }
-
-  boolean hasWholeGroups() {
-    return firstGroup < endGroup;
   }
 
   /** How many rows each of a cell's leaves has before a time. */
@@ -68,14 +71,21 @@ final class CellLeaves {
     }
   }
 
-  /** Adds all of a leaf's rows in the interval, some of them once the waiting scans have run. */
-  void addWhole(Slab slab, int leaf, int bucket) {
-    if (hasWholeGroups()) {
+  /**
+   * Adds a leaf's rows in the interval, some of them once the waiting scans have run. Its tables
+   * serve only if {@code all} of its values count.
+   */
+  void addWhole(Sought sought, boolean all, int leaf, int bucket) {
+    Slab slab = sought.slab();
+    int i = leaf % Slab.CELL_LEAVES;
+    if (fromRanks[i] == untilRanks[i]) {
+      return;
+    }
+    if (all && firstGroup < endGroup) {
       addGroups(slab, leaf, bucket);
     } else {
-      int i = leaf % Slab.CELL_LEAVES;
       long numbers = slab.stripes.numbers(leaf, slab.stripes.columns(leaf));
-      scratch.scans.rows(numbers, fromRanks[i], untilRanks[i], bucket);
+      sought.scan(numbers, fromRanks[i], untilRanks[i], bucket, scratch);
     }
   }
 

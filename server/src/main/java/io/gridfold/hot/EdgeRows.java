@@ -106,6 +106,32 @@ final class EdgeRows {
     box.keep(points, wanted);
   }
 
+  /** Leaves out those of a leaf's rows whose values do not count. */
+  void keepValues(Sought sought) {
+    for (int row = 0; row < Long.SIZE * strips; row += LANES) {
+      long others = wideNumbers == 0 ? narrowOthers(sought, row) : wideOthers(sought, row);
+      wanted[row >> 6] &= ~(others << row);
+    }
+  }
+
+  private long narrowOthers(Sought sought, int row) {
+    IntVector some = IntVector.fromArray(INTS, numbers, row);
+    return some.lt((int) sought.least())
+        .or(some.compare(VectorOperators.GT, (int) sought.most()))
+        .toLong();
+  }
+
+  private long wideOthers(Sought sought, int row) {
+    long others = 0;
+    for (int lane = 0; lane < LANES; lane++) {
+      boolean isWanted = ((wanted[row >> 6] >>> (row + lane)) & 1) != 0;
+      if (isWanted && !sought.takes(Memory.get(wideNumbers, Long.BYTES, row + lane))) {
+        others |= 1L << lane;
+      }
+    }
+    return others;
+  }
+
   /** Finds the rows that a region holds. They all lie within some bounds. */
   void test(Region region, Extent bounds) {
     System.arraycopy(wanted, 0, held, 0, strips);

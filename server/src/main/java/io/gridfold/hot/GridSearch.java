@@ -3,60 +3,129 @@ package io.gridfold.hot;
 import io.gridfold.env.Turn;
 
 /**
- * Adds one slab's rows to a grid, a span at a time. Cells within one square are searched as a box's
- * whole cells are. A leaf within one square gives its whole groups of bins from the tables, and one
- * that lines cross is scanned for each of its squares. One thread uses it at a time.
+ * Adds one slab's rows to a grid, or to a box with a range of values, which is a grid of one
+ * square. Cells within one square are searched as a box's whole cells are. A leaf within one square
+ * gives its whole groups of bins from the tables, and the others go to {@link SquareScans}. One
+ * thread uses it at a time.
  */
 final class GridSearch {
-  private static final int FIRST_BUCKET = SlabSearch.END_BUCKET;
+  private static final int FIRST_BUCKET = RangeTotals.END_BUCKET;
 
-  /** A leaf that meets more squares than this is read row by row. */
-  private static final int MOST_SQUARES = 24;
+  /** Spans are searched together while their buckets are no more than this. */
+  private static final int BUCKETS_AT_ONCE = 512;
 
   private final SearchScratch scratch;
   private final Tally tally;
+  private final SquareScans squares;
   private final int[] found = new int[2 * MetCells.MOST];
   private final Bounds.Masks masks = new Bounds.Masks();
+
+  /** The edges of the spans in hand, as times in the slab. */
+  private final int[] times = new int[BUCKETS_AT_ONCE];
+
+  /** For each of a cell's leaves, its bounds, and the bucket of the square that holds it. */
+  private final Place[] leafBounds = new Place[Slab.CELL_LEAVES];
+
+  private final int[] leafBuckets = new int[Slab.CELL_LEAVES];
+  private int spans;
+  private int bucketsASpan;
 
   GridSearch(SearchScratch scratch) {
     this.scratch = scratch;
     tally = scratch.tally;
+    squares = new SquareScans(scratch);
   }
 
   void add(Slab.View view, HotQuestion question) {
     Slab slab = view.slab();
-    int squares = question.squares();
-    tally.makeRoom(FIRST_BUCKET + squares);
-    int count = slab.cellBounds.find(question.place, found, masks);
-    for (int span = question.firstSpan(slab.fromMillis);
-        question.begins(span, view.untilMillis());
-        span++) {
-      int from = view.offset(question.times.edge(span));
-      int until = view.offset(question.times.edge(span + 1));
-      for (int square = 0; square < squares; square++) {
-        tally.clear(FIRST_BUCKET + square);
-      }
-      for (int i = 0; i < count && from < until; i++) {
+    int span = question.firstSpan(slab.fromMillis);
+    if (!question.begins(span, view.untilMillis())) {
+      return;
+    }
+    Sought sought = Sought.in(slab, question);
+    int cells = sought.isEmpty() ? 0 : slab.cellBounds.find(question.place, found, masks);
+    bucketsASpan = SquareScans.buckets(question);
+    for (; cells > 0 && question.begins(span, view.untilMillis()); span += spans) {
+      takeSpans(view, question, span);
+      scratch.scans.begin(slab.code);
+      squares.begin();
+      for (int i = 0; i < cells; i++) {
         Turn.giveWay();
-        int cell = found[i] >> 2;
-        int square = question.squareAround(slab.cellBounds.of(cell));
-        if (square >= 0) {
-          addWhole(view, cell, from, until, question.place, FIRST_BUCKET + square);
-        } else {
-          addLeaves(slab, cell, from, until, question);
-        }
+        addCell(view, sought, found[i] >> 2);
       }
-      for (int square = 0; square < squares; square++) {
-        tally.addTo(question.totals, span * squares + square, slab.code, FIRST_BUCKET + square);
+      scratch.scans.run();
+      squares.run(sought);
+      for (int i = 0; i < spans; i++) {
+        finish(sought, span + i, FIRST_BUCKET + i * bucketsASpan);
       }
     }
   }
 
-  private void addWhole(Slab.View view, int cell, int from, int until, Place place, int bucket) {
+  private void takeSpans(Slab.View view, HotQuestion question, int first) {
+    times[0] = view.offset(question.times.edge(first));
+    spans = 0;
+    do {
+      spans++;
+      times[spans] = view.offset(question.times.edge(first + spans));
+    } while ((spans + 1L) * bucketsASpan <= BUCKETS_AT_ONCE
+        && question.begins(first + spans, view.untilMillis()));
+    tally.makeRoom(FIRST_BUCKET + spans * bucketsASpan);
+    for (int bucket = 0; bucket < spans * bucketsASpan; bucket++) {
+      tally.clear(FIRST_BUCKET + bucket);
+    }
+  }
+
+  private void finish(Sought sought, int span, int firstBucket) {
+    HotQuestion question = sought.question();
+    int theirs = span * question.squares();
+    for (int row = 0; row < question.lats.intervals(); row++) {
+      int bucket = firstBucket + SquareScans.bucket(question, 0, row);
+      for (int column = 0; column < question.lons.intervals(); column++, bucket++, theirs++) {
+        if (tally.count(bucket) > 0) {
+          tally.addTo(question.totals, theirs, sought.slab().code, bucket);
+        }
+      }
+    }
+  }
+
+  /** The first span's bucket for the square that holds all of some bounds, or -1. */
+  private static int bucketAround(HotQuestion question, Place bounds) {
+    int column = question.lons.guess(bounds.west());
+    int row = question.lats.guess(bounds.south());
+    return question.place.crosses(bounds) == 0
+            && bounds.east() < question.lons.edge(column + 1)
+            && bounds.north() < question.lats.edge(row + 1)
+        ? FIRST_BUCKET + SquareScans.bucket(question, column, row)
+        : -1;
+  }
+
+  private void addCell(Slab.View view, Sought sought, int cell) {
+    if (sought.takesNoneOf(cell) || times[0] == times[spans]) {
+      return;
+    }
+    int bucket = bucketAround(sought.question(), view.slab().cellBounds.of(cell));
+    if (bucket < 0) {
+      addLeaves(sought, cell);
+      return;
+    }
+    for (int span = 0; span < spans; span++, bucket += bucketsASpan) {
+      if (times[span] == times[span + 1]) {
+        continue;
+      }
+      if (sought.takesAllOf(cell)) {
+        addWhole(view, cell, span, sought.question().place, bucket);
+      } else {
+        view.slab().ranges.add(sought, cell, times[span], times[span + 1], bucket, scratch);
+      }
+    }
+  }
+
+  private void addWhole(Slab.View view, int cell, int span, Place place, int bucket) {
+    scratch.scans.run();
     scratch.met.clear();
     scratch.met.addWhole(cell);
     scratch.intervals.size = 0;
-    int interval = scratch.intervals.add(from, until, true);
+    int interval = scratch.intervals.add(times[span], times[span + 1], true);
     tally.clear(interval);
     tally.offerBoth(interval, bucket);
     scratch.search(view, place);
@@ -64,69 +133,37 @@ final class GridSearch {
     tally.offerBoth(bucket, interval);
   }
 
-  private void addLeaves(Slab slab, int cell, int from, int until, HotQuestion question) {
-    slab.leafBounds.compare(cell, question.place, Bounds.CROSSES_BOTH, masks);
+  private void addLeaves(Sought sought, int cell) {
+    Slab slab = sought.slab();
+    slab.leafBounds.compare(cell, sought.question().place, Bounds.CROSSES_BOTH, masks);
     long met = masks.met;
-    CellLeaves leaves = scratch.leaves;
-    scratch.scans.begin(slab.code);
-    leaves.open(slab, cell, from, until, true);
+    long inside = 0;
     for (long rest = met; rest != 0; rest &= rest - 1) {
       int i = Long.numberOfTrailingZeros(rest);
-      int leaf = Slab.CELL_LEAVES * cell + i;
-      if (leaves.fromRanks[i] == leaves.untilRanks[i]) {
-        continue;
-      }
-      Place bounds = slab.leafBounds.of(leaf);
-      int square = question.squareAround(bounds);
-      if (square >= 0 && leaves.hasWholeGroups()) {
-        leaves.addWhole(slab, leaf, FIRST_BUCKET + square);
-      } else {
-        scan(slab, leaf, bounds, question);
-      }
+      leafBounds[i] = slab.leafBounds.of(Slab.CELL_LEAVES * cell + i);
+      leafBuckets[i] = bucketAround(sought.question(), leafBounds[i]);
+      inside |= leafBuckets[i] < 0 ? 0 : 1L << i;
     }
-    scratch.scans.run();
-  }
-
-  private void scan(Slab slab, int leaf, Place bounds, HotQuestion question) {
-    int from = scratch.leaves.fromRanks[leaf % Slab.CELL_LEAVES];
-    int until = scratch.leaves.untilRanks[leaf % Slab.CELL_LEAVES];
-    int firstColumn = Math.max(0, question.lons.interval(bounds.west()));
-    int endColumn = Math.min(question.lons.intervals(), question.lons.interval(bounds.east()) + 1);
-    int firstRow = Math.max(0, question.lats.interval(bounds.south()));
-    int endRow = Math.min(question.lats.intervals(), question.lats.interval(bounds.north()) + 1);
-    long squares = (long) (endColumn - firstColumn) * (endRow - firstRow);
-    if (squares > Math.min(MOST_SQUARES, 1 + (until - from) / 8)) {
-      scanRows(slab, leaf, from, until, question);
-      return;
-    }
-    for (int row = firstRow; row < endRow; row++) {
-      for (int column = firstColumn; column < endColumn; column++) {
-        Place square = question.square(column, row);
-        if (!square.isEmpty()) {
-          int bucket = FIRST_BUCKET + row * question.lons.intervals() + column;
-          scratch.scans.leaf(
-              slab.stripes, leaf, from, until, square, square.crosses(bounds), bucket);
-        }
+    scratch.lines.seen += slab.stripes.touch(cell, met);
+    boolean all = sought.takesAllOf(cell);
+    CellLeaves leaves = scratch.leaves;
+    for (int span = 0; span < spans && met != 0; span++) {
+      leaves.open(slab, cell, times[span], times[span + 1], all && inside != 0, span > 0);
+      int shift = span * bucketsASpan;
+      for (long rest = inside; rest != 0; rest &= rest - 1) {
+        int i = Long.numberOfTrailingZeros(rest);
+        leaves.addWhole(sought, all, Slab.CELL_LEAVES * cell + i, leafBuckets[i] + shift);
+      }
+      for (long rest = met ^ inside; rest != 0; rest &= rest - 1) {
+        int i = Long.numberOfTrailingZeros(rest);
+        squares.add(
+            sought,
+            Slab.CELL_LEAVES * cell + i,
+            leafBounds[i],
+            leaves.fromRanks[i],
+            leaves.untilRanks[i],
+            FIRST_BUCKET + shift);
       }
     }
-  }
-
-  private void scanRows(Slab slab, int leaf, int from, int until, HotQuestion question) {
-    Stripes stripes = slab.stripes;
-    long columns = stripes.columns(leaf);
-    long numbers = stripes.numbers(leaf, columns);
-    long lats = stripes.lats(leaf, columns);
-    int lonOrigin = stripes.lonOrigin(leaf);
-    int latOrigin = stripes.latOrigin(leaf);
-    for (int row = from; row < until; row++) {
-      int square =
-          question.squareOf(
-              lonOrigin + (int) Memory.get(Stripes.lons(columns), Stripes.bytes(lonOrigin), row),
-              latOrigin + (int) Memory.get(lats, Stripes.bytes(latOrigin), row));
-      if (square >= 0) {
-        tally.addRow(FIRST_BUCKET + square, Memory.get(numbers, slab.code.bytes(), row));
-      }
-    }
-    scratch.scans.rows += until - from;
   }
 }

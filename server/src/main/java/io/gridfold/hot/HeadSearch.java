@@ -93,7 +93,8 @@ final class HeadSearch {
     }
     boolean grid = question.squares() > 1;
     int square = grid ? question.squareAround(head.bounds().of(part)) : -axes;
-    if (first == last && square >= 0) {
+    boolean all = question.takes(summary[at + Head.MIN], summary[at + Head.MAX]);
+    if (first == last && square >= 0 && all) {
       addSummary(summary, at, question.totals, first * question.squares() + square);
       scratch.summaries++;
       return;
@@ -192,7 +193,9 @@ final class HeadSearch {
                 .and(second.compare(VectorOperators.GE, south))
                 .and(second.compare(VectorOperators.LE, north))
                 .and(time.compare(VectorOperators.GE, earliest))
-                .and(time.lt(end));
+                .and(time.lt(end))
+                .and(value.compare(VectorOperators.GE, question.minE6))
+                .and(value.compare(VectorOperators.LE, question.maxE6));
         sums = sums.add(value, in);
         highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
         mins = mins.lanewise(VectorOperators.MIN, value, in);

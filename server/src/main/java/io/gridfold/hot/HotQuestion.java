@@ -3,7 +3,9 @@ package io.gridfold.hot;
 import io.gridfold.cell.Axis;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import java.util.Objects;
 
 /**
  * Buckets cut down to a box, and their totals. A span has a square for each. One thread uses it.
@@ -15,9 +17,17 @@ final class HotQuestion {
   final Axis times;
   final Totals totals;
 
+  /** The least value that counts, and the greatest. */
+  final long minE6;
+
+  final long maxE6;
+
   /** The box must lie within the buckets, and not be empty. */
   HotQuestion(Box box, Buckets buckets, Totals totals) {
     this.totals = totals;
+    Selection values = Objects.requireNonNullElse(buckets.selection(), Selection.ALL);
+    minE6 = values.minE6();
+    maxE6 = values.maxE6();
     place = Place.of(box);
     lons = Axis.of(buckets.lonEdgesE7(), box.lonFromE7(), box.lonUntilE7());
     lats = Axis.of(buckets.latEdgesE7(), box.latFromE7(), box.latUntilE7());
@@ -45,22 +55,24 @@ final class HotQuestion {
     return region * times.intervals() + span;
   }
 
-  int squares() {
-    return lons.intervals() * lats.intervals();
+  /** Whether every value from one to another counts. */
+  boolean takes(long leastE6, long greatestE6) {
+    return leastE6 >= minE6 && greatestE6 <= maxE6;
   }
 
-  Place square(int column, int row) {
-    return new Place(
-        (int) lons.edge(column),
-        (int) lons.edge(column + 1) - 1,
-        (int) lats.edge(row),
-        (int) lats.edge(row + 1) - 1);
+  /** Whether it is a box with all its values, which is what a box's search answers. */
+  boolean isPlain() {
+    return squares() == 1 && takes(Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  int squares() {
+    return lons.intervals() * lats.intervals();
   }
 
   /** The square of a point, or -1. */
   int squareOf(int lonE7, int latE7) {
     return place.contains(lonE7, latE7)
-        ? lats.interval(latE7) * lons.intervals() + lons.interval(lonE7)
+        ? lats.guess(latE7) * lons.intervals() + lons.guess(lonE7)
         : -1;
   }
 
@@ -70,7 +82,7 @@ final class HotQuestion {
     return square == squareOf(bounds.east(), bounds.north()) ? square : -1;
   }
 
-  /** Adds one reading, if it is in the box. */
+  /** Adds one reading, if it is in the box and its value counts. */
   void add(int lonE7, int latE7, long timeMillis, long valueE6) {
     add(0, lonE7, latE7, timeMillis, valueE6);
   }
@@ -79,7 +91,7 @@ final class HotQuestion {
   void add(int region, int lonE7, int latE7, long timeMillis, long valueE6) {
     int square = squareOf(lonE7, latE7);
     int span = times.interval(timeMillis);
-    if (square >= 0 && span >= 0 && span < times.intervals()) {
+    if (square >= 0 && span >= 0 && span < times.intervals() && takes(valueE6, valueE6)) {
       totals.add(inPlace(region, span) * squares() + square, valueE6);
     }
   }

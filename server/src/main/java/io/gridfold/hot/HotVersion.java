@@ -40,10 +40,11 @@ public final class HotVersion {
     return Math.max(fromMillis, readers.droppedUntilMillis());
   }
 
-  /** It has no summaries for a range of values, and divides no region into a grid. */
+  /** It divides no region into a grid. */
   public static boolean serves(Buckets buckets) {
     return !(buckets.selection() instanceof Selection selection)
-        || (selection.in(List.of()).selectsAll() && buckets.columns() * buckets.rows() == 1);
+        || selection.regions().isEmpty()
+        || buckets.columns() * buckets.rows() == 1;
   }
 
   /**
@@ -57,7 +58,7 @@ public final class HotVersion {
       if (!covered.isEmpty()) {
         demand.want(box.fromMillis());
         var question = new HotQuestion(covered, buckets, totals);
-        if (buckets.selection() instanceof Selection selection) {
+        if (buckets.selection() instanceof Selection selection && !selection.regions().isEmpty()) {
           add(question, selection.regions());
         } else {
           add(question);
@@ -74,7 +75,7 @@ public final class HotVersion {
     for (Head.View head : heads) {
       scratch.regions.add(head, question, regions);
     }
-    Digest key = question.times.intervals() == 1 ? SavedRegions.key(regions) : null;
+    Digest key = question.times.intervals() == 1 ? SavedRegions.key(question, regions) : null;
     for (Slab.View slab : slabs) {
       if (key == null) {
         scratch.regions.add(slab, question, regions, RegionSearch.NO_SPAN);
@@ -87,7 +88,7 @@ public final class HotVersion {
 
   private void add(HotQuestion question) {
     SearchScratch scratch = SearchScratch.begin();
-    boolean grid = question.squares() > 1;
+    boolean grid = !question.isPlain();
     SavedBox box = grid ? null : demand.find(question.place);
     for (int i = 0; i < slabs.length && box != null; i++) {
       if (question.begins(question.firstSpan(slabs[i].slab().fromMillis), slabs[i].untilMillis())) {

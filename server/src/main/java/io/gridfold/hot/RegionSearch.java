@@ -15,7 +15,7 @@ import java.util.List;
 final class RegionSearch {
   static final int NO_SPAN = -1;
 
-  private static final int FIRST_BUCKET = SlabSearch.END_BUCKET;
+  private static final int FIRST_BUCKET = RangeTotals.END_BUCKET;
   private static final int MOST_SPANS = 32;
 
   private final SearchScratch scratch;
@@ -57,15 +57,23 @@ final class RegionSearch {
     if (!question.begins(question.firstSpan(slab.fromMillis), view.untilMillis())) {
       return;
     }
+    Sought sought = Sought.in(slab, question);
+    if (sought.isEmpty()) {
+      return;
+    }
     tally.makeRoom(FIRST_BUCKET + Selection.MAX_REGIONS);
     int count = slab.cellBounds.find(question.place, found, masks);
     long covers = 0;
     for (int i = 0; i < count; i++) {
       classify(slab.cellBounds.of(found[i] >> 2), question, regions, all(regions));
-      cellCovering[i] = covering;
-      covers |= covering;
+      boolean all = sought.takesAllOf(found[i] >> 2);
+      cellCovering[i] = all ? covering : 0;
+      covers |= cellCovering[i];
+      for (long rest = all ? 0 : covering; rest != 0; rest &= rest - 1) {
+        addSomeValues(view, sought, found[i] >> 2, Long.numberOfTrailingZeros(rest));
+      }
       if (crossing != 0) {
-        addLeaves(view, found[i] >> 2, question, regions, crossing);
+        addLeaves(view, found[i] >> 2, sought, regions, crossing);
       }
     }
     for (long rest = covers; rest != 0; rest &= rest - 1) {
@@ -117,8 +125,29 @@ final class RegionSearch {
     }
   }
 
+  /** Adds a covered cell whose own totals hold values that do not count. */
+  private void addSomeValues(Slab.View view, Sought sought, int cell, int region) {
+    Slab slab = view.slab();
+    HotQuestion question = sought.question();
+    scratch.scans.begin(slab.code);
+    for (int span = question.firstSpan(slab.fromMillis);
+        question.begins(span, view.untilMillis());
+        span++) {
+      int from = view.offset(question.times.edge(span));
+      int until = view.offset(question.times.edge(span + 1));
+      if (from < until && span != skippedSpan) {
+        tally.clear(FIRST_BUCKET);
+        slab.ranges.add(sought, cell, from, until, FIRST_BUCKET, scratch);
+        scratch.scans.run();
+        tally.addTo(question.totals, question.inPlace(region, span), slab.code, FIRST_BUCKET);
+      }
+    }
+  }
+
   private void addLeaves(
-      Slab.View view, int cell, HotQuestion question, List<Region> regions, long asked) {
+      Slab.View view, int cell, Sought sought, List<Region> regions, long asked) {
+    HotQuestion question = sought.question();
+    boolean all = sought.takesAllOf(cell);
     Slab slab = view.slab();
     slab.leafBounds.compare(cell, question.place, Bounds.CROSSES_BOTH, masks);
     long inside = 0;
@@ -142,21 +171,23 @@ final class RegionSearch {
           span++) {
         int from = view.offset(question.times.edge(span));
         int until = view.offset(question.times.edge(span + 1));
-        scratch.leaves.open(slab, cell, from, until, inside != 0);
+        scratch.leaves.open(slab, cell, from, until, all && inside != 0, span > firstSpan);
         System.arraycopy(scratch.leaves.fromRanks, 0, ranks[span - firstSpan], 0, Slab.CELL_LEAVES);
         System.arraycopy(
             scratch.leaves.untilRanks, 0, ranks[span - firstSpan + 1], 0, Slab.CELL_LEAVES);
-        addInside(slab, cell, inside, span, question);
+        addInside(sought, all, cell, inside, span);
       }
       for (long rest = span == firstSpan ? 0 : crossed; rest != 0; rest &= rest - 1) {
         int leaf = Slab.CELL_LEAVES * cell + Long.numberOfTrailingZeros(rest);
-        addCrossed(slab, leaf, firstSpan, span - firstSpan, question, regions);
+        addCrossed(slab, leaf, firstSpan, span - firstSpan, sought, regions);
       }
       span += span == skippedSpan ? 1 : 0;
     }
   }
 
-  private void addInside(Slab slab, int cell, long leaves, int span, HotQuestion question) {
+  private void addInside(Sought sought, boolean all, int cell, long leaves, int span) {
+    Slab slab = sought.slab();
+    HotQuestion question = sought.question();
     scratch.scans.begin(slab.code);
     long used = 0;
     for (long rest = leaves; rest != 0; rest &= rest - 1) {
@@ -169,7 +200,7 @@ final class RegionSearch {
         if ((used & Long.lowestOneBit(places)) == 0) {
           tally.clear(bucket);
         }
-        scratch.leaves.addWhole(slab, Slab.CELL_LEAVES * cell + i, bucket);
+        scratch.leaves.addWhole(sought, all, Slab.CELL_LEAVES * cell + i, bucket);
       }
       used |= leafCovering[i];
     }
@@ -183,7 +214,8 @@ final class RegionSearch {
 
   /** Tests a leaf's rows once for all the spans whose {@link #ranks} are known. */
   private void addCrossed(
-      Slab slab, int leaf, int firstSpan, int spans, HotQuestion question, List<Region> regions) {
+      Slab slab, int leaf, int firstSpan, int spans, Sought sought, List<Region> regions) {
+    HotQuestion question = sought.question();
     int i = leaf % Slab.CELL_LEAVES;
     Extent within = leafBounds[i].extent().intersect(question.place.extent());
     for (int from = ranks[0][i], until; from < ranks[spans][i]; from = until) {
@@ -191,6 +223,9 @@ final class RegionSearch {
       until = edge.open(slab, leaf, from, ranks[spans][i], scratch.lines);
       if (question.place.crosses(leafBounds[i]) != 0) {
         edge.keepWithin(within);
+      }
+      if (sought.isNarrowed()) {
+        edge.keepValues(sought);
       }
       for (long places = leafCrossing[i]; places != 0; places &= places - 1) {
         int region = Long.numberOfTrailingZeros(places);
@@ -221,7 +256,8 @@ final class RegionSearch {
       Place bounds = head.bounds().of(found[i] >> 2);
       classify(bounds, question, regions, all(regions));
       int span = question.times.interval(parts[at + Head.FIRST_MILLIS]);
-      if (span != question.times.interval(parts[at + Head.LAST_MILLIS])) {
+      if (span != question.times.interval(parts[at + Head.LAST_MILLIS])
+          || !question.takes(parts[at + Head.MIN], parts[at + Head.MAX])) {
         crossing |= covering;
       } else if (span < 0 || span == question.times.intervals()) {
         crossing = 0;

@@ -82,6 +82,13 @@ final class RowScans {
     add(numbers, from, until, bucket);
   }
 
+  /** The same for those whose numbers, which must be narrow, are in a range. */
+  void rowsBetween(long numbers, int from, int until, int least, int most, int bucket) {
+    noFilters(numbers);
+    filter(0, numbers, numberBytes, 0, least, most);
+    add(numbers, from, until, bucket);
+  }
+
   /** Scans those rows of a step that come before a time in their bin. */
   void step(Bins bins, int bin, int from, int until, int millis, int bucket) {
     noFilters(bins.numbers(bin));

@@ -2,6 +2,7 @@ package io.gridfold.hot;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
 import io.gridfold.region.Region;
@@ -28,8 +29,10 @@ final class SavedRegions {
     entries = new Known[slots];
   }
 
-  static Digest key(List<Region> regions) {
-    long[] words = new long[2 * regions.size()];
+  static Digest key(HotQuestion question, List<Region> regions) {
+    long[] words = new long[2 * regions.size() + 2];
+    words[words.length - 2] = question.minE6;
+    words[words.length - 1] = question.maxE6;
     for (int at = 0; at < regions.size(); at++) {
       words[2 * at] = regions.get(at).digest().high();
       words[2 * at + 1] = regions.get(at).digest().low();
@@ -62,7 +65,8 @@ final class SavedRegions {
     var divided =
         new HotQuestion(
             middle.during(from, until),
-            new Buckets(place.lonEdgesE7(), place.latEdgesE7(), times),
+            new Buckets(place.lonEdgesE7(), place.latEdgesE7(), times)
+                .selecting(new Selection(List.of(), question.minE6, question.maxE6)),
             parts);
     search.add(view, divided, regions, known.totals == null ? RegionSearch.NO_SPAN : MIDDLE);
     if (known.totals == null) {

@@ -42,6 +42,7 @@ final class Slab {
   final Extremes extremes;
   final SavedTotals saved;
   final SavedRegions savedRegions;
+  final RangeTotals ranges = new RangeTotals();
 
   Slab(HotShape shape, long fromMillis, int binBits, Splits splits, ValueCode code) {
     this.fromMillis = fromMillis;
@@ -75,6 +76,6 @@ final class Slab {
   }
 
   long heapBytes() {
-    return 2 * splits.bytes() + leafBounds.bytes() + saved.bytes();
+    return 2 * splits.bytes() + leafBounds.bytes() + saved.bytes() + ranges.bytes();
   }
 }

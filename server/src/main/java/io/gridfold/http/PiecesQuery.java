@@ -9,7 +9,6 @@ import io.gridfold.reading.Piece;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
-import io.gridfold.reading.Varints;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashSet;
@@ -152,15 +151,10 @@ record PiecesQuery(
   }
 
   private byte[] pack(Service.Answer answer) {
-    List<PieceCells> all = answer.pieces().stream().map(PieceCells::sum).toList();
-    int size = all.stream().mapToInt(PieceCells::size).sum();
-    var out = new Varints(new byte[3 * Varints.MOST_BYTES + size]);
     long[] times = range.edges();
-    out.put(answer.cut());
-    out.put(times[0]);
-    out.put(times[1] == Box.FOREVER ? 0 : times[1] + 1);
-    all.forEach(piece -> piece.writeTo(out));
-    return out.written();
+    return PieceCells.frame(
+        new long[] {answer.cut(), times[0], times[1] == Box.FOREVER ? 0 : times[1] + 1},
+        answer.pieces().stream().map(PieceCells::sum).toList());
   }
 
   private byte[] print(Service.Answer answer) {

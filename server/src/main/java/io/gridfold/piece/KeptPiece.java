@@ -14,9 +14,12 @@ final class KeptPiece {
   /** Newest first. */
   private volatile List<PieceState> states;
 
+  private long bytes;
+
   KeptPiece(PieceState state, long nowNanos) {
     states = List.of(state);
     usedAtNanos = nowNanos;
+    bytes = state.bytes();
   }
 
   PieceState newest() {
@@ -35,16 +38,18 @@ final class KeptPiece {
 
   void add(PieceState state) {
     states = Stream.concat(Stream.of(state), states.stream()).limit(STATES).toList();
+    bytes = state.bytes();
+    PieceState newer = state;
+    for (PieceState older : states) {
+      // It shares all with the newer one, unless the sum and the last panes were packed again.
+      if (!older.sum().equals(newer.sum())) {
+        bytes += Math.min(3L, older.panes().size()) * older.sum().size() + older.logBytes();
+      }
+      newer = older;
+    }
   }
 
-  /** Older states share all with the newest but what has been packed again since. */
   long bytes() {
-    long bytes = newest().bytes();
-    PieceState newer = newest();
-    for (PieceState state : states) {
-      bytes += state.sum().equals(newer.sum()) ? 0 : 3L * state.sum().size() + state.logBytes();
-      newer = state;
-    }
     return bytes;
   }
 }

@@ -30,7 +30,10 @@ record PieceKey(Piece.Asked asked, Box place, long minE6, long maxE6) {
   }
 
   /** Where a window's panes begin and the last ends, within the part of it that a tile answers. */
-  long[] edges(long fromMillis, Box box) {
+  long[] edges(long fromMillis, Box box, boolean inPanes) {
+    if (!inPanes) {
+      return new long[] {box.fromMillis(), box.untilMillis()};
+    }
     long[] edges = new long[asked.panes() + 1];
     for (int i = 0; i < edges.length; i++) {
       edges[i] = Math.clamp(fromMillis + i * paneMillis(), box.fromMillis(), box.untilMillis());

@@ -37,6 +37,11 @@ public final class PieceMemory {
     return usedBytes.get() < limitBytes - limitBytes / 8;
   }
 
+  /** Panes save less than adopting does, so they leave more room. */
+  boolean hasRoomForPanes() {
+    return usedBytes.get() < limitBytes - limitBytes / 3;
+  }
+
   boolean isOver() {
     return usedBytes.get() > limitBytes;
   }

@@ -18,76 +18,80 @@ import org.jspecify.annotations.Nullable;
  * longer is. None of that changes an answer. Any thread may call; the lock guards only the map.
  */
 public final class TilePieces {
-  private static final long UNUSED_NANOS = 20_000_000_000L;
+  private static final long UNUSED_NANOS = 15_000_000_000L;
 
   /** Each row is offered to every kept window and range of values of its piece. */
   private static final int MOST_OF_A_PIECE = 8;
 
   private final PieceMemory memory;
+  private final int denseRows;
   private final Map<PieceKey, KeptPiece> kept = new LinkedHashMap<>();
   private boolean closed;
 
-  public TilePieces(PieceMemory memory) {
+  /** A piece whose cells have more than {@code denseRows} each is kept in panes. */
+  public TilePieces(PieceMemory memory, int denseRows) {
+    this.denseRows = denseRows;
     this.memory = memory;
   }
 
-  /** A piece's cells in a version, within a clip. The work is added to some other totals. */
-  public PieceCells answer(
-      NumberedRows version, Box clip, Buckets buckets, Piece.Asked asked, Totals work) {
+  /** A piece's cells in a version, within a clip, as a share's result. */
+  public long[] answer(NumberedRows version, Box clip, Buckets buckets, Piece.Asked asked) {
     Box box = clip.intersect(buckets.bounds());
     if (box.isEmpty() || asked.panes() == 0 || asked.panes() > RowLog.MOST_PANES) {
-      return search(version, box, buckets, work);
+      return search(version, box, buckets);
     }
     PieceKey key = PieceKey.of(asked, box, buckets);
     KeptPiece piece = use(key);
     if (piece == null && !(memory.hasRoom() && mayAdopt(key))) {
-      return search(version, box, buckets, work);
+      return search(version, box, buckets);
     }
     long fromMillis = buckets.timeEdgesMillis()[0];
-    long[] edges = key.edges(fromMillis, box);
     PieceState known = piece == null ? null : piece.before(version);
+    long[] edges = key.edges(fromMillis, box, known != null && wantsPanes(known));
     if (known != null && Arrays.equals(known.edges(), edges)) {
-      return recall(known, version, box, buckets, work);
+      return recall(known, version, box, buckets);
     }
-    List<PieceCells> knownPanes = known == null ? List.of() : panesAt(version, key, known);
-    var panes = new ArrayList<PieceCells>(asked.panes());
-    for (int i = 0; i < asked.panes(); i++) {
-      int pane = known == null ? -1 : known.paneOf(edges[i], edges[i + 1]);
+    List<PieceCells> knownPanes =
+        known == null || known.panes().size() == 1 ? List.of() : panesAt(version, key, known);
+    var work = new Totals(0);
+    var panes = new ArrayList<PieceCells>(edges.length - 1);
+    for (int i = 0; i + 1 < edges.length; i++) {
+      int pane = knownPanes.isEmpty() || known == null ? -1 : known.paneOf(edges[i], edges[i + 1]);
       panes.add(
           pane >= 0
               ? knownPanes.get(pane)
-              : search(version, box.during(edges[i], edges[i + 1]), buckets, work));
+              : PieceCells.unpack(
+                  search(version, box.during(edges[i], edges[i + 1]), buckets), work));
     }
-    PieceCells sum = PieceCells.sum(panes);
-    offer(key, new PieceState(version.addedRows(), fromMillis, edges, panes, sum, null));
-    return sum;
+    PieceState state = PieceState.of(version.addedRows(), fromMillis, edges, panes);
+    offer(key, state);
+    return state.sum().packWith(work);
   }
 
-  private static PieceCells search(NumberedRows version, Box box, Buckets buckets, Totals work) {
+  /** Where cells have few rows, searching them again is cheaper than adding up panes. */
+  private boolean wantsPanes(PieceState state) {
+    return state.panes().size() > 1
+        || (state.firstRows() > (long) denseRows * state.sum().cells() && memory.hasRoomForPanes());
+  }
+
+  private static long[] search(NumberedRows version, Box box, Buckets buckets) {
     if (box.isEmpty()) {
-      return PieceCells.NONE;
+      return PieceCells.NONE.packWith(new Totals(0));
     }
     Totals totals = PieceCells.scratch();
     version.aggregate(box, buckets, totals);
-    return pack(totals, work);
+    return PieceCells.pack(totals);
   }
 
-  private static PieceCells recall(
-      PieceState state, NumberedRows version, Box box, Buckets buckets, Totals work) {
-    work.addWork(state.sum().cells(), 0, 0);
+  private static long[] recall(PieceState state, NumberedRows version, Box box, Buckets buckets) {
     long newRows = version.addedRows() - state.addedRows();
     if (newRows == 0 && state.log() == null) {
-      return state.sum();
+      return state.sum().packWith(new Totals(0));
     }
     Totals totals = PieceCells.scratch();
     state.addTo(totals);
     version.forEachOfLast(newRows, (tail, first) -> tail.aggregate(first, box, buckets, totals));
-    return pack(totals, work);
-  }
-
-  private static PieceCells pack(Totals totals, Totals work) {
-    work.addWork(totals.cellsSummarized(), totals.rowsScanned(), totals.rowsBuffered());
-    return PieceCells.of(totals);
+    return PieceCells.pack(totals);
   }
 
   private static List<PieceCells> panesAt(NumberedRows version, PieceKey key, PieceState state) {

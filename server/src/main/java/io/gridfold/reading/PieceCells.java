@@ -1,6 +1,8 @@
 package io.gridfold.reading;
 
-import java.nio.ByteBuffer;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,108 +11,112 @@ import java.util.List;
  * this form and clients get it, so docs/api.md describes it. Immutable.
  */
 public final class PieceCells {
-  public static final PieceCells NONE = new PieceCells(new byte[] {0, 0});
+  /** Its words are a share's result: the work, the counts of cells and of bytes, and the bytes. */
+  private static final int CELLS = Totals.WORK_FIELDS;
+
+  private static final int SIZE = CELLS + 1;
+  private static final int BYTES = SIZE + 1;
+
+  public static final PieceCells NONE = none();
 
   private static final int DECIMALS = 6;
-  private static final int MOST_BYTES_A_CELL = 2 + 3 * 10 + 19;
+  private static final int MOST_BYTES_A_CELL = 2 + 5 * Varints.MOST_BYTES;
   private static final long[] UNITS = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000};
 
-  /** Multiplying by one of these divides a multiple of that power of five, modulo 2^64. */
-  private static final long[] FIFTHS = new long[UNITS.length];
+  /** Multiplying by this divides a multiple of five, modulo 2^64. */
+  private static final long FIFTH = 0xCCCC_CCCC_CCCC_CCCDL;
 
-  private static final ThreadLocal<Totals> SCRATCH =
-      ThreadLocal.withInitial(() -> new Totals(Piece.CELLS));
-  private static final ThreadLocal<Varints> OUT =
-      ThreadLocal.withInitial(() -> new Varints(new byte[4 + Piece.CELLS * MOST_BYTES_A_CELL]));
-
-  static {
-    FIFTHS[0] = 1;
-    for (int power = 1; power < FIFTHS.length; power++) {
-      FIFTHS[power] = FIFTHS[power - 1] * 0xCCCC_CCCC_CCCC_CCCDL;
-    }
+  private static final class Room {
+    final Totals totals = new Totals(Piece.CELLS);
+    final int[] filled = new int[Piece.CELLS];
+    final byte[] bytes = new byte[(Piece.CELLS + 1) * MOST_BYTES_A_CELL];
   }
 
-  private final byte[] bytes;
+  private static final ThreadLocal<Room> ROOM = ThreadLocal.withInitial(Room::new);
 
-  private PieceCells(byte[] bytes) {
-    this.bytes = bytes;
+  private final long[] words;
+
+  private PieceCells(long[] words) {
+    this.words = words;
   }
 
   /** Empty totals for a piece's cells. They are the calling thread's until it calls this again. */
   public static Totals scratch() {
-    Totals totals = SCRATCH.get();
+    Totals totals = ROOM.get().totals;
     totals.clear();
     return totals;
   }
 
+  private static PieceCells none() {
+    long[] words = new long[BYTES + 1];
+    words[SIZE] = 2;
+    return new PieceCells(words);
+  }
+
   public static PieceCells of(Totals totals) {
+    return new PieceCells(pack(totals));
+  }
+
+  /** A share's result, with the cells and the work of some totals. */
+  public static long[] pack(Totals totals) {
+    Room room = ROOM.get();
     int cells = 0;
-    int zeros = DECIMALS;
     for (int cell = 0; cell < Piece.CELLS; cell++) {
-      if (totals.count(cell) != 0) {
-        cells++;
-        while (zeros > 0 && !isInUnits(totals, cell, zeros)) {
-          zeros--;
-        }
-      }
+      room.filled[cells] = cell;
+      cells += (int) (-totals.count(cell) >>> 63);
     }
-    if (cells == 0) {
-      return NONE;
+    int size = 0;
+    for (int zeros = DECIMALS; size == 0; zeros--) {
+      size = write(totals, room, cells, zeros);
     }
-    Varints out = OUT.get().rewind();
+    long[] words = new long[BYTES + Math.ceilDiv(size, Long.BYTES)];
+    totals.packWork(words);
+    words[CELLS] = cells;
+    words[SIZE] = size;
+    MemorySegment.copy(
+        room.bytes, 0, MemorySegment.ofArray(words), JAVA_BYTE, BYTES * Long.BYTES, size);
+    return words;
+  }
+
+  /**
+   * Leaves so many zeros off each value. Returns the size, or 0 if some value lacks them. A sum
+   * that passes 63 bits keeps all its decimals, so that nothing so wide is divided.
+   */
+  private static int write(Totals totals, Room room, int cells, int zeros) {
+    long inverse = 1;
+    for (int power = 0; power < zeros; power++) {
+      inverse *= FIFTH;
+    }
+    // What is not a multiple comes out greater than any quotient.
+    long greatest = Long.MAX_VALUE / UNITS[zeros];
+    var out = new Varints(room.bytes);
     out.put(cells);
     out.put(DECIMALS - zeros);
-    for (int cell = 0, next = 0; cell < Piece.CELLS; cell++) {
+    for (int i = 0, next = 0; i < cells; next = room.filled[i++] + 1) {
+      int cell = room.filled[i];
       long count = totals.count(cell);
-      if (count != 0) {
-        long min = inUnits(totals.minE6(cell), zeros);
-        out.put(cell - next);
-        out.put(count);
-        out.put((min << 1) ^ (min >> 63));
-        out.put(inUnits(totals.maxE6(cell), zeros) - min);
-        long low = excessLow(totals, cell);
-        if (zeros == 0) {
-          out.put(excessHigh(totals, cell), low);
-        } else {
-          out.put(inUnits(low, zeros));
-        }
-        next = cell + 1;
+      long minE6 = totals.minE6(cell);
+      long borrow = Long.compareUnsigned(totals.sumLow(cell), count * minE6) < 0 ? 1 : 0;
+      long high = totals.sumHigh(cell) - Math.multiplyHigh(count, minE6) - borrow;
+      long excess = Long.rotateRight((totals.sumLow(cell) - count * minE6) * inverse, zeros);
+      long magnitude = Long.rotateRight(Math.abs(minE6) * inverse, zeros);
+      long range = Long.rotateRight((totals.maxE6(cell) - minE6) * inverse, zeros);
+      long beyond = (greatest - excess) | (greatest - magnitude) | (greatest - range);
+      boolean wide = high != 0 || (beyond | excess | magnitude | range) < 0;
+      if (wide && zeros > 0) {
+        return 0;
+      }
+      out.put(cell - next);
+      out.put(count);
+      out.put(2 * magnitude + (minE6 >> 63));
+      out.put(range);
+      if (wide) {
+        out.put(high, excess);
+      } else {
+        out.put(excess);
       }
     }
-    return new PieceCells(out.written());
-  }
-
-  /** A sum that passes 63 bits keeps all its decimals, so that nothing so wide is divided. */
-  private static boolean isInUnits(Totals totals, int cell, int zeros) {
-    long excess = excessLow(totals, cell);
-    return excess >= 0
-        && excessHigh(totals, cell) == 0
-        && isMultiple(excess, zeros)
-        && isMultiple(totals.minE6(cell), zeros)
-        && isMultiple(totals.maxE6(cell), zeros);
-  }
-
-  /** Any other number's product with the inverse is too large to be multiplied back. */
-  private static boolean isMultiple(long number, int zeros) {
-    long quotient = inUnits(number, zeros);
-    return quotient * UNITS[zeros] == number
-        && Math.multiplyHigh(quotient, UNITS[zeros]) == number >> 63;
-  }
-
-  private static long inUnits(long multiple, int zeros) {
-    return (multiple >> zeros) * FIFTHS[zeros];
-  }
-
-  /** The low half of the sum less count times minimum. */
-  private static long excessLow(Totals totals, int cell) {
-    return totals.sumLow(cell) - totals.count(cell) * totals.minE6(cell);
-  }
-
-  private static long excessHigh(Totals totals, int cell) {
-    long count = totals.count(cell);
-    long min = totals.minE6(cell);
-    long borrow = Long.compareUnsigned(totals.sumLow(cell), count * min) < 0 ? 1 : 0;
-    return totals.sumHigh(cell) - Math.multiplyHigh(count, min) - borrow;
+    return out.size();
   }
 
   public static PieceCells sum(List<PieceCells> all) {
@@ -123,23 +129,42 @@ public final class PieceCells {
     return of(totals);
   }
 
+  /** Some numbers, and then the pieces. */
+  public static byte[] frame(long[] numbers, List<PieceCells> pieces) {
+    byte[] head = new byte[(numbers.length + 1) * Varints.MOST_BYTES];
+    var out = new Varints(head);
+    Arrays.stream(numbers).forEach(out::put);
+    int at = out.size();
+    byte[] frame = Arrays.copyOf(head, at + pieces.stream().mapToInt(PieceCells::size).sum());
+    for (PieceCells piece : pieces) {
+      piece.copyTo(frame, at);
+      at += piece.size();
+    }
+    return frame;
+  }
+
+  private void copyTo(byte[] bytes, int at) {
+    MemorySegment.copy(
+        MemorySegment.ofArray(words), JAVA_BYTE, BYTES * Long.BYTES, bytes, at, size());
+  }
+
   /** How many are not empty. */
   public int cells() {
-    return (int) new Varints(bytes).get();
+    return (int) words[CELLS];
   }
 
   public int size() {
-    return bytes.length;
+    return (int) words[SIZE];
   }
 
-  public void writeTo(Varints out) {
-    out.putAll(bytes);
-  }
-
-  public void addTo(Totals totals) {
+  /** Returns how many readings it has. */
+  public long addTo(Totals totals) {
+    byte[] bytes = ROOM.get().bytes;
+    copyTo(bytes, 0);
     var in = new Varints(bytes);
-    long cells = in.get();
+    int cells = (int) in.get();
     long unit = UNITS[DECIMALS - (int) in.get()];
+    long readings = 0;
     for (int cell = -1; cells > 0; cells--) {
       cell += 1 + (int) in.get();
       long count = in.get();
@@ -150,27 +175,21 @@ public final class PieceCells {
       long low = count * min + excess;
       long carry = Long.compareUnsigned(low, excess) < 0 ? 1 : 0;
       totals.add(cell, count, Math.multiplyHigh(count, min) + in.high() + carry, low, min, max);
+      readings += count;
     }
+    return readings;
   }
 
-  /** As a share's result: the work that some totals record, and then these cells. */
-  public long[] pack(Totals work) {
-    long[] head = work.pack();
-    var buffer = ByteBuffer.allocate(Long.BYTES * (head.length + 1) + ((bytes.length + 7) & ~7));
-    buffer.putLong(bytes.length).put(bytes);
-    long[] packed = Arrays.copyOf(head, buffer.capacity() / Long.BYTES);
-    buffer.rewind().asLongBuffer().get(packed, head.length, packed.length - head.length);
+  /** A share's result, with these cells and the work of some totals. */
+  public long[] packWith(Totals work) {
+    long[] packed = words.clone();
+    work.packWork(packed);
     return packed;
   }
 
-  /** Reads what {@link #pack} gave, and adds its work to totals that have no buckets. */
+  /** Takes a share's result over, and adds its work to some totals. */
   public static PieceCells unpack(long[] packed, Totals work) {
-    int head = Totals.WORK_FIELDS;
-    work.addPacked(Arrays.copyOf(packed, head));
-    var buffer = ByteBuffer.allocate(Long.BYTES * (packed.length - head));
-    buffer.asLongBuffer().put(packed, head, packed.length - head);
-    var bytes = new byte[(int) buffer.getLong()];
-    buffer.get(bytes);
-    return new PieceCells(bytes);
+    work.addPacked(Arrays.copyOf(packed, Totals.WORK_FIELDS));
+    return new PieceCells(packed);
   }
 }

@@ -91,10 +91,7 @@ public final class Totals {
       used += count(bucket) == 0 ? 0 : 1;
     }
     long[] packed = new long[WORK_FIELDS + used * (1 + FIELDS)];
-    packed[0] = cellsSummarized;
-    packed[1] = rowsScanned;
-    packed[2] = rowsBuffered;
-    packed[3] = searchNanos;
+    packWork(packed);
     for (int bucket = 0, at = WORK_FIELDS; at < packed.length; bucket++) {
       if (count(bucket) != 0) {
         packed[at] = bucket;
@@ -103,6 +100,13 @@ public final class Totals {
       }
     }
     return packed;
+  }
+
+  void packWork(long[] packed) {
+    packed[0] = cellsSummarized;
+    packed[1] = rowsScanned;
+    packed[2] = rowsBuffered;
+    packed[3] = searchNanos;
   }
 
   public void addPacked(long[] packed) {

@@ -1,59 +1,70 @@
 package io.gridfold.reading;
 
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
- * Reads or writes unsigned numbers of up to 128 bits in an array, as LEB128: seven bits a byte, the
- * lowest first, and the top bit set in all bytes but the last. One thread uses it at a time.
+ * Reads or writes unsigned numbers of up to 128 bits, as LEB128: seven bits a byte, the lowest
+ * first, and the top bit set in all bytes but the last. It takes eight bytes at a time, since a
+ * branch on a number's length would often be mispredicted. So its array needs eight to spare. One
+ * thread uses it at a time.
  */
-public final class Varints {
+final class Varints {
   /** The most that a number of 64 bits takes. */
-  public static final int MOST_BYTES = 10;
+  static final int MOST_BYTES = 10;
+
+  private static final long DIGITS = 0x7F7F_7F7F_7F7F_7F7FL;
+  private static final int WORD_BITS = 56;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private int at;
   private long high;
 
-  public Varints(byte[] bytes) {
+  Varints(byte[] bytes) {
     this.bytes = bytes;
   }
 
-  Varints rewind() {
-    at = 0;
-    return this;
+  /** How many bytes it has passed. */
+  int size() {
+    return at;
   }
 
-  public byte[] written() {
-    return Arrays.copyOf(bytes, at);
-  }
-
-  public void put(long number) {
-    int next = at;
-    long rest = number;
-    for (; rest >>> 7 != 0; rest >>>= 7) {
-      bytes[next++] = (byte) (rest | 0x80);
+  void put(long number) {
+    if (number >>> WORD_BITS != 0) {
+      put(0, number);
+      return;
     }
-    bytes[next] = (byte) rest;
-    at = next + 1;
+    long digits = Long.expand(number, DIGITS);
+    int last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(digits | 1)) / Byte.SIZE;
+    WORD.set(bytes, at, digits | (~DIGITS & ~(-1L << (Byte.SIZE * last))));
+    at += last + 1;
   }
 
   void put(long highHalf, long lowHalf) {
     long low = lowHalf;
-    for (long rest = highHalf; rest != 0; rest >>>= 7) {
+    for (long rest = highHalf; rest != 0 || low >>> 7 != 0; rest >>>= 7) {
       bytes[at++] = (byte) (low | 0x80);
       low = (low >>> 7) | (rest << 57);
     }
-    put(low);
-  }
-
-  void putAll(byte[] numbers) {
-    System.arraycopy(numbers, 0, bytes, at, numbers.length);
-    at += numbers.length;
+    bytes[at++] = (byte) low;
   }
 
   /** The next number's low half. */
   long get() {
     high = 0;
+    long word = (long) WORD.get(bytes, at);
+    long ends = ~word & ~DIGITS;
+    if (ends == 0) {
+      return getLong();
+    }
+    at += Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
+    return Long.compress(word & (ends ^ (ends - 1)), DIGITS);
+  }
+
+  private long getLong() {
     long low = 0;
     for (int shift = 0; ; shift += 7) {
       byte next = bytes[at++];

@@ -107,8 +107,7 @@ record Version(
   @Override
   public long[] packed(Box clip, Buckets buckets) {
     if (buckets.asked() instanceof Piece.Asked asked) {
-      var work = new Totals(0);
-      return pieces.answer(this, clip, buckets, asked, work).pack(work);
+      return pieces.answer(this, clip, buckets, asked);
     }
     var totals = new Totals(buckets.count());
     aggregate(clip, buckets, totals);

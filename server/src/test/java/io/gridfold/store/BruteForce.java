@@ -94,9 +94,22 @@ final class BruteForce {
     }
   }
 
-  /** Regions with no range of values, as the hot index serves them. */
+  /** A box, a series and grids of few squares and of many, with ranges of values and without. */
+  static void verifyGrids(TileVersion version, List<Reading> held, Random random) {
+    Selection values = selection(held, 0, random);
+    Box clip = random.nextInt(3) == 0 ? buckets(held, 1, 1, random).bounds() : Box.ALL;
+    Buckets always = Buckets.of(Box.ALL);
+    verifyBuckets(version, held, Box.ALL, always.selecting(values));
+    verifyBuckets(version, held, clip, buckets(held, 1, 1, random).selecting(values));
+    verifyBuckets(version, held, clip, buckets(held, 1, 70, random).selecting(values));
+    Buckets grid = buckets(held, List.of(3, 20, 300).get(random.nextInt(3)), 1, random);
+    verifyBuckets(version, held, clip, random.nextBoolean() ? grid : grid.selecting(values));
+  }
+
+  /** Regions, now and then with a range of values. */
   static void verifyRegions(TileVersion version, List<Reading> held, int regions, Random random) {
-    Selection selection = Selection.ALL.in(selection(held, regions, random).regions());
+    Selection drawn = selection(held, regions, random);
+    Selection selection = random.nextBoolean() ? drawn : Selection.ALL.in(drawn.regions());
     Buckets near = Buckets.of(selection.bounds());
     long[] times =
         edges(held, Reading::time, random.nextBoolean() ? 1 : random.nextInt(2, 70), random);

@@ -134,6 +134,7 @@ class HotIndexTest {
     assertEquals(totals.sumE6(0), again.sumE6(0));
     assertTrue(again.rowsScanned() < totals.rowsScanned() / 2, "scanned " + again.rowsScanned());
     BruteForce.verifyRegions(rig.store.current(), List.copyOf(rig.held), 3, rig.random);
+    BruteForce.verifyGrids(rig.store.current(), List.copyOf(rig.held), rig.random);
   }
 
   @Test
@@ -230,6 +231,7 @@ class HotIndexTest {
         if (i % 12 == 0) {
           pinned.add(verify);
           pinned.add(() -> BruteForce.verifyRegions(version, held, 2, rig.random));
+          pinned.add(() -> BruteForce.verifyGrids(version, held, rig.random));
         }
       }
       if (i == adds * 2 / 3) {

@@ -111,6 +111,10 @@ class KeptPiecesTest {
     addAndFold(3_000);
     Buckets always = TOWN.during(0, Box.FOREVER, 1);
     assertTrue(verifyNow(always).rowsScanned() > 1_000);
+    // This one has few cells, so its second request divides it into panes.
+    var world = new Piece(24, 0, 0);
+    verifyNow(window(world, 0));
+    verifyNow(window(world, 0));
     assertTrue(verifyNow(window(TOWN, 0)).rowsScanned() > 1_000);
     for (int step = 0; step < 30; step++) {
       addAndFold(100);
@@ -118,7 +122,7 @@ class KeptPiecesTest {
         rig.checkpoint();
       }
       assertEquals(0, verifyNow(always).rowsScanned());
-      // Only a pane that has just begun is searched.
+      assertTrue(verifyNow(window(world, 0)).rowsScanned() < 500, "only a new pane is searched");
       verifyNow(window(TOWN, 0));
       assertEquals(0, verifyNow(window(TOWN, 0)).rowsScanned());
     }
@@ -139,7 +143,8 @@ class KeptPiecesTest {
     assertTrue(verifyNow(other).rowsScanned() > 0);
     assertEquals(0, verifyNow(window(TOWN, 0)).rowsScanned());
 
-    rig.nowNanos += 21 * SECOND;
+    rig.nowNanos += 16 * SECOND;
+    verifyNow(other);
     verifyNow(other);
     assertEquals(0, verifyNow(other).rowsScanned());
     assertTrue(rig.counters.get(BYTES) < full / 8);
