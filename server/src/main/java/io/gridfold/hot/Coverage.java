@@ -103,7 +103,8 @@ final class Coverage {
   /** Closes a bin if one is due, and says whether there was anything to do. */
   boolean closeBin(BuildScratch scratch) {
     boolean any = onTime.close(onTime.recent.settledMillis(), scratch);
-    any |= late.close(late.recent.settledMillis(), scratch);
+    // The front of late rows wavers, and their lag still grows in an index's first minutes.
+    any |= late.close(late.recent.settledMillis() - late.recent.lagMillis() / 3, scratch);
     if (oldest() instanceof SlabWriter slab
         && slab.untilMillis() < onTime.closedUntilMillis() - shape.spanMillis()) {
       return dropOldest(scratch);

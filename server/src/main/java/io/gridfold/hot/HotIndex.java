@@ -131,9 +131,13 @@ public final class HotIndex {
       }
       untilMillis = typicalMillis + reach;
     }
+    // A new tile is taken whole, or every query would search the segments for its first moments.
+    long earliest = Math.max(0, typicalMillis - shape.spanMillis());
+    long fromMillis =
+        held.count(earliest, typicalMillis) > shape.mostHeadRows() / 8 ? typicalMillis : earliest;
     var rows = new Columns();
-    held.read(typicalMillis, untilMillis, rows);
-    var begun = new Coverage(shape, memory, typicalMillis, untilMillis, restRows);
+    held.read(fromMillis, untilMillis, rows);
+    var begun = new Coverage(shape, memory, fromMillis, untilMillis, restRows);
     begun.add(rows, BuildScratch.get());
     coverage = begun;
     report();

@@ -23,6 +23,7 @@ final class RecentRows {
   private long samples;
   private long placed;
   private long settledMillis;
+  private long lagMillis;
 
   /** About one row in so many is left to come after its bin has closed. */
   RecentRows(HotShape shape, int lateOneIn) {
@@ -41,6 +42,11 @@ final class RecentRows {
   /** Few of the next rows should be earlier than this. */
   long settledMillis() {
     return settledMillis;
+  }
+
+  /** How far that is behind the front. */
+  long lagMillis() {
+    return lagMillis;
   }
 
   void noteBin(int rows) {
@@ -62,7 +68,8 @@ final class RecentRows {
     for (long sample = Math.max(before, samples - lags.length); sample < samples; sample++) {
       lags[(int) (sample % lags.length)] -= front;
     }
-    settledMillis = front + Math.min(0, percentile(lags, lateOneIn));
+    lagMillis = -Math.min(0, percentile(lags, lateOneIn));
+    settledMillis = front - lagMillis;
   }
 
   /** The sample that one in so many is below. */

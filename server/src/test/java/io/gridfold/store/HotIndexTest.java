@@ -148,6 +148,14 @@ class HotIndexTest {
   }
 
   @Test
+  void aNewTileIsInItsIndexFromItsFirstRow() {
+    start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
+    add(5_000);
+    assertTrue(hotFromMillis() <= rig.held.stream().mapToLong(Reading::time).min().orElseThrow());
+    rig.verify();
+  }
+
+  @Test
   void afterARestartItReachesBackAsFarAsQueriesDo() {
     start(Habit.NONE, 64, 800, PLENTY, FOR_EVER, 1);
     add(40_000);
