@@ -29,7 +29,9 @@ final class TailScan {
         seen += rows.timeMillis()[found[i]] + rows.valueE6()[found[i]];
       }
       scratch.touched += seen;
-      if (question.selection.selectsAll()) {
+      if (question.selection.selectsAll() && question.onePlace) {
+        addByTime(rows, found, count, question);
+      } else if (question.selection.selectsAll()) {
         for (int i = 0; i < count; i++) {
           addRow(rows, found[i], 0, question);
         }
@@ -47,12 +49,39 @@ final class TailScan {
     return inPlace;
   }
 
+  /** Nearly all new rows are in the last span, and those are added up here. */
+  private static void addByTime(Rows rows, int[] found, int count, BucketTotals question) {
+    int span = question.times.intervals() - 1;
+    long fromMillis = question.times.edge(span);
+    long untilMillis = question.times.edge(span + 1);
+    long[] times = rows.timeMillis();
+    long[] values = rows.valueE6();
+    long sum = 0;
+    long highHalves = 0;
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    int added = 0;
+    for (int i = 0; i < count; i++) {
+      int row = found[i];
+      if (times[row] >= fromMillis && times[row] < untilMillis) {
+        sum += values[row];
+        highHalves += values[row] >> 32;
+        min = Math.min(min, values[row]);
+        max = Math.max(max, values[row]);
+        added++;
+      } else if (span > 0) {
+        addRow(rows, row, 0, question);
+      }
+    }
+    question.totals.addHalves(span, added, sum, highHalves, min, max);
+  }
+
   private static void addRow(Rows rows, int row, int place, BucketTotals question) {
     question.add(
         place, rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
   }
 
-  /** Lists the rows that may be in the box's place. The comparing has no branch to mispredict. */
+  /** Lists the rows that are in the box's place. The comparing has no branch to mispredict. */
   private static int findInPlace(Rows rows, int from, int until, Box box, Scratch scratch) {
     int[] found = scratch.leafRows;
     int[] masks = scratch.laneMasks;
@@ -75,7 +104,8 @@ final class TailScan {
       }
     }
     for (int row = from + vectors * INTS.length(); row < until; row++) {
-      found[count++] = row;
+      found[count] = row;
+      count += box.contains(rows.lonE7()[row], rows.latE7()[row], box.fromMillis()) ? 1 : 0;
     }
     return count;
   }

@@ -58,6 +58,13 @@ public final class Totals {
     slots[at + MAX] = first ? maxE6 : Math.max(slots[at + MAX], maxE6);
   }
 
+  /** Adds a summary whose sum has wrapped, and comes with that of the values' high 32 bits. */
+  public void addHalves(
+      int bucket, long count, long wrappedSum, long highHalves, long minE6, long maxE6) {
+    long carry = Long.compareUnsigned(wrappedSum, highHalves << 32) < 0 ? 1 : 0;
+    add(bucket, count, (highHalves >> 32) + carry, wrappedSum, minE6, maxE6);
+  }
+
   /** Adds one bucket of other totals, which may be these. */
   public void add(int bucket, Totals other, int otherBucket) {
     addFields(bucket, other.slots, otherBucket * FIELDS);
