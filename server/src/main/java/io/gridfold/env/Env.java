@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
  * @param loop owns all protocol state, and never blocks
  * @param consensusLoop owns the Raft member, and blocks on its log
  * @param foreground the feed, which never gives way: slicing and applying cuts
- * @param heavy large queries and exports, which must call {@link Turn#giveWay}
+ * @param folding putting new rows in the hot index, which must call {@link Turn#giveWay}
+ * @param heavy large queries and exports, which must too
  * @param background work that nobody waits for, which must too: building and scrubbing
  * @param io short blocking calls to the disk
  * @param random for the main loop only; other threads take a seed from it
@@ -22,6 +23,7 @@ public record Env(
     Loop loop,
     Loop consensusLoop,
     Executor foreground,
+    Executor folding,
     Executor heavy,
     Executor background,
     Executor io,

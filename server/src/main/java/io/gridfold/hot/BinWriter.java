@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.Turn;
+
 /** Writes one bin's rows to a slab, a cell at a time. The thread that makes it uses it. */
 final class BinWriter {
   private static final int LEAVES = Slab.CELL_LEAVES;
@@ -55,6 +57,7 @@ final class BinWriter {
       int[] ends = sort.again(rows.nodes, cellRows[cell], 0, Slab.CELL_BITS);
       makeRoom(cell, ends);
       writeByLeaf(cell, from, ends);
+      Turn.giveWay();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.Turn;
+
 /** Adds bins to a {@link Slab}, for as long as it suits the feed. One thread uses it at a time. */
 final class SlabWriter {
   /** A slab ends once a bin is this many times as full, or as crowded, as it was drawn for. */
@@ -107,6 +109,7 @@ final class SlabWriter {
         ranks[i] = slab.bins.rank(bins, Slab.CELL_LEAVES * cell + i);
       }
       slab.stripes.move(cell, ranks, ranks, blocks);
+      Turn.giveWay();
     }
   }
 }

@@ -3,7 +3,6 @@ package io.gridfold.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -104,8 +103,6 @@ final class Exchange {
   /** Goes on when a future ends. If the client goes first, a query's future is cancelled. */
   <T> void await(CompletableFuture<T> future, Consumer<T> next) {
     awaited = future;
-    // A small query ends on this very loop, and its reply then leaves before the next search.
-    EventLoop loop = channel.eventLoop();
     // Unlike whenComplete, this makes no stack trace for each refusal.
     future.handleAsync(
         (result, failure) -> {
@@ -119,13 +116,7 @@ final class Exchange {
           }
           return this;
         },
-        step -> {
-          if (loop.inEventLoop()) {
-            step.run();
-          } else {
-            loop.execute(step);
-          }
-        });
+        channel.eventLoop());
   }
 
   /** Holds a refusal back, which slows the clients that retry at once. */

@@ -164,7 +164,6 @@ public final class ShortPath {
     } else {
       passOn(query, cut, !brief);
     }
-    // This counts the reply too, which has been printed and sent by now.
     load.charge(context.nowNanos() - startedAtNanos);
     load.release(true);
   }

@@ -28,10 +28,13 @@ import org.jspecify.annotations.Nullable;
  * cores. Any thread may call.
  */
 final class ClientLoops implements QueryLoops {
-  private static final long TURN_NANOS = 200_000;
+  /** A turn's replies are printed and sent together, while that code is in the cache. */
+  private static final long TURN_NANOS = MILLIS;
 
-  /** A search that has waited this long makes the node crowded, for as long again. */
+  /** A search that has waited this long makes the node crowded for a while. */
   private static final long CROWDED_NANOS = 2 * MILLIS;
+
+  private static final long CROWDED_FOR_NANOS = 10 * MILLIS;
 
   private record Search(Runnable work, long queuedAtNanos) {}
 
@@ -125,7 +128,7 @@ final class ClientLoops implements QueryLoops {
       long untilNanos = now + TURN_NANOS;
       while (now - untilNanos < 0 && take() instanceof Search search) {
         if (now - search.queuedAtNanos > CROWDED_NANOS) {
-          crowdedUntilNanos = now + CROWDED_NANOS;
+          crowdedUntilNanos = now + CROWDED_FOR_NANOS;
         }
         checkedAtNanos = now;
         spentNanos = 0;

@@ -3,6 +3,8 @@ package io.gridfold.runtime;
 import static io.gridfold.env.Tuning.MILLIS;
 
 import io.gridfold.env.Turn;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -13,7 +15,11 @@ import java.util.function.DoubleSupplier;
  * gives way. Any thread may join.
  */
 final class CoreShare {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long SLICE_NANOS = 100_000;
+
+  /** Most of a longer one probably ran before the node was crowded. */
+  private static final long LONGEST_SLICE_NANOS = 5 * MILLIS;
 
   /** Shorter pauses would cost more in wake-ups than they give. */
   private static final long PAUSE_NANOS = MILLIS;
@@ -33,12 +39,13 @@ final class CoreShare {
   void join(int nice) {
     Nice.set(nice);
     long[] sliceAtNanos = {System.nanoTime()};
+    long[] usedNanos = {THREADS.getCurrentThreadCpuTime()};
     Turn.follow(() -> {
-      long ranNanos = System.nanoTime() - sliceAtNanos[0];
-      if (ranNanos >= SLICE_NANOS) {
+      if (System.nanoTime() - sliceAtNanos[0] >= SLICE_NANOS) {
+        long beforeNanos = usedNanos[0];
+        usedNanos[0] = THREADS.getCurrentThreadCpuTime();
         if (crowded.getAsBoolean()) {
-          // A long slice was mostly spent idle, on the disk or without a core.
-          pay(Math.min(ranNanos, 3 * SLICE_NANOS));
+          pay(Math.min(usedNanos[0] - beforeNanos, LONGEST_SLICE_NANOS));
         }
         sliceAtNanos[0] = System.nanoTime();
       }

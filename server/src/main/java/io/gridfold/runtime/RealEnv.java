@@ -41,6 +41,7 @@ public final class RealEnv {
         main,
         new NettyLoop("consensus"),
         scheduler.feed,
+        scheduler.folding,
         scheduler.large,
         scheduler.background,
         scheduler.io,

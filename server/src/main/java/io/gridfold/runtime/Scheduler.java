@@ -1,5 +1,6 @@
 package io.gridfold.runtime;
 
+import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.env.Meters;
@@ -9,30 +10,38 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Divides a node's cores among four classes of work. Its threads run until the process ends, and
+ * Divides a node's cores among five classes of work. Its threads run until the process ends, and
  * any thread may call it.
  *
- * <p>The feed never gives way: it parses, slices and applies. The other three take what it leaves.
- * While small queries wait for a core, large queries and background work are held to their weights
- * beside them. Otherwise they run freely. They have threads of their own, since they block on the
- * disk.
+ * <p>The feed never gives way: it parses, slices and applies. The others take what it leaves. While
+ * small queries wait for a core, large queries, folding and background work are held to their
+ * weights beside them. Otherwise they run freely. They have threads of their own, since they block
+ * on the disk.
  */
 public final class Scheduler {
   private static final double SMALL_WEIGHT = 8;
   private static final double LARGE_WEIGHT = 4;
 
-  /**
-   * Background work starts at a weight of 1, and gains 1 each time its oldest task ages by this.
-   */
-  private static final double AGEING_NANOS = 3.0 * SECONDS;
+  /** A weight that rises by 1 each time its pool's oldest task has aged by so much. */
+  private record Ageing(double weight, long nanos) {
+    double of(Pool pool) {
+      return Math.min(SMALL_WEIGHT, weight + (double) pool.oldestNanos() / (double) nanos);
+    }
+  }
+
+  /** Searches get slower while rows wait to be folded, so that ages quickly. */
+  private static final Ageing FOLDING = new Ageing(0.5, 100 * MILLIS);
+
+  private static final Ageing BACKGROUND = new Ageing(0.25, 2 * SECONDS);
 
   /**
-   * All but the feed run at this priority. Weights order only one process's work, and this also
-   * puts the feed before the queries of other nodes on the same cores.
+   * All but the feed and folding run at this priority. Weights order only one process's work, and
+   * this also puts the feed before the queries of other nodes on the same cores.
    */
   private static final int NICE = 5;
 
   final Pool feed;
+  final Pool folding;
   final Pool large;
   final Pool background;
   final Pool io;
@@ -44,16 +53,22 @@ public final class Scheduler {
     int threads = Math.max(2, cores);
 
     var largeShare = new CoreShare(loops::isCrowded, () -> coresFor(LARGE_WEIGHT));
-    var backgroundShare = new CoreShare(loops::isCrowded, () -> coresFor(backgroundWeight()));
+    var foldingShare = new CoreShare(loops::isCrowded, this::foldingCores);
+    var backgroundShare = new CoreShare(loops::isCrowded, this::backgroundCores);
     feed = new Pool("foreground", cores, () -> {}, meters);
+    folding = new Pool("folding", cores, () -> foldingShare.join(0), meters);
     io = new Pool("io", Math.max(4, cores), () -> {}, meters);
     large = new Pool("heavy", threads, () -> largeShare.join(NICE), meters);
     bodies = new Pool("bodies", Math.ceilDiv(cores, 2), () -> largeShare.join(NICE), meters);
     background = new Pool("background", threads, () -> backgroundShare.join(NICE), meters);
   }
 
-  private double backgroundWeight() {
-    return Math.min(SMALL_WEIGHT, 1 + (double) background.oldestNanos() / AGEING_NANOS);
+  private double foldingCores() {
+    return coresFor(FOLDING.of(folding));
+  }
+
+  private double backgroundCores() {
+    return coresFor(BACKGROUND.of(background));
   }
 
   private double coresFor(double weight) {
@@ -80,6 +95,6 @@ public final class Scheduler {
   }
 
   void sample() {
-    List.of(feed, large, bodies, background, io).forEach(Pool::sample);
+    List.of(feed, folding, large, bodies, background, io).forEach(Pool::sample);
   }
 }

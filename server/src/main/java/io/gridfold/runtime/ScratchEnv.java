@@ -32,6 +32,7 @@ public final class ScratchEnv implements AutoCloseable {
             main,
             consensus,
             borrow(real.foreground()),
+            borrow(real.folding()),
             borrow(real.heavy()),
             borrow(real.background()),
             borrow(real.io()),

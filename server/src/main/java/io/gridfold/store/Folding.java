@@ -23,7 +23,7 @@ final class Folding {
     this.contents = contents;
     this.files = files;
     this.onDamage = onDamage;
-    job = new Job(node.foreground, this::step);
+    job = new Job(node.folding, this::step);
     index = new HotIndex(node.settings.hotShape(), node.hotMemory, job);
   }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens stores, and holds what they share. Any thread may call it. */
 final class NodeStores implements Stores {
   final StoreSettings settings;
-  final Executor foreground;
+  final Executor folding;
   final Executor background;
   final MergePolicy policy;
   final Filters filters;
@@ -66,15 +66,14 @@ final class NodeStores implements Stores {
     this(disk, pool, pool, () -> 0, meters, settings);
   }
 
-  /** New rows are folded in the foreground, since searches get slower while they wait. */
   NodeStores(
       Disk disk,
-      Executor foreground,
+      Executor folding,
       Executor background,
       LongSupplier nanoClock,
       Meters meters,
       StoreSettings settings) {
-    this.foreground = foreground;
+    this.folding = folding;
     this.disk = disk;
     mappings = new Mappings(disk, settings.cacheBytes());
     this.background = background;

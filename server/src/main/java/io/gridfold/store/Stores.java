@@ -14,12 +14,7 @@ public interface Stores {
   /** The stores of a node, on its disk and its background executor. */
   static Stores of(Env env, StoreSettings settings) {
     return new NodeStores(
-        env.disk(),
-        env.foreground(),
-        env.background(),
-        env.loop()::nanoTime,
-        env.meters(),
-        settings);
+        env.disk(), env.folding(), env.background(), env.loop()::nanoTime, env.meters(), settings);
   }
 
   /** An empty store at cut 0. Whatever the folder held is deleted. */

@@ -60,6 +60,18 @@ class ScratchEnvTest {
   /** Only its pools and its clock are borrowed. */
   static Env poolsOnly(Executor pool) {
     return new Env(
-        null, null, pool, pool, pool, pool, null, null, null, InstantSource.system(), null, null);
+        null,
+        null,
+        pool,
+        pool,
+        pool,
+        pool,
+        pool,
+        null,
+        null,
+        null,
+        InstantSource.system(),
+        null,
+        null);
   }
 }

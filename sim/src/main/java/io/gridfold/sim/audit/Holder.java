@@ -53,6 +53,7 @@ final class Holder {
                 never,
                 never,
                 never,
+                never,
                 env.network(),
                 disk,
                 env.random(),

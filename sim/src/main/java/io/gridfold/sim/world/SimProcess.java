@@ -71,6 +71,7 @@ final class SimProcess {
         loop,
         new SimLoop(this),
         pool(100 * MICROS),
+        pool(100 * MICROS),
         pool(1_000 * MICROS),
         pool(5_000 * MICROS),
         pool(1_500 * MICROS),
