@@ -17,7 +17,6 @@ final class RowScans {
   static final VectorSpecies<Integer> INTS = Memory.INTS;
   static final VectorSpecies<Short> SHORTS = VectorSpecies.of(short.class, Memory.HALF);
   static final int LANES = INTS.length();
-  private static final VectorSpecies<Short> PACKED = INTS.withLanes(short.class);
 
   /** Each lane's number, offset so that a signed comparison of it is an unsigned one. */
   static final int[] LANE_NUMBERS =
@@ -29,14 +28,14 @@ final class RowScans {
   private static final int MOST_SCANS = 256;
   private static final int LINES_AT_ONCE = 768;
 
-  /** A scan's fields. Each of its two filters has a width in bytes, and a range that passes. */
+  /** A scan's fields. A number passes a filter if it plus the shift is at most the limit. */
   private static final int FROM = 0;
 
   private static final int UNTIL = 1;
   private static final int BUCKET = 2;
   private static final int BYTES = 3;
-  private static final int LEAST = 5;
-  private static final int MOST = 7;
+  private static final int SHIFT = 5;
+  private static final int LIMIT = 7;
   private static final int FIELDS = 9;
   private static final int COLUMNS = 3;
 
@@ -108,11 +107,8 @@ final class RowScans {
     int at = FIELDS * size + which;
     columns[COLUMNS * size + which] = column;
     fields[at + BYTES] = bytes;
-    int widest = bytes == Short.BYTES ? Short.MAX_VALUE : Integer.MAX_VALUE;
-    long from = Math.max((long) least - origin, ~widest);
-    long to = Math.min((long) most - origin, widest);
-    fields[at + LEAST] = from > to ? 1 : (int) from;
-    fields[at + MOST] = from > to ? 0 : (int) to;
+    fields[at + SHIFT] = origin - least + Integer.MIN_VALUE;
+    fields[at + LIMIT] = most - least + Integer.MIN_VALUE;
   }
 
   private void add(long numbers, int from, int until, int bucket) {
@@ -177,83 +173,8 @@ final class RowScans {
     }
   }
 
-  private void scan(int firstScan, int endScan, int bucket) {
-    int allShort = 0;
-    for (int scan = firstScan; scan < endScan; scan++) {
-      allShort += isAllShort(scan) ? 1 : 0;
-    }
-    if (allShort > 0) {
-      scanShorts(firstScan, endScan, bucket);
-    }
-    if (allShort < endScan - firstScan) {
-      scanInts(firstScan, endScan, bucket);
-    }
-  }
-
-  private boolean isAllShort(int scan) {
-    int at = FIELDS * scan + BYTES;
-    return (numberBytes | fields[at] | fields[at + 1]) == Short.BYTES;
-  }
-
-  /** Does the scans whose columns all have 16 bits, with twice the rows to a vector. */
-  private void scanShorts(int firstScan, int endScan, int bucket) {
-    IntVector sums = IntVector.zero(INTS);
-    ShortVector mins = ShortVector.broadcast(PACKED, Short.MAX_VALUE);
-    ShortVector maxes = ShortVector.broadcast(PACKED, Short.MIN_VALUE);
-    ShortVector lanes = ShortVector.zero(PACKED).addIndex(1).add(Short.MIN_VALUE);
-    int count = 0;
-    for (int scan = firstScan; scan < endScan; scan++) {
-      if (!isAllShort(scan)) {
-        continue;
-      }
-      int at = FIELDS * scan;
-      int from = fields[at + FROM];
-      int until = fields[at + UNTIL];
-      long firsts = columns[COLUMNS * scan];
-      long seconds = columns[COLUMNS * scan + 1];
-      long numbers = columns[COLUMNS * scan + 2];
-      ShortVector firstLeast = ShortVector.broadcast(PACKED, (short) fields[at + LEAST]);
-      ShortVector firstMost = ShortVector.broadcast(PACKED, (short) fields[at + MOST]);
-      ShortVector secondLeast = ShortVector.broadcast(PACKED, (short) fields[at + LEAST + 1]);
-      ShortVector secondMost = ShortVector.broadcast(PACKED, (short) fields[at + MOST + 1]);
-      ShortVector length = ShortVector.broadcast(PACKED, (short) (until - from + Short.MIN_VALUE));
-      ShortVector ranks = lanes.add((short) ((from & -PACKED.length()) - from));
-      for (long row = from & -PACKED.length(); row < until; row += PACKED.length()) {
-        ShortVector first =
-            ShortVector.fromMemorySegment(PACKED, Memory.ALL, firsts + 2 * row, Memory.ORDER);
-        ShortVector second =
-            ShortVector.fromMemorySegment(PACKED, Memory.ALL, seconds + 2 * row, Memory.ORDER);
-        ShortVector number =
-            ShortVector.fromMemorySegment(PACKED, Memory.ALL, numbers + 2 * row, Memory.ORDER);
-        VectorMask<Short> in =
-            ranks
-                .lt(length)
-                .and(first.compare(VectorOperators.GE, firstLeast))
-                .and(first.compare(VectorOperators.LE, firstMost))
-                .and(second.compare(VectorOperators.GE, secondLeast))
-                .and(second.compare(VectorOperators.LE, secondMost));
-        IntVector pairs = ShortVector.zero(PACKED).blend(number, in).reinterpretAsInts();
-        sums =
-            sums.add(pairs.lanewise(VectorOperators.ASHR, Short.SIZE))
-                .add(
-                    pairs
-                        .lanewise(VectorOperators.LSHL, Short.SIZE)
-                        .lanewise(VectorOperators.ASHR, Short.SIZE));
-        mins = mins.lanewise(VectorOperators.MIN, number, in);
-        maxes = maxes.lanewise(VectorOperators.MAX, number, in);
-        count += in.trueCount();
-        ranks = ranks.add((short) PACKED.length());
-      }
-    }
-    if (count > 0) {
-      tally.addSums(bucket, count, sums.reduceLanes(VectorOperators.ADD), 0);
-      tally.offerRange(
-          bucket, mins.reduceLanes(VectorOperators.MIN), maxes.reduceLanes(VectorOperators.MAX));
-    }
-  }
-
   /** It calls nothing with a vector, since a call that is not inlined would box it. */
-  private void scanInts(int firstScan, int endScan, int bucket) {
+  private void scan(int firstScan, int endScan, int bucket) {
     IntVector sums = IntVector.zero(INTS);
     IntVector highs = sums;
     IntVector mins = IntVector.broadcast(INTS, Integer.MAX_VALUE);
@@ -262,9 +183,6 @@ final class RowScans {
     boolean shortNumbers = numberBytes == Short.BYTES;
     int count = 0;
     for (int scan = firstScan; scan < endScan; scan++) {
-      if (isAllShort(scan)) {
-        continue;
-      }
       int at = FIELDS * scan;
       int from = fields[at + FROM];
       int until = fields[at + UNTIL];
@@ -273,10 +191,10 @@ final class RowScans {
       long numbers = columns[COLUMNS * scan + 2];
       boolean shortFirsts = fields[at + BYTES] == Short.BYTES;
       boolean shortSeconds = fields[at + BYTES + 1] == Short.BYTES;
-      IntVector firstLeast = IntVector.broadcast(INTS, fields[at + LEAST]);
-      IntVector secondLeast = IntVector.broadcast(INTS, fields[at + LEAST + 1]);
-      IntVector firstMost = IntVector.broadcast(INTS, fields[at + MOST]);
-      IntVector secondMost = IntVector.broadcast(INTS, fields[at + MOST + 1]);
+      IntVector firstShift = IntVector.broadcast(INTS, fields[at + SHIFT]);
+      IntVector secondShift = IntVector.broadcast(INTS, fields[at + SHIFT + 1]);
+      IntVector firstLimit = IntVector.broadcast(INTS, fields[at + LIMIT]);
+      IntVector secondLimit = IntVector.broadcast(INTS, fields[at + LIMIT + 1]);
       IntVector length = IntVector.broadcast(INTS, until - from + Integer.MIN_VALUE);
       IntVector ranks = lanes.add((from & -LANES) - from);
       for (long row = from & -LANES; row < until; row += LANES) {
@@ -304,10 +222,8 @@ final class RowScans {
         VectorMask<Integer> in =
             ranks
                 .lt(length)
-                .and(first.compare(VectorOperators.GE, firstLeast))
-                .and(first.compare(VectorOperators.LE, firstMost))
-                .and(second.compare(VectorOperators.GE, secondLeast))
-                .and(second.compare(VectorOperators.LE, secondMost));
+                .and(first.add(firstShift).compare(VectorOperators.LE, firstLimit))
+                .and(second.add(secondShift).compare(VectorOperators.LE, secondLimit));
         sums = sums.add(number, in);
         highs = highs.add(number.lanewise(VectorOperators.ASHR, Short.SIZE), in);
         mins = mins.lanewise(VectorOperators.MIN, number, in);
@@ -338,6 +254,6 @@ final class RowScans {
   private boolean passes(int scan, int which, int row) {
     int at = FIELDS * scan + which;
     long number = Memory.get(columns[COLUMNS * scan + which], fields[at + BYTES], row);
-    return number >= fields[at + LEAST] && number <= fields[at + MOST];
+    return (int) number + fields[at + SHIFT] <= fields[at + LIMIT];
   }
 }
