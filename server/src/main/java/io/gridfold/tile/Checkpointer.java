@@ -134,7 +134,7 @@ final class Checkpointer {
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();
-    if (foldingPaused && !urgent && memoryBytes < shareBytes() / 4 * 3) {
+    if (foldingPaused && !urgent && memoryBytes < shareBytes() / 16 * 15) {
       // Sealing would fold the drill's backlog.
       return;
     }

@@ -13,6 +13,7 @@ public final class Balancer {
   private final AtomicLong turn = new AtomicLong();
   private final AtomicLongArray shunnedUntilNanos;
   private final AtomicLongArray awayUntilNanos;
+  private volatile boolean takesSilentNodesAway;
 
   Balancer(int nodes) {
     shunnedUntilNanos = new AtomicLongArray(nodes);
@@ -44,7 +45,19 @@ public final class Balancer {
   void failed(int node, Reply.Failed failure) {
     if (failure.status() == Reply.Failed.SILENT) {
       shunnedUntilNanos.set(node, Clock.nanos() + SHUN_NANOS);
+      if (takesSilentNodesAway) {
+        takeAway(node);
+      }
     }
+  }
+
+  /** While this is on, the caller must bring such nodes back. */
+  public void takeSilentNodesAway(boolean on) {
+    takesSilentNodesAway = on;
+  }
+
+  public boolean isAway(int node) {
+    return awayUntilNanos.get(node) == Long.MAX_VALUE;
   }
 
   public void takeAway(int node) {

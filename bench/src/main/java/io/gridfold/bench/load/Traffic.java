@@ -42,7 +42,10 @@ public final class Traffic {
     this.target = target;
     this.patience = patience;
     this.balancer = new Balancer(target.nodes());
-    target.onRetry(failure -> retried(0, failure, true));
+    target.onRetry(failure -> {
+      failed(0, failure);
+      retried(true);
+    });
   }
 
   public Target target() {
@@ -90,8 +93,7 @@ public final class Traffic {
     return target.choosesNodes() || balancer.healthySince(node, sentNanos);
   }
 
-  void retried(int node, Reply.Failed failure, boolean counts) {
-    failed(node, failure);
+  void retried(boolean counts) {
     for (Tally tally : open) {
       tally.add(Tally.RETRIES, 1);
       tally.add(Tally.REFUSED_WRITES, counts ? 1 : 0);

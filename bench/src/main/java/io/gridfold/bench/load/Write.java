@@ -77,6 +77,9 @@ final class Write {
   }
 
   private void ended(int node, long attemptNanos, Reply reply) {
+    if (reply instanceof Reply.Failed failed) {
+      traffic.failed(node, failed);
+    }
     metDrill |= !traffic.counts(node, sentNanos);
     switch (reply) {
       case Reply.Done done -> {
@@ -92,7 +95,7 @@ final class Write {
           outcome.completeExceptionally(
               new IllegalStateException("a write was refused: " + failed.cause()));
       case Reply.Failed failed -> {
-        traffic.retried(node, failed, traffic.counts(node, attemptNanos));
+        traffic.retried(traffic.counts(node, attemptNanos));
         long pauseMillis =
             Math.min(LONGEST_PAUSE_MILLIS, 25L * (failed.overloaded() ? failures + 1 : failures));
         failures++;

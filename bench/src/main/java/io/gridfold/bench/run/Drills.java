@@ -34,6 +34,7 @@ public final class Drills {
     FULL_DISK,
     SECOND_RESTART,
     POWER_LOSS,
+    OUTSIDE,
     QUERY_FLOOD,
     FEED_FLOOD,
     LONG_SERIES,
@@ -52,7 +53,8 @@ public final class Drills {
     DISTRICTS,
     ROADS,
     PAGES,
-    CROWD;
+    CROWD,
+    ONE_DISTRICT;
 
     public boolean needsLocalCluster() {
       return switch (this) {
@@ -122,6 +124,11 @@ public final class Drills {
       case FULL_DISK -> led(drill, _ -> faults().fullDisk());
       case SECOND_RESTART -> led(drill, _ -> faults().secondRestart(last, 0));
       case POWER_LOSS -> led(drill, _ -> faults().powerLoss());
+      case OUTSIDE ->
+          List.of(
+              step(
+                  "outside",
+                  _ -> new OutsideFault(run.traffic(), api).await(settings.recoveryTime())));
       case QUERY_FLOOD -> led(drill, queries -> floods.queries(queries, usual.queriesPerSecond()));
       case FEED_FLOOD ->
           List.of(step("feed-flood", _ -> floods.readings()).fed(2 * settings.feedLimit()));
@@ -145,8 +152,10 @@ public final class Drills {
               queries ->
                   new MapPages(run, api.access(), settings.time()).open(settings.pages(), queries));
       case BACKFILL -> List.of(step("backfill", _ -> neighbours.backfill()));
-      case CROWD ->
-          List.of(step("crowd", this::crowd), step("crowded", Step.Event.waiting(settings.time())));
+      case CROWD, ONE_DISTRICT ->
+          List.of(
+              step(drill.toString(), queries -> crowd(queries, drill == Drill.ONE_DISTRICT)),
+              step("crowded", Step.Event.waiting(settings.time())));
     };
   }
 
@@ -212,8 +221,8 @@ public final class Drills {
     return Lines.number((double) rows) + " rows unfolded, " + recovery(queries, releasedNanos);
   }
 
-  private String crowd(Queries queries) throws IOException, InterruptedException {
-    run.crowd();
+  private String crowd(Queries queries, boolean allCars) throws IOException, InterruptedException {
+    run.crowd(allCars);
     long startNanos = Clock.nanos();
     Thread.sleep(settings.time());
     return recovery(queries, startNanos);

@@ -16,6 +16,10 @@ import java.util.concurrent.ThreadLocalRandom;
 /** The drills that offer more than the cluster can take. Each says how much of it was served. */
 record Floods(Run run, Drills.Settings settings) {
   private static final int TIMES_CAPACITY = 3;
+
+  /** A flood's first part is also timed apart, since a node takes it for a burst. */
+  private static final int ONSET_PART = 5;
+
   private static final List<Integer> SERIES_CLIENTS = List.of(8, 64, 200);
   private static final Duration AFTER_A_REFUSAL = Duration.ofMillis(100);
   private static final long LEVEL_MILLIS = 1_000;
@@ -25,16 +29,21 @@ record Floods(Run run, Drills.Settings settings) {
     double more = TIMES_CAPACITY * settings.capacity() - usual;
     Tally tally = run.traffic().openTally();
     var flood = new Background("flood", () -> queries.run(run.mix(), more));
-    Thread.sleep(settings.time());
+    Thread.sleep(settings.time().dividedBy(ONSET_PART));
+    Tally afterOnset = run.traffic().openTally();
+    Thread.sleep(settings.time().minus(settings.time().dividedBy(ONSET_PART)));
     flood.stop();
     run.traffic().closeTally(tally);
+    run.traffic().closeTally(afterOnset);
     String recovery = new Recovery(run.traffic()).await(settings.recoveryTime());
     double answered = tally.spread(Tally.ANSWERS).count() / settings.seconds();
-    return "%s offered, %s of capacity: %s; then %s"
+    return "%s offered, %s of capacity: %s; after its first fifth: answers %s, ack %s; then %s"
         .formatted(
             Lines.number(tally.spread(Tally.QUERIES).count() / settings.seconds()),
             Lines.share(answered, settings.capacity()),
             Lines.stretch(tally, settings.seconds()),
+            Lines.spread(afterOnset.spread(Tally.ANSWERS)),
+            Lines.spread(afterOnset.spread(Tally.ACKS)),
             recovery);
   }
 

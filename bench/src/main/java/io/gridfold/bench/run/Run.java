@@ -227,9 +227,13 @@ public final class Run {
     return meeting.gather(own, Verdict.class).stream().reduce(Verdict.NONE, Verdict::plus);
   }
 
-  /** A third of the cars move into one district, and half of the queries follow them. */
-  void crowd() throws IOException, InterruptedException {
-    world.crowdFrom(meeting.agree(Clock.millis() + 1_000));
+  /** A third of the cars, or all, move into one district, and half of the queries follow them. */
+  void crowd(boolean allCars) throws IOException, InterruptedException {
+    long fromMillis = meeting.agree(Clock.millis() + 1_000);
+    world.crowdFrom(fromMillis);
+    if (allCars) {
+      world.allCarsFrom(fromMillis);
+    }
   }
 
   /** A feed of other cars' readings from two days ago. Every part must ask for it. */

@@ -32,16 +32,19 @@ public final class Car {
     return number % 3 == 0;
   }
 
+  private long inCrowdFromMillis() {
+    return joinsCrowd() ? world.crowdFromMillis() : world.allCarsFromMillis();
+  }
+
   /** Boxes that together hold every reading of this car. */
   public List<Box> reach() {
-    return joinsCrowd() && world.crowdFromMillis() != Long.MAX_VALUE
+    return inCrowdFromMillis() != Long.MAX_VALUE
         ? List.of(usual.reach(), Route.inCrowd(world, hash).reach())
         : List.of(usual.reach());
   }
 
   public Reading at(long timeMillis) {
-    Route route =
-        timeMillis >= world.crowdFromMillis() && joinsCrowd() ? Route.inCrowd(world, hash) : usual;
+    Route route = timeMillis >= inCrowdFromMillis() ? Route.inCrowd(world, hash) : usual;
     long noise = Hash.of(hash, timeMillis);
     double x = route.x();
     double y = route.y();

@@ -44,6 +44,7 @@ public final class World {
   private final Settings settings;
   private final City[] cityByDraw = new City[1 << 16];
   private volatile long crowdFromMillis;
+  private volatile long allCarsFromMillis = Long.MAX_VALUE;
 
   public World(Settings settings) {
     this.settings = settings;
@@ -73,6 +74,15 @@ public final class World {
 
   public long crowdFromMillis() {
     return crowdFromMillis;
+  }
+
+  /** The same for the other cars. */
+  public synchronized void allCarsFrom(long timeMillis) {
+    allCarsFromMillis = Math.min(allCarsFromMillis, timeMillis);
+  }
+
+  long allCarsFromMillis() {
+    return allCarsFromMillis;
   }
 
   /** A box 10 km across, in the middle of the largest city. */

@@ -74,6 +74,7 @@ class WorkloadTest {
   void aCarNeverLeavesItsReach() {
     var world = new World(new World.Settings(7, 400, Values.SPEEDS, 0, 0, 0, 0, false));
     world.crowdFrom(NOW + 1_500_000);
+    world.allCarsFrom(NOW + 2_500_000);
     for (int number = 0; number < 5_000; number++) {
       var car = new Car(world, number);
       List<Box> reach = car.reach();
