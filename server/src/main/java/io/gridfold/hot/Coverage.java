@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Coverage {
   private static final int LATE_ONE_IN = 25;
   private static final int STRAY_ONE_IN = 200;
+  private static final long NEAR_THE_END_MILLIS = 10_000;
 
   private final HotShape shape;
   private final HotMemory memory;
@@ -110,6 +111,18 @@ final class Coverage {
       return dropOldest(scratch);
     }
     return any;
+  }
+
+  /** Closes the last bins if the feed has come to the tile's end, since no later rows will. */
+  void closeIfFedUntil(long endMillis, BuildScratch scratch) {
+    if (onTime.head().view().lastMillis() < endMillis - NEAR_THE_END_MILLIS) {
+      return;
+    }
+    while (onTime.close(endMillis + 6 * NEAR_THE_END_MILLIS, scratch)) {}
+    if (onTime.head().rows() == 0) {
+      onTime.finish();
+      onTime.forgetRecent();
+    }
   }
 
   /** Says whether it had a slab to drop. */

@@ -106,6 +106,18 @@ public final class HotIndex {
     return true;
   }
 
+  /** Takes the time at which its tile ends. The heads of closed tiles would else fill the heap. */
+  public void onTileEnd(long endMillis) {
+    try {
+      if (coverage != null) {
+        coverage.closeIfFedUntil(endMillis, BuildScratch.get());
+        report();
+      }
+    } catch (BlockPool.FullException e) {
+      end();
+    }
+  }
+
   /** Lets go of its memory. */
   public void end() {
     if (coverage != null) {

@@ -36,6 +36,17 @@ public final class HotVersion {
     this.demand = demand;
   }
 
+  /** How many of its rows are on the heap. */
+  public long headRows() {
+    long rows = 0;
+    for (Head.View head : heads) {
+      for (int at = Head.COUNT; at < head.parts().length; at += Head.WORDS) {
+        rows += head.parts()[at];
+      }
+    }
+    return rows;
+  }
+
   public long fromMillis() {
     return Math.max(fromMillis, readers.droppedUntilMillis());
   }

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.hot.HotIndex;
+import io.gridfold.reading.Box;
 import java.util.function.Consumer;
 
 /**
@@ -41,6 +42,10 @@ final class Folding {
       more = fold(now.version());
     }
     if (unsettled != null) {
+      if (!files.isClosing() && contents.retained().untilMillis() < Box.FOREVER) {
+        index.onTileEnd(contents.retained().untilMillis());
+        contents.folded(index.version(), 0);
+      }
       contents.settle(unsettled);
       files.job.run();
     }

@@ -186,6 +186,22 @@ class HotIndexTest {
   }
 
   @Test
+  void aTileThatHasEndedKeepsNoRowsInItsHeadAndStillTakesLateOnes() {
+    start(Habit.NONE, 8_192, 4_000, PLENTY, FOR_EVER, 1);
+    add(40_000);
+    rig.checkpoint();
+    rig.store.retain(Box.ALL.during(0, feed.nowMillis() + 3_000));
+    long open = ((Version) rig.store.current()).hot().headRows();
+    add(50);
+    rig.checkpoint();
+    long closed = ((Version) rig.store.current()).hot().headRows();
+    assertTrue(closed < open / 8, closed + " rows in heads, and " + open + " before");
+    add(1_000);
+    assertTrue(hotFromMillis() < feed.nowMillis() - 20_000);
+    rig.verify();
+  }
+
+  @Test
   void aLiveFeedGetsAnIndexAfterRowsInNoOrder() {
     start(Habit.NONE, 64, 800, PLENTY, FOR_EVER, 1);
     for (int i = 0; i < 300; i++) {
