@@ -47,6 +47,9 @@ public final class QueryGateway {
     @Nullable Scatter scatter;
     int restarts;
 
+    /** Whether the try before this one met only replicas that were busy. */
+    boolean wasOnlyBusy;
+
     Admitted(Question question, long deadlineNanos, boolean large) {
       this.question = question;
       this.large = large;
@@ -216,6 +219,7 @@ public final class QueryGateway {
       forget(read, Set.of());
     } else if (scatter != null && scatter.state() == Scatter.State.STUCK) {
       restartsCounter.accept(1);
+      read.wasOnlyBusy = scatter.isOnlyBusy();
       endScatter(read, Set.of());
       context.loop().schedule(Math.min(read.restarts++, 10) * RESTART_NANOS, () -> begin(read));
     }
@@ -239,7 +243,8 @@ public final class QueryGateway {
     if (read.scatter == null && read.restarts == 0) {
       return Refusals.noMajority();
     }
-    return read.scatter != null && read.scatter.isOnlyBusy() && !read.question.parts().isEmpty()
+    boolean onlyBusy = read.scatter == null ? read.wasOnlyBusy : read.scatter.isOnlyBusy();
+    return onlyBusy && !read.question.parts().isEmpty()
         ? Refusals.unlessCutOff(
             context, Reason.OVERLOADED, "the cluster is too busy to answer this query in time")
         : Refusals.unlessCutOff(

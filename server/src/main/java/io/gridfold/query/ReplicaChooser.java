@@ -103,6 +103,7 @@ final class ReplicaChooser {
       }
     }
     if ((!large || piece) && good.contains(context.self())) {
+      aggregator.load(large).onNoBetterReplica();
       return context.self();
     }
     if (!large && good.stream().anyMatch(chosen::contains)) {

@@ -1,6 +1,7 @@
 package io.gridfold.query;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
@@ -44,7 +45,11 @@ final class Scatter {
   private static final class Pending {
     final Share share;
     final List<NodeId> asked = new ArrayList<>(1);
+
+    /** Those that will not answer, and those of them that do not have the tile. */
     final List<NodeId> absent = new ArrayList<>(0);
+
+    final List<NodeId> lacking = new ArrayList<>(0);
 
     /** Those asked that have not replied at all, and so may have pinned the cut's version. */
     final List<NodeId> working = new ArrayList<>(1);
@@ -101,9 +106,18 @@ final class Scatter {
     return !stuck ? State.WAITING : overloaded ? State.REFUSED : State.STUCK;
   }
 
-  /** Whether each share that is missing is with a replica that is alive and has its cut. */
+  /** Whether each share that is missing only waits for replicas that are behind or full. */
   boolean isOnlyBusy() {
-    return shares.stream().allMatch(pending -> pending.done || mayStillWin(pending));
+    return shares.stream()
+        .allMatch(pending -> pending.done || mayStillWin(pending) || areMostWell(pending));
+  }
+
+  private boolean areMostWell(Pending pending) {
+    long well =
+        pending.asked.stream()
+            .filter(node -> !pending.lacking.contains(node) && !peers.isOutOfReach(node))
+            .count();
+    return well > 0 && 2 * well >= pending.asked.size();
   }
 
   void onResults(NodeId from, Results results) {
@@ -126,7 +140,7 @@ final class Scatter {
         }
         case OUTDATED -> pending.outdated = true;
         case ABSENT, BEHIND, OVERLOADED -> {
-          if (needsAnother(pending, from, result.outcome())) {
+          if (needsAnother(pending, from, result.outcome(), results.waitNanos())) {
             again.add(pending);
           }
         }
@@ -136,17 +150,26 @@ final class Scatter {
     askAgain(again);
   }
 
-  private boolean needsAnother(Pending pending, NodeId from, Outcome outcome) {
+  private boolean needsAnother(Pending pending, NodeId from, Outcome outcome, long waitNanos) {
     chooser.avoid(from, pending.share.tile());
     overloaded |= outcome == Outcome.OVERLOADED;
     if (outcome != Outcome.BEHIND) {
       pending.absent.add(from);
     }
+    if (outcome == Outcome.ABSENT) {
+      pending.lacking.add(from);
+    }
     boolean lost = pending.absent.containsAll(pending.asked);
     if (pending.outdated || !(lost || from.equals(pending.asked.getLast()))) {
       return false;
     }
-    if (hasAnother(pending) && (outcome == Outcome.ABSENT || peers.mayRetry())) {
+    NodeId next = another(pending, Set.of());
+    // None of these has any work done twice.
+    boolean free =
+        outcome == Outcome.ABSENT
+            || (outcome == Outcome.BEHIND && waitNanos >= Results.FAR_BEHIND_NANOS)
+            || (outcome == Outcome.OVERLOADED && context.self().equals(next));
+    if (next != null && (free || peers.mayRetry())) {
       return true;
     }
     stuck |= lost;
@@ -171,11 +194,24 @@ final class Scatter {
       if (((refused || hopeless) && isObsolete(pending.share)) || (pending.outdated && hopeless)) {
         stuck = true;
       } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending))
-          || (now - pending.retryAtNanos > 0 && peers.mayRetry())) {
+          || (now - pending.retryAtNanos > 0 && (isLastChance(pending) || peers.mayRetry()))) {
         again.add(pending);
       }
     }
     askAgain(again);
+  }
+
+  /** An ordinary query may ask a second replica whatever the budget, before its cut is gone. */
+  private boolean isLastChance(Pending pending) {
+    return pending.asked.size() == 1
+        && untilLastChanceNanos() <= 0
+        && !request.question.parts().isEmpty()
+        && !Read.isLarge(request.question.parts())
+        && hasAnother(pending);
+  }
+
+  private long untilLastChanceNanos() {
+    return request.deadlineNanos - Tuning.REQUEST_NANOS + Read.ASK_AGAIN_NANOS - context.nowNanos();
   }
 
   /** Tells the nodes that may still be working on the read, other than those given, to stop. */
@@ -244,8 +280,13 @@ final class Scatter {
       pending.askedAtNanos = now;
       long lateNanos = peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large);
       // A large read is slow anywhere, and asking soon would only double the work.
+      long waitNanos = (lateNanos << Math.min(pending.tries, 4)) + (large ? leftNanos / 3 : 0);
+      // A second replica is of use only while it has the cut.
       pending.retryAtNanos =
-          now + (lateNanos << Math.min(pending.tries, 4)) + (large ? leftNanos / 3 : 0);
+          now
+              + (pending.tries == 0
+                  ? Math.min(waitNanos, Math.max(untilLastChanceNanos(), Tuning.HEDGE_NANOS))
+                  : waitNanos);
       pending.tries++;
       byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pending.share);
     }

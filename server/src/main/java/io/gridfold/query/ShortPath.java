@@ -69,7 +69,7 @@ public final class ShortPath {
     }
     var done = new CompletableFuture<Service.Answer>();
     var query = new Query(new AggregateQuestion(dataset, parts, done), deadlineNanos);
-    if (!large && load.admit()) {
+    if (!large && !load.isWorthPassingOn() && load.admit()) {
       loops.enter(loop -> await(loop, cuts.next(), query));
     } else {
       passOn(query, QueryGateway.NO_CUT, large);

@@ -124,7 +124,9 @@ public final class Aggregator {
     }
 
     void start() {
-      if (!load.admit()) {
+      // An ordinary query that turns out long is not refused for a flood of huge ones.
+      boolean turnedLarge = isLarge && !Read.isLarge(read.parts());
+      if (!(turnedLarge ? load.admitFavoured() : load.admit())) {
         turnAway();
         return;
       }

@@ -22,6 +22,14 @@ public final class LoadShedder {
   private static final int BURST_QUERIES = 12_000;
 
   /**
+   * So many more come with each second, for a minute. A wait at a low rate is no flood, but a node
+   * that is cold or catching up, and that passes.
+   */
+  private static final int USUAL_QUERIES = 1_000;
+
+  private static final long LONGEST_NANOS = 60 * SECONDS;
+
+  /**
    * @param few so many are always taken, since refusing them after a stall would gain little
    * @param most no more are ever taken, for their memory
    * @param targetNanos the wait under overload
@@ -52,9 +60,11 @@ public final class LoadShedder {
 
   private volatile int judgedCount;
 
+  private volatile long lateSinceNanos;
   private volatile long judgedAtNanos;
   private volatile long refusedAtNanos;
   private volatile long othersFullAtNanos;
+  private volatile long othersBusyAtNanos;
 
   LoadShedder(LongSupplier clock, int cores, Limits limits) {
     this.clock = clock;
@@ -62,11 +72,22 @@ public final class LoadShedder {
     this.limits = limits;
     refusedAtNanos = clock.getAsLong() - INTERVAL_NANOS;
     othersFullAtNanos = refusedAtNanos;
+    othersBusyAtNanos = refusedAtNanos;
   }
 
   /** Takes a query, unless the node is full. {@link #release} must follow. */
   public boolean admit() {
     if (isFull()) {
+      return false;
+    }
+    inHand.incrementAndGet();
+    return true;
+  }
+
+  /** The same for one that is refused last: only past the limits of a burst, and behind many. */
+  boolean admitFavoured() {
+    int count = inHand.get();
+    if (count >= 4 * limits.few && (count >= limits.most || waitNanos() > limits.burstNanos)) {
       return false;
     }
     inHand.incrementAndGet();
@@ -96,6 +117,22 @@ public final class LoadShedder {
   /** Whether it has just refused a query. */
   public boolean isShedding() {
     return clock.getAsLong() - refusedAtNanos < INTERVAL_NANOS;
+  }
+
+  /** Whether the wait is long, and other replicas may have a far shorter one. */
+  public boolean isWorthPassingOn() {
+    return isWaitLong() && clock.getAsLong() - othersBusyAtNanos >= INTERVAL_NANOS;
+  }
+
+  /** Notes that no other replica would have begun such a query much sooner. */
+  public void onNoBetterReplica() {
+    if (isWaitLong()) {
+      othersBusyAtNanos = clock.getAsLong();
+    }
+  }
+
+  private boolean isWaitLong() {
+    return waitNanos() > 4 * limits.targetNanos;
   }
 
   /** Notes that the replicas have refused such a query. */
@@ -133,6 +170,7 @@ public final class LoadShedder {
     int arrivals = lateArrivals.incrementAndGet();
     if (arrivals == 1) {
       // The first interval lets a burst arrive.
+      lateSinceNanos = now;
       judgedAtNanos = now;
       judgedCount = limits.most;
     } else if (now - judgedAtNanos >= INTERVAL_NANOS) {
@@ -143,6 +181,8 @@ public final class LoadShedder {
         return true;
       }
     }
-    return arrivals > BURST_QUERIES;
+    long lateNanos = now - lateSinceNanos;
+    return arrivals
+        > BURST_QUERIES + (lateNanos > LONGEST_NANOS ? 0 : USUAL_QUERIES * lateNanos / SECONDS);
   }
 }

@@ -139,11 +139,20 @@ public final class ReadServer {
             one.from,
             new Results(
                 one.read.read(),
-                one.read.shares().stream()
-                    .map(share -> Result.of(share, Outcome.BEHIND))
-                    .toList()));
+                one.read.shares().stream().map(share -> Result.of(share, Outcome.BEHIND)).toList(),
+                behindNanos(one.read)));
       }
     }
+  }
+
+  private long behindNanos(Read read) {
+    long nanos = 0;
+    for (Share share : read.shares()) {
+      if (tiles.follower(share.tile()) instanceof Follower follower) {
+        nanos = Math.max(nanos, follower.behindNanos());
+      }
+    }
+    return Math.min(nanos, Results.FAR_BEHIND_NANOS);
   }
 
   /** Starts the read and returns true, or returns false if it must wait. */

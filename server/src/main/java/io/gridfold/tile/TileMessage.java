@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.gridfold.env.Message;
+import io.gridfold.env.Tuning;
 import io.gridfold.peer.Reply;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -45,6 +46,9 @@ public sealed interface TileMessage extends Message {
     /** A read of more shares than this is large. */
     public static final int SMALL_SHARES = 32;
 
+    /** So long after a query arrived, every replica that is level still has its cut. */
+    public static final long ASK_AGAIN_NANOS = 1_500 * Tuning.MILLIS;
+
     private static final int SMALL_BUCKETS = 256;
     private static final int SMALL_PARTS = 2;
     private static final int SMALL_CORNERS = 1_000;
@@ -87,6 +91,9 @@ public sealed interface TileMessage extends Message {
    * @param waitNanos how long another such read would wait for a core there
    */
   record Results(long read, List<Result> results, long waitNanos) implements TileMessage {
+    /** A replica that is behind gives that as its wait, up to this. */
+    public static final long FAR_BEHIND_NANOS = Tuning.SECONDS;
+
     Results(long read, List<Result> results) {
       this(read, results, 0);
     }

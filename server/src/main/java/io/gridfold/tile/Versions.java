@@ -2,15 +2,16 @@ package io.gridfold.tile;
 
 import io.gridfold.env.Tuning;
 import io.gridfold.store.TileVersion;
+import io.gridfold.tile.TileMessage.Read;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's versions of the last second. Each holds from its cut until the next. Owned by the
- * main loop.
+ * A replica's versions of the last two seconds. Each holds from its cut until the next. Owned by
+ * the main loop.
  */
 final class Versions {
-  private static final long KEEP_NANOS = Tuning.SECONDS;
+  private static final long KEEP_NANOS = Read.ASK_AGAIN_NANOS + Tuning.SECONDS / 2;
 
   private record Kept(long cut, TileVersion version, long atNanos) {}
 

@@ -79,6 +79,17 @@ class LoadShedderTest {
   }
 
   @Test
+  void aNodeThatIsSlowForAWhileAnswersLateForAMinuteBeforeItSheds() {
+    offer(500, 2);
+    long startNanos = nowNanos;
+    while (turnedAway == 0) {
+      passTime(queue.size() < 256 ? 0 : costNanos);
+      arrive();
+    }
+    assertEquals(60, (double) (nowNanos - startNanos) / SECONDS, 1);
+  }
+
+  @Test
   void aFullNodePassesQueriesOnUntilAReplicaIsFullToo() {
     offer(3_000, 2);
     while (load.admit()) {

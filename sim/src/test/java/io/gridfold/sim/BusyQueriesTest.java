@@ -14,11 +14,13 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.fault.SlowSearches;
+import io.gridfold.sim.fault.Swamp;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Results;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,7 +74,7 @@ class BusyQueriesTest {
     SlowSearches.start(world, Integer.MAX_VALUE, MILLIS / 5);
     offer(nodes, 1, 1_000, 1);
     for (int i = 0; i < 3_000; i++) {
-      ask(nodes.getFirst(), 1, () -> {});
+      ask(nodes.getFirst(), 1, _ -> {});
     }
     offer(nodes, 1, 1_000, 1);
     world.runFor(SECONDS);
@@ -87,6 +89,33 @@ class BusyQueriesTest {
     assertEquals(9_600, answeredNanos.size());
   }
 
+  @Test
+  void aNodeThatIsOnlySlowPassesQueriesOnBeforeTheyWaitLong() {
+    SlowSearches.on(world, nodes.getFirst().host(), 4 * MILLIS);
+    offer(nodes, 1, 2_100, 4);
+    assertEquals(List.of(), refusedNanos);
+    assertTrue(p99Millis(answeredNanos) <= 150, p99Millis(answeredNanos) + " ms");
+  }
+
+  /** It has no searches, so by its wait for a core it would seem the best. */
+  @Test
+  void aReplicaThatIsFarBehindIsHardlyAsked() {
+    var behind = nodes.getLast().host();
+    var _ = new Swamp(world, List.of(behind), 1);
+    world.runFor(3 * SECONDS);
+    int[] reads = {0};
+    world
+        .network()
+        .setFilter((_, to, message) -> {
+          reads[0] += message instanceof Read && to.equals(behind) ? 1 : 0;
+          return true;
+        });
+    offer(nodes.subList(0, 2), 600, 300, 4);
+    world.runFor(SECONDS);
+    assertEquals(1_200, answeredNanos.size());
+    assertTrue(reads[0] < 25, reads[0] + " of 1,200 went there");
+  }
+
   /** The three nodes' cores for large queries answer 30 a second. */
   @Test
   void clientsThatRepeatLongSeriesGetMostOfTheBestRate() {
@@ -98,6 +127,14 @@ class BusyQueriesTest {
     forgetOutcomes();
     world.runFor(10 * SECONDS);
     assertTrue(answeredNanos.size() >= 0.8 * 300, answeredNanos.size() + " answers");
+
+    int[] ordinary = {0};
+    for (int i = 0; i < 20; i++) {
+      ask(nodes.get(i % 3), 1, answered -> ordinary[0] += answered ? 1 : 0);
+      world.runFor(SECONDS / 5);
+    }
+    world.runFor(4 * SECONDS);
+    assertEquals(20, ordinary[0]);
   }
 
   @Test
@@ -123,6 +160,19 @@ class BusyQueriesTest {
   }
 
   @Test
+  void replicasThatAreOnlyBehindGiveA429() {
+    var _ = new Swamp(world, nodes.stream().map(Member::host).toList(), 1);
+    var rows =
+        IntStream.range(0, 8).mapToObj(i -> new Reading("car" + i, world.nowMillis(), 0, 0, 1));
+    rig.client().write(nodes.getFirst(), dataset.newBatch(rows.toList()), _ -> {});
+    world.runFor(SECONDS / 2);
+    offer(nodes, 1, 10, 1);
+    world.runFor(4 * SECONDS);
+    assertEquals(10, refusedNanos.size());
+    refusedWrites = 0;
+  }
+
+  @Test
   void aLostAnswerIsAskedForAgain() {
     int[] answers = {0};
     world
@@ -130,7 +180,7 @@ class BusyQueriesTest {
         .setFilter((_, _, message) -> !(message instanceof Results && answers[0]++ == 0));
     for (Member node : nodes) {
       answers[0] = 0;
-      ask(node, 600, () -> {});
+      ask(node, 600, _ -> {});
       world.runFor(4 * SECONDS);
     }
     assertEquals(3, answeredNanos.size());
@@ -162,17 +212,17 @@ class BusyQueriesTest {
   }
 
   private void repeatSeries(Member node) {
-    ask(node, 600, () -> world.after(50 * MILLIS, () -> repeatSeries(node)));
+    ask(node, 600, _ -> world.after(50 * MILLIS, () -> repeatSeries(node)));
   }
 
   private void offer(List<Member> to, int columns, int perSecond, int seconds) {
     for (int i = 0; i < perSecond * seconds; i++) {
-      ask(to.get(i % to.size()), columns, () -> {});
+      ask(to.get(i % to.size()), columns, _ -> {});
       world.runFor(SECONDS / perSecond);
     }
   }
 
-  private void ask(Member node, int columns, Runnable then) {
+  private void ask(Member node, int columns, Consumer<Boolean> then) {
     int west = -(asked++ % 500);
     var buckets =
         new Buckets(
@@ -189,7 +239,7 @@ class BusyQueriesTest {
             _ -> {},
             answered -> {
               (answered ? answeredNanos : refusedNanos).add(world.nowNanos() - startNanos);
-              then.run();
+              then.accept(answered);
             });
   }
 

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A search outlasts the versions that the other replicas keep of a tile that is being written. */
 class LongSearchTest {
@@ -47,6 +48,25 @@ class LongSearchTest {
     write(4 * SECONDS);
     assertEquals(List.of(true), outcomes);
     assertEquals(0, world.meters().count("gridfold_query_restarts_total"));
+    rig.history().check();
+  }
+
+  /** Its threads for large queries wait for its disk, and its main loop answers as ever. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLargeQueryOutlivesAReplicaThatNeverFinishesIt(int stuck) {
+    rig.health().await();
+    write(2 * SECONDS);
+    SlowSearches.on(world, rig.cluster().members().get(stuck).host(), 10 * SECONDS);
+    var buckets =
+        new Buckets(
+            IntStream.rangeClosed(0, 600).toArray(), new int[] {0, 1}, new long[] {0, Box.FOREVER});
+    var outcomes = new ArrayList<Boolean>();
+    rig.client()
+        .aggregate(
+            rig.anyNode(), dataset, List.of(buckets), Client.Scrutiny.SCAN, _ -> {}, outcomes::add);
+    write(4 * SECONDS);
+    assertEquals(List.of(true), outcomes);
     rig.history().check();
   }
 
