@@ -64,6 +64,11 @@ public interface Service extends Changes {
   /** Whether any write to the dataset would now be refused as overload, so is not worth reading. */
   boolean isFullOfWrites(String dataset);
 
+  /** Whether it needs its cores to catch up after a start, and takes no write meanwhile. */
+  default boolean isStarting() {
+    return false;
+  }
+
   /**
    * Answers at a fresh cut. A box across the antimeridian is two parts. The deadline counts from
    * the request's arrival, {@code waitedNanos} ago.

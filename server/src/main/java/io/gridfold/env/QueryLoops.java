@@ -30,4 +30,9 @@ public interface QueryLoops {
 
   /** Whether searches now wait for a core. */
   boolean isCrowded();
+
+  /** Whether the caller is a loop that gets more from its sockets than it can parse in time. */
+  default boolean isSwamped() {
+    return false;
+  }
 }

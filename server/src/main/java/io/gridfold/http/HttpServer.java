@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer implements AutoCloseable {
   /** The service answers within 5 seconds, so requests in flight end within this. */
   private static final int CLOSE_SECONDS = 6;
+
+  /** A busy loop looks at its listener seldom, just when clients open more connections. */
+  private static final int ACCEPTS_AT_ONCE = 256;
 
   private final Shared shared;
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -51,6 +55,9 @@ public final class HttpServer implements AutoCloseable {
             .group(settings.loops())
             .channel(settings.channelType())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
             .handler(new ConnectionLimit(shared))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(

@@ -24,6 +24,11 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
     boolean gzip = GzipBody.isAnnounced(headers);
     var parser =
         new BodyParser(write.format(), write.options(), gzip, exchange.lease, clock.millis());
+    if (service.isStarting()) {
+      exchange.refuseLate(
+          new HttpError(HttpError.Code.UNAVAILABLE, service.whyUnready()), REFUSAL_MILLIS);
+      return;
+    }
     if (service.isFullOfWrites(write.dataset())) {
       exchange.refuseLate(HttpError.overloaded(Service.TOO_MANY_WRITES), REFUSAL_MILLIS);
       return;

@@ -19,6 +19,7 @@ import io.gridfold.store.StoreSettings;
 import io.gridfold.tile.TileMessage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -94,6 +95,22 @@ public final class Node {
     Identity identity = Identity.read(env.disk());
     return new Admission.Remembered(
         identity == null ? 0 : identity.clusterId(), Start.read(env.disk()));
+  }
+
+  /**
+   * Keeps the node unready until {@link #endWarmUp}, though once it has caught up it serves whoever
+   * asks. The listener is given each write and aggregate as it begins, on any thread.
+   */
+  public void beginWarmUp(Consumer<CompletableFuture<?>> listener) {
+    service.whileWarming = listener;
+  }
+
+  public boolean hasCaughtUp() {
+    return service.caughtUp;
+  }
+
+  public void endWarmUp() {
+    service.whileWarming = null;
   }
 
   /** Replaces what this node adds to the status's warnings. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,19 @@ final class NodeService implements Service {
 
   volatile @Nullable String foldersClusterId;
 
+  /** While this is set the node is not ready, and shows it each write and aggregate. */
+  volatile @Nullable Consumer<CompletableFuture<?>> whileWarming;
+
   private final Env env;
   private final Changes unconditional = new SentAfter(ANY_ADMIN_CUT);
   private final CompletableFuture<RunningNode> opened = new CompletableFuture<>();
   private volatile @Nullable RunningNode running;
   private volatile long tokensDigest;
   private volatile boolean ready;
+
+  /** Whether it has once been able to serve. */
+  volatile boolean caughtUp;
+
   private volatile String whyUnready = STARTING;
 
   NodeService(Env env) {
@@ -53,8 +61,12 @@ final class NodeService implements Service {
         .every(
             READY_CHECK_NANOS,
             () -> {
-              ready = started.isReady();
-              whyUnready = started.whyUnready();
+              boolean serves = started.isReady();
+              if (serves) {
+                caughtUp = true;
+              }
+              ready = serves && whileWarming == null;
+              whyUnready = serves ? "this node is warming up" : started.whyUnready();
               started.roles.heart.setWarnings(
                   Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);
@@ -84,16 +96,23 @@ final class NodeService implements Service {
 
   @Override
   public boolean isFullOfWrites(String dataset) {
-    return running instanceof RunningNode node && node.roles.writes.isFull(dataset);
+    return running instanceof RunningNode node
+        && (node.roles.writes.isFull(dataset) || env.queryLoops().isSwamped());
+  }
+
+  @Override
+  public boolean isStarting() {
+    return whileWarming != null && !caughtUp;
   }
 
   @Override
   public CompletableFuture<Answer> aggregate(
       String dataset, List<Buckets> buckets, long waitedNanos) {
-    return running instanceof RunningNode node
-        ? node.roles.aggregates.aggregate(
-            dataset, buckets, env.loop().nanoTime() - waitedNanos + Tuning.REQUEST_NANOS)
-        : CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, STARTING));
+    return noted(
+        running instanceof RunningNode node && !isStarting()
+            ? node.roles.aggregates.aggregate(
+                dataset, buckets, env.loop().nanoTime() - waitedNanos + Tuning.REQUEST_NANOS)
+            : CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, whyUnready)));
   }
 
   @Override
@@ -189,7 +208,8 @@ final class NodeService implements Service {
 
     @Override
     public CompletableFuture<Written> write(String dataset, Rows rows) {
-      return onLoop((node, done) -> node.roles.writes.write(dataset, rows, seenAdminCut, done));
+      return noted(
+          onLoop((node, done) -> node.roles.writes.write(dataset, rows, seenAdminCut, done)));
     }
 
     @Override
@@ -222,6 +242,14 @@ final class NodeService implements Service {
       return onLoop(
           (node, done) -> node.roles.commands.run(kind, name, retentionMillis, seenAdminCut, done));
     }
+  }
+
+  private <T> CompletableFuture<T> noted(CompletableFuture<T> request) {
+    Consumer<CompletableFuture<?>> listener = whileWarming;
+    if (listener != null) {
+      listener.accept(request);
+    }
+    return request;
   }
 
   private <T> CompletableFuture<T> onLoop(BiConsumer<RunningNode, CompletableFuture<T>> call) {

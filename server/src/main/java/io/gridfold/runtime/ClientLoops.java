@@ -12,6 +12,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,11 @@ final class ClientLoops implements QueryLoops {
   private static final long CROWDED_NANOS = 2 * MILLIS;
 
   private static final long CROWDED_FOR_NANOS = 10 * MILLIS;
+
+  /** A loop that spends longer on its sockets, twice in a row, is swamped. */
+  private static final long LONG_NANOS = 250 * MILLIS;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private record Search(Runnable work, long queuedAtNanos) {}
 
@@ -111,12 +118,29 @@ final class ClientLoops implements QueryLoops {
     return System.nanoTime() - crowdedUntilNanos < 0;
   }
 
+  @Override
+  public boolean isSwamped() {
+    return own.get() instanceof ClientLoop loop
+        && loop.polling
+        && loop.socketsNanos > LONG_NANOS
+        && System.nanoTime() - loop.socketsAtNanos > LONG_NANOS;
+  }
+
   /** Its own thread owns the plain fields. */
   private final class ClientLoop extends SingleThreadIoEventLoop {
     final Queue<Search> searches = new ConcurrentLinkedQueue<>();
 
+    private boolean polling;
+    private long socketsAtNanos;
+
+    /** How long it last spent on its sockets while other work waited. Searches get as long. */
+    private long socketsNanos;
+
+    private long startedAtNanos;
     private long checkedAtNanos;
-    private long spentNanos;
+
+    /** The thread's CPU time when the search was first checked, or 0. */
+    private long cpuMarkNanos;
 
     ClientLoop(IoEventLoopGroup parent, Executor starter, IoHandlerFactory io) {
       super(parent, starter, io);
@@ -125,17 +149,24 @@ final class ClientLoops implements QueryLoops {
     @Override
     protected int runIo() {
       long now = System.nanoTime();
-      long untilNanos = now + TURN_NANOS;
+      long untilNanos = now + Math.clamp(socketsNanos, TURN_NANOS, LONG_NANOS / 5);
       while (now - untilNanos < 0 && take() instanceof Search search) {
         if (now - search.queuedAtNanos > CROWDED_NANOS) {
           crowdedUntilNanos = now + CROWDED_FOR_NANOS;
         }
+        startedAtNanos = now;
         checkedAtNanos = now;
-        spentNanos = 0;
+        cpuMarkNanos = 0;
         Fatal.guard(search.work).run();
         now = System.nanoTime();
       }
-      return super.runIo();
+      // With nothing to do it sleeps in there, which is no work on sockets.
+      polling = hasTasks();
+      socketsAtNanos = now;
+      int served = super.runIo();
+      socketsNanos = polling ? System.nanoTime() - now : 0;
+      polling = false;
+      return served;
     }
 
     private @Nullable Search take() {
@@ -154,15 +185,22 @@ final class ClientLoops implements QueryLoops {
           return true;
         }
       }
-      return super.hasTasks();
+      return polling || super.hasTasks();
     }
 
-    /** One long gap may be a collection, or time without a core. Several are reads of the disk. */
+    /**
+     * Time without a core does not count, or a node that is short of cores would do its searches
+     * twice. A search that waits far longer than that is probably reading the disk.
+     */
     boolean hasOverrun() {
       long now = System.nanoTime();
-      spentNanos += Math.min(now - checkedAtNanos, BRIEF_NANOS / 3);
+      if (now - checkedAtNanos < MILLIS) {
+        return false;
+      }
       checkedAtNanos = now;
-      return spentNanos > BRIEF_NANOS;
+      long cpuNanos = THREADS.getCurrentThreadCpuTime();
+      cpuMarkNanos = cpuMarkNanos == 0 ? cpuNanos : cpuMarkNanos;
+      return cpuNanos - cpuMarkNanos > BRIEF_NANOS || now - startedAtNanos > 20 * BRIEF_NANOS;
     }
   }
 }

@@ -65,13 +65,23 @@ final class NodeProcess {
       HttpServer http = HttpServer.start(httpSettings, node.service());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
       announce();
-      if (warmUp.isPositive()) {
-        new WarmUp(env, options.dir, config.cores(), httpSettings)
-            .run(warmUp, memory.memoryBytes(), memory.hotBytes());
-      }
-      node.start();
       if (secrets != null) {
         secrets.follow(http, node::setWarnings);
+      }
+      var progress = new WarmUpProgress(warmUp, System::nanoTime);
+      node.beginWarmUp(firstStart ? _ -> {} : progress.clients::follow);
+      // Nobody waits for a new node, but a cluster may be down until this one is back.
+      if (!firstStart) {
+        node.start();
+        progress.awaitCatchingUp(node::hasCaughtUp);
+      }
+      if (warmUp.isPositive()) {
+        new WarmUp(env, options.dir, config.cores(), httpSettings)
+            .run(progress, memory.memoryBytes(), memory.hotBytes());
+      }
+      node.endWarmUp();
+      if (firstStart) {
+        node.start();
       }
       new CountDownLatch(1).await();
     }

@@ -26,9 +26,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets a process's code compiled before its node meets the cluster. A stand-in, which is a cluster
- * of one within the process, takes made-up writes and queries over HTTP and is then thrown away. So
- * whatever code serves a client is warmed, and none of it knows about warming.
+ * Gets a process's code compiled before its node is ready. A stand-in, which is a cluster of one
+ * within the process, takes made-up writes and queries over HTTP and is then thrown away. So
+ * whatever code serves a client is warmed, and none of it knows about warming. If clients use the
+ * node meanwhile, as after a power loss, their requests take the stand-in's place.
  *
  * @param real the node's own environment, whose pools the stand-in borrows
  * @param http the node's own settings, whose threads it borrows
@@ -51,7 +52,7 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
 
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final int WRITERS = 2;
-  private static final int READERS = 12;
+  private static final int READERS = 32;
 
   /** So small that a few seconds split, seal, compact and trim. */
   private static final Map<String, String> THRESHOLDS =
@@ -63,14 +64,13 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
           "slab-rows", "32768",
           "log-file-bytes", "1m");
 
-  /** Takes about {@code longest} at most. If it cannot be done, real work warms the node. */
-  void run(Duration longest, long memoryBytes, long hotBytes) throws InterruptedException {
+  /** Returns when the warm-up is over. If it cannot be done, real work warms the node. */
+  void run(WarmUpProgress progress, long memoryBytes, long hotBytes) throws InterruptedException {
     if (real.disk().freeBytes() < LEAST_DISK_BYTES) {
       LOG.info("This node does not warm up, since its disk has under 1 GiB free.");
       return;
     }
     LOG.info("This node warms up on a stand-in, which keeps nothing.");
-    var progress = new WarmUpProgress(longest);
     long heapBytes = Math.min(memoryBytes, MOST_MEMORY_BYTES);
     long indexBytes = Math.min(hotBytes, MOST_MEMORY_BYTES);
     try {
@@ -82,12 +82,18 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
     } finally {
       real.disk().delete(NAME);
     }
+    while (progress.awaitsClients()) {
+      Thread.sleep(PAUSE);
+    }
   }
 
   /** One life of the stand-in, which lasts until this share of the warm-up is done. */
   private void serve(Thresholds thresholds, WarmUpProgress progress, double untilShare)
       throws IOException, InterruptedException {
-    BooleanSupplier goesOn = () -> progress.share() < untilShare;
+    BooleanSupplier goesOn = () -> progress.share() < untilShare && !progress.clients.areMany();
+    if (!goesOn.getAsBoolean()) {
+      return;
+    }
     String token = UUID.randomUUID().toString();
     Tokens tokens = Tokens.parse(List.of("admin " + token));
     try (var scratch = new ScratchEnv(real, dir.resolve(NAME))) {
