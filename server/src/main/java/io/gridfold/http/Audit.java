@@ -11,6 +11,9 @@ import java.util.function.Consumer;
 public final class Audit {
   static final Duration PERIOD = Duration.ofSeconds(10);
 
+  /** The name of the clients that have shown no token that counts. */
+  static final String UNKNOWN = "(unknown)";
+
   final Consumer<String> log;
   final Meters.Family requests;
   final Meters.Family refusals;
@@ -35,6 +38,10 @@ public final class Audit {
             "Time that all nodes searched for the answers that this one gave",
             "token",
             "dataset");
+    // Each name is there from the start, so that an alert which misspells one stands out.
+    requests.of(UNKNOWN, "");
+    search.of(UNKNOWN, "");
+    refusals.of(UNKNOWN, "", HttpError.Code.UNAUTHORIZED.word());
   }
 
   Usage of(String name) {

@@ -23,10 +23,7 @@ final class Shared {
   final HeldBuffers buffers;
   final HttpMeters meters;
   final Audit audit;
-
-  /** Stands for the clients that have shown no token that counts. */
   final Account stranger;
-
   final AtomicInteger connections = new AtomicInteger();
   final AtomicInteger watches = new AtomicInteger();
   private final Executor quickWork;
@@ -43,7 +40,7 @@ final class Shared {
     buffers = new HeldBuffers(Math.min(memoryBytes / 3, PlatformDependent.maxDirectMemory() / 3));
     meters = new HttpMeters(recorder);
     audit = new Audit(recorder, settings.log());
-    stranger = new Account(Set.of(), Grant.UNLIMITED, null, audit.of("(unknown)"));
+    stranger = new Account(Set.of(), Grant.UNLIMITED, null, audit.of(Audit.UNKNOWN));
     quickWork = settings.quickWork();
     bulkWork = settings.bulkWork();
   }
