@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+import java.util.ArrayDeque;
+
 /**
  * A slab's rows by time. Each bin is a block that never changes, and has 16 steps. It holds:
  *
@@ -36,6 +38,9 @@ final class Bins {
 
   private final long[] numbers;
 
+  /** The blocks that it still has, oldest first. */
+  private final ArrayDeque<Block> owned = new ArrayDeque<>();
+
   Bins(int mostBins, int binBits, int cells, ValueCode code) {
     this.cells = cells;
     stepBits = binBits - STEP_BITS;
@@ -55,9 +60,16 @@ final class Bins {
       Memory.ALL.asSlice(blocks[0], stepsOffset).fill((byte) 0);
     }
     long numbersOffset = wordsOffset + Memory.wholeLines((long) Integer.BYTES * rows);
-    blocks[bin + 1] =
-        owner.allocate(numbersOffset + (long) numberBytes * rows + Long.BYTES).address();
+    owned.add(owner.allocate(numbersOffset + (long) numberBytes * rows + Long.BYTES));
+    blocks[bin + 1] = owned.getLast().address();
     numbers[bin] = blocks[bin + 1] + numbersOffset;
+  }
+
+  /** Lets go of all but so many bins, and the one before them, whose table they count from. */
+  void keepLast(int bins, Blocks owner) {
+    while (owned.size() > bins + 1) {
+      owner.retire(owned.removeFirst());
+    }
   }
 
   /** The entry for the leaves before one, in the bins before one. */

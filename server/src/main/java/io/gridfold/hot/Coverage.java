@@ -70,7 +70,7 @@ final class Coverage {
         all.stream().mapToLong(Slabs::heapBytes).sum() + more.heapBytes(),
         all.stream().mapToLong(slabs -> slabs.head().bytes()).sum(),
         all.getFirst().equals(onTime) && oldest() instanceof SlabWriter slab
-            ? slab.usedAt
+            ? slab.oldestWrittenAt()
             : begunAt);
   }
 
@@ -107,7 +107,7 @@ final class Coverage {
     // The front of late rows wavers, and their lag still grows in an index's first minutes.
     any |= late.close(late.recent.settledMillis() - late.recent.lagMillis() / 3, scratch);
     if (oldest() instanceof SlabWriter slab
-        && slab.untilMillis() < onTime.closedUntilMillis() - shape.spanMillis()) {
+        && slab.oldestUntilMillis() < onTime.closedUntilMillis() - shape.spanMillis()) {
       return dropOldest(scratch);
     }
     return any;
@@ -125,13 +125,13 @@ final class Coverage {
     }
   }
 
-  /** Says whether it had a slab to drop. */
+  /** Drops its oldest group of bins, and says whether it had one. */
   boolean dropOldest(BuildScratch scratch) {
     SlabWriter slab = oldest();
     if (slab == null) {
       return false;
     }
-    dropBefore(slab.untilMillis(), scratch);
+    dropBefore(slab.oldestUntilMillis(), scratch);
     return true;
   }
 

@@ -67,8 +67,8 @@ public final class HotIndex {
       covered.add(scratch.first.set(rows, next, Math.min(until, next + stride)), scratch);
       while (covered.closeBin(scratch)) {
         report();
-        if (memory.mustShrink(this)) {
-          covered.dropOldest(scratch);
+        while (memory.mustShrink(this) && covered.dropOldest(scratch)) {
+          report();
         }
       }
       report();

@@ -8,12 +8,10 @@ import java.util.function.LongConsumer;
 
 /**
  * The memory of a node's hot indexes. Once the pool is nearly full, or their share of the heap is,
- * the index with the least recently written slab is asked to drop that. Any thread may call it.
+ * the index with the least recently written bins is asked to drop those. Any thread may call it.
  */
 public final class HotMemory {
-  /**
-   * What an index takes, its heads' part of the heap, and when its oldest slab was last added to.
-   */
+  /** What an index takes, its heads' part of the heap, and when its oldest bins were written. */
   record Use(long poolBytes, long heapBytes, long headBytes, long oldestUsedAt) {
     static final Use NONE = new Use(0, 0, 0, 0);
   }

@@ -19,8 +19,10 @@ final class SlabWriter {
   final Slab slab;
   final Blocks blocks;
 
-  /** When it was last added to, on the clock of {@link HotMemory}. */
-  long usedAt;
+  /** When each group of bins was last added to, on the clock of {@link HotMemory}. */
+  private final long[] writtenAt = new long[Extremes.MOST_GROUPS];
+
+  private int firstGroup;
 
   private final int mostBins;
   private final int usualRows;
@@ -51,6 +53,32 @@ final class SlabWriter {
 
   long nextUntilMillis() {
     return untilMillis() + (1L << slab.binBits);
+  }
+
+  void noteWritten(long tick) {
+    writtenAt[(bins - 1) >> Extremes.GROUP_BITS] = tick;
+  }
+
+  /** When the oldest group of bins that it still has was written. */
+  long oldestWrittenAt() {
+    return writtenAt[firstGroup];
+  }
+
+  /** Where that group ends. */
+  long oldestUntilMillis() {
+    return new Slab.View(slab, Math.min(bins, (firstGroup + 1) * Extremes.GROUP_BINS))
+        .untilMillis();
+  }
+
+  /**
+   * Lets go of the groups that end by a time before its own end, which are half of those rows'
+   * memory. Searches must have been told that those times are dropped.
+   */
+  void dropBefore(long millis) {
+    while (oldestUntilMillis() <= millis) {
+      firstGroup++;
+    }
+    slab.bins.keepLast(bins - firstGroup * Extremes.GROUP_BINS, blocks);
   }
 
   /** The greatest of its values, or on the other side the least. */

@@ -86,7 +86,7 @@ final class Slabs {
     if (added) {
       recent.noteBin(rows.size);
       head = head.from(untilMillis, scratch);
-      writer.usedAt = memory.tick();
+      writer.noteWritten(memory.tick());
       closedUntilMillis = untilMillis;
     }
     if (!added || writer.isFull()) {
@@ -117,6 +117,8 @@ final class Slabs {
     if (writers.isEmpty()) {
       open = null;
       divideHead(millis, scratch);
+    } else {
+      writers.getFirst().dropBefore(millis);
     }
   }
 
