@@ -5,7 +5,6 @@ import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.bench.workload.Windows;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Totals;
 import io.gridfold.runtime.FileDisk;
 import java.lang.management.ManagementFactory;
@@ -16,11 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.LongStream;
 
 /**
- * Old tiles, from the files that StoreBench keeps. {@code -Dstep} is {@code age} or {@code regroup},
- * which rewrite them, {@code ask}, or {@code month}, which links them into as many as 30 days have.
+ * Old tiles, from the files that RivalsBench has aged. {@code -Dstep} is {@code cold}, which asks
+ * with an empty page cache, or {@code month}, which links them into as many as 30 days have.
  */
 public final class DaysBench {
   static final long HOUR = 3_600_000;
@@ -33,47 +31,14 @@ public final class DaysBench {
     var disk = new FileDisk(root);
     var node = new NodeStores(disk, TASKS::add, new Counters(), SETTINGS);
     List<String> names = disk.list("").stream().filter(name -> name.matches("\\d+")).toList();
-    String step = System.getProperty("step", "ask");
+    String step = System.getProperty("step", "cold");
     if (step.equals("month")) {
       month(root, names, node);
       return;
     }
     List<TileStore> tiles = names.stream().map(name -> node.open(name, System.out::println)).toList();
-    if (step.equals("ask")) {
-      askAll(root, tiles);
-    } else {
-      rewrite(node, tiles, step.equals("regroup"));
-    }
-  }
-
-  static void settle() {
-    for (Runnable task; (task = TASKS.poll()) != null; ) {
-      task.run();
-    }
-  }
-
-  static void rewrite(NodeStores node, List<TileStore> tiles, boolean regroup) {
-    var present = new RowsBuilder(0);
-    for (int row = 0; row < SETTINGS.slabRows(); row++) {
-      present.add("car", FROM + 48 * HOUR, row, row, 0);
-    }
-    TileStore live = node.create("live", System.out::println);
-    live.add(1, List.of(present.build()));
-    var _ = live.checkpoint();
-    settle();
-    node.regrouping.set(!regroup);
-    long start = StoreBench.THREAD.getCurrentThreadCpuTime();
-    tiles.forEach(tile -> {
-      tile.retain(Box.ALL.during(0, FROM + HOUR));
-      settle();
-    });
-    double rows = tiles.stream().mapToLong(tile -> tile.size().rows()).sum();
-    System.out.printf(
-        "%.0f M rows in %d segments: %.0f ns and %.2f bytes a row%n",
-        rows / 1e6,
-        tiles.stream().mapToInt(tile -> tile.durable().files().size()).sum(),
-        (StoreBench.THREAD.getCurrentThreadCpuTime() - start) / rows,
-        tiles.stream().mapToLong(tile -> tile.size().sealedBytes()).sum() / rows);
+    askCold(root, tiles, "whole hour", FROM, FROM + HOUR);
+    askCold(root, tiles, "ten minutes", FROM + 1_234_567, FROM + 1_834_567);
   }
 
   /** New boxes of one size that hold rows of these tiles. */
@@ -111,32 +76,8 @@ public final class DaysBench {
     return totals;
   }
 
-  static void askAll(Path root, List<TileStore> tiles) throws Exception {
-    long[][] windows = {
-      {0, Box.FOREVER},
-      {FROM + 1_234_567, Box.FOREVER},
-      {FROM + 1_234_567, FROM + 1_834_567},
-      LongStream.rangeClosed(0, 4).map(quarter -> FROM + quarter * HOUR / 4).toArray()
-    };
-    System.out.printf("%-9s%18s%18s%18s%18s   (mean/p99 us of CPU)%n", "", "whole", "one end", "ten minutes", "quarters");
-    long digest = 0;
+  static void askCold(Path root, List<TileStore> tiles, String name, long... times) throws Exception {
     boxes(Query.Size.DISTRICT, 5_000, tiles);
-    for (Query.Size size : Query.Size.values()) {
-      List<Box> boxes = boxes(size, size.ordinal() < 2 ? 3_000 : 60, tiles);
-      System.out.printf("%-9s", size);
-      for (long[] times : windows) {
-        long[] nanos = new long[boxes.size()];
-        for (int i = -nanos.length / 2; i < nanos.length; i++) {
-          long start = StoreBench.THREAD.getCurrentThreadCpuTime();
-          Totals totals = ask(tiles, boxes.get(Math.abs(i)), times);
-          nanos[Math.abs(i)] = StoreBench.THREAD.getCurrentThreadCpuTime() - start;
-          digest = 31 * digest + totals.count(0) + totals.sumE6(0).longValue() + totals.maxE6(0);
-        }
-        System.out.printf("%18s", meanAndP99(nanos, 1_000));
-      }
-      System.out.println();
-    }
-    System.out.printf("digest of answers %x%n", digest);
     List<Box> boxes = boxes(Query.Size.DISTRICT, 12, tiles);
     long[] nanos = new long[boxes.size()];
     long[] bytes = new long[boxes.size()];
@@ -144,11 +85,11 @@ public final class DaysBench {
       evict(root, tiles);
       long before = readBytes();
       long start = System.nanoTime();
-      ask(tiles, boxes.get(i), 0, Box.FOREVER);
+      ask(tiles, boxes.get(i), times);
       nanos[i] = System.nanoTime() - start;
       bytes[i] = readBytes() - before;
     }
-    System.out.printf("DISTRICT, whole and cold: %s us, %s KiB read%n", meanAndP99(nanos, 1_000), meanAndP99(bytes, 1_024));
+    System.out.printf("DISTRICT, %s, cold: %s us, %s KiB read%n", name, meanAndP99(nanos, 1_000), meanAndP99(bytes, 1_024));
   }
 
   static String meanAndP99(long[] values, int unit) {

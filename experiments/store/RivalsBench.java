@@ -34,7 +34,7 @@ public final class RivalsBench {
   static final long FROM = 1_800_000_012_345L / HOUR * HOUR;
   static final long MINUTE = 60_000;
 
-  /** Uses only what 0.3.1 has too. A question is a box, a grid's side, and edges in time. */
+  /** Uses only what 0.3.1 has too. A question is a box, a grid's side or 0 for an export, and edges in time. */
   public static final class Build implements ToLongFunction<long[]> {
     final List<TileStore> tiles;
 
@@ -82,8 +82,28 @@ public final class RivalsBench {
       return LongStream.rangeClosed(0, cells).mapToInt(i -> (int) (from + (until - from) * i / cells)).toArray();
     }
 
+    static long export(TileVersion version, Box box) {
+      try {
+        var scan = Arrays.stream(TileVersion.class.getMethods()).filter(one -> one.getName().equals("scan")).findAny().get();
+        Object[] arguments = scan.getParameterCount() == 1 ? new Object[] {box} : new Object[] {box, scan.getParameterTypes()[1].getField("ALL").get(null)};
+        var cursor = (TileVersion.Cursor) scan.invoke(version, arguments);
+        long digest = 0;
+        for (var page = cursor.next(10_000); page != null; page = cursor.next(10_000)) {
+          for (int row = 0; row < page.size(); row++) {
+            digest += page.timeMillis()[row] * page.sensorBytes()[page.sensorOffsets()[row + 1] - 2];
+          }
+        }
+        return digest;
+      } catch (ReflectiveOperationException e) {
+        throw new AssertionError(e);
+      }
+    }
+
     @Override
     public long applyAsLong(long[] q) {
+      if (q[4] == 0) {
+        return tiles.stream().mapToLong(tile -> export(tile.current(), new Box((int) q[0], (int) q[1], (int) q[2], (int) q[3], q[5], q[6]))).sum();
+      }
       var buckets = new Buckets(lines(q[0], q[1], q[4]), lines(q[2], q[3], q[4]), Arrays.copyOfRange(q, 5, q.length));
       var totals = new Totals(buckets.count());
       tiles.forEach(tile -> tile.current().aggregate(Box.ALL, buckets, totals));
@@ -122,12 +142,13 @@ public final class RivalsBench {
             new Kind("one minute", 1, false, end -> new long[] {end - MINUTE, end}),
             new Kind("ten windows", 1, false, end -> LongStream.range(0, 20).map(i -> end - (19 - i) * MINUTE).toArray()),
             new Kind("heat map", 64, false, ten),
+            new Kind("export", 0, false, ten),
             new Kind("whole hour", 1, false, _ -> new long[] {FROM, FROM + HOUR}));
     System.out.println("mean/p99 us of CPU, for each build");
     for (Query.Size size : List.of(Query.Size.STREET, Query.Size.DISTRICT, Query.Size.CITY)) {
       List<long[]> boxes = boxes(size, size == Query.Size.CITY ? 200 : 2_000);
       for (Kind kind : kinds) {
-        if (kind.side == 1 || size == Query.Size.CITY) {
+        if (kind.side == 1 || size == (kind.side == 0 ? Query.Size.STREET : Query.Size.CITY)) {
           time(size, kind, kind.side == 1 ? boxes : boxes.subList(0, 40));
         }
       }
