@@ -8,12 +8,13 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 
 /**
  * Has the kernel fetch parts of one mapped file. {@link MemorySegment#load} waits for the pages, so
- * that no two reads would overlap. Advice doubles the cost of a search that needs no disk, so a
- * file that is often asked for and is all in memory gets none for a while. Any thread may call it,
- * and a race only changes when advice is given.
+ * that no two reads would overlap. Advice doubles the cost of a search that needs no disk, so none
+ * is given for pages that were in memory within the last minute. Any thread may call it, and a race
+ * only changes when advice is given.
  */
 @SuppressWarnings("restricted")
 final class ReadAdvice {
@@ -31,8 +32,12 @@ final class ReadAdvice {
   private static final long TRUSTED_NANOS = 60 * Tuning.SECONDS;
 
   private final MemorySegment file;
-  private long inMemoryUntilNanos = System.nanoTime();
   private int advised;
+
+  /** A bit for each page that has been asked for, or seen in memory, since that time. */
+  private volatile long[] fetched = {};
+
+  private long sinceNanos;
 
   ReadAdvice(MemorySegment file) {
     this.file = file;
@@ -52,13 +57,33 @@ final class ReadAdvice {
   }
 
   void willNeed(MemorySegment range) {
+    long[] pages = fetchedLately();
+    long missing = 0;
+    long offset = range.address() - file.address();
+    for (long page = offset / PAGE_BYTES; page * PAGE_BYTES < offset + range.byteSize(); page++) {
+      missing |= ~pages[(int) (page >>> 6)] & 1L << page;
+      pages[(int) (page >>> 6)] |= 1L << page;
+    }
+    if (missing != 0) {
+      advise(range);
+      if (++advised % ADVICE_A_LOOK == 0 && file.isLoaded()) {
+        Arrays.fill(pages, -1);
+      }
+    }
+  }
+
+  private long[] fetchedLately() {
     long nowNanos = System.nanoTime();
-    if (nowNanos - inMemoryUntilNanos < 0) {
-      return;
+    long[] pages = fetched;
+    if (pages.length == 0 || nowNanos - sinceNanos > TRUSTED_NANOS) {
+      pages = new long[(int) (file.byteSize() / PAGE_BYTES / Long.SIZE) + 1];
+      sinceNanos = nowNanos;
+      fetched = pages;
     }
-    if (++advised % ADVICE_A_LOOK == 0 && file.isLoaded()) {
-      inMemoryUntilNanos = nowNanos + TRUSTED_NANOS;
-    }
+    return pages;
+  }
+
+  private static void advise(MemorySegment range) {
     long from = range.address() & -PAGE_BYTES;
     try {
       // It is only advice, so a failure costs time and nothing else.
