@@ -4,8 +4,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.store.Scrub;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -29,6 +28,9 @@ final class Scrubber {
   /** The most that one step reads, since it holds up the tile's checkpoints. */
   private static final long STEP_BYTES = 8 << 20;
 
+  /** The golden ratio in 64 bits, whose multiples lie evenly round a circle. */
+  private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
   /** The replicas that have not been read through since the node started. */
   final Set<Replica> unchecked = new HashSet<>();
 
@@ -38,12 +40,20 @@ final class Scrubber {
   private final ArrayDeque<Replica> looks = new ArrayDeque<>();
   private final Lane round = new Lane(_ -> {});
   private final Lane verifying;
+
+  /**
+   * Where the rounds begin, since a node that often restarts must not always read the same tiles.
+   * All have one order, or two rounds could pass between a tile's turns.
+   */
+  private final long firstTurn;
+
   private long roundBytesPerTick;
   private boolean looking;
 
   Scrubber(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
+    firstTurn = context.env().random().nextLong();
     copyBytesPerTick = context.tuning().copyBytesPerSecond() / (Tuning.SECONDS / Tiles.TICK_NANOS);
     LongConsumer counter =
         context.counter(
@@ -70,10 +80,9 @@ final class Scrubber {
     }
     look();
     if (round.waiting.isEmpty()) {
-      // A node that often restarts must not always read the same tiles.
-      var all = new ArrayList<>(tiles.all());
-      Collections.shuffle(all, context.env().random());
-      round.waiting.addAll(all);
+      tiles.all().stream()
+          .sorted(Comparator.comparingLong(replica -> replica.id() * SPREAD + firstTurn))
+          .forEach(round.waiting::add);
     }
     // A copy that has not been read is not healthy, so it is read as fast as one would be made.
     round.allow(Math.max(roundBytesPerTick, unchecked.isEmpty() ? 0 : copyBytesPerTick));

@@ -134,6 +134,27 @@ class ClosedTilesTest {
   }
 
   @Test
+  void noTileWaitsLongerThanOneRoundForItsNextTurn() {
+    Settings settings =
+        Settings.tiny()
+            .with("tileMaxRows", 30L)
+            .with("copyBytesPerSecond", 10_000L)
+            .with("scrubNanos", 3 * SECONDS);
+    var scene = new Scene(1, settings, 3);
+    scene.feed(scene.rig.anyNode(), 5 * SECONDS);
+    scene.awaitTrim();
+    scene.rig.health().await();
+    Member node = scene.rig.anyNode();
+    for (int flips = 1; flips <= 12; flips++) {
+      List<String> files = segments(node);
+      node.host().disk().flipBit(files.get(scene.world.random().nextInt(files.size())));
+      scene.world.runFor(3 * SECONDS + 500 * MILLIS);
+      assertEquals(flips, scene.world.meters().count("gridfold_damaged_tiles_total"));
+      scene.rig.health().await();
+    }
+  }
+
+  @Test
   void aDrainDropsNoCopyWhileOneThatStaysIsDamaged() {
     Scene scene = withOneSealedTile(SLOW_DISKS, 4);
     List<Member> replicas = scene.replicas();
