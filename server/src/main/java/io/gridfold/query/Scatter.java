@@ -96,7 +96,8 @@ final class Scatter {
     large =
         request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
     peers.onFirstTries(shares.size());
-    ask(shares);
+    // Old tiles come first and have the most readers, so they can often join a newer one's node.
+    ask(shares.reversed());
   }
 
   State state() {
@@ -131,7 +132,7 @@ final class Scatter {
       pending.working.remove(from);
       switch (result.outcome()) {
         case DONE -> {
-          if (pending.tries == 1 && result.share() == 0 && isSmall()) {
+          if (pending.tries == 1 && result.equals(results.results().getFirst()) && isSmall()) {
             peers.onReplyTook(from, context.nowNanos() - pending.askedAtNanos);
           }
           pending.done = true;
@@ -184,7 +185,7 @@ final class Scatter {
       if (pending.done || pending.asked.isEmpty()) {
         continue;
       }
-      boolean slow = now - pending.askedAtNanos > Peers.PATIENCE_NANOS;
+      boolean slow = now - pending.askedAtNanos > Peers.PATIENCE_NANOS + peers.meanReplyNanos(pending.asked.getLast());
       if (slow) {
         peers.probe(pending.asked.getLast());
         pending.working.forEach(peers::probe);

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 public final class CostDrill {
   private static final int SHRINK = 100;
   private static final int CORES = 4;
+  private static final String PULLED = "gridfold_chunks_pulled_total";
   private static final int RAMP_SECONDS = 8;
   private static final int MEASURED_SECONDS = 1;
 
@@ -59,6 +60,7 @@ public final class CostDrill {
     var load = new Load(scale * 400_000 / SHRINK, 1_000 / SHRINK, 10, 160, 2_000_000, 1);
     var fleet = new Fleet(rig, load, 0);
     world.runFor(RAMP_SECONDS * SECONDS);
+    awaitCalm(world);
     fleet.askMore(scale * 2_000);
     world.runFor(SECONDS / 4);
 
@@ -73,6 +75,15 @@ public final class CostDrill {
     drill.report(rig, gatewayNanos, report);
     fleet.finish(report);
     return report;
+  }
+
+  /** A new layer's replicas pull what they missed, so a second without that shows a settled map. */
+  private static void awaitCalm(World world) {
+    long before = -1;
+    for (int i = 0; i < 2 * RAMP_SECONDS && before != world.meters().count(PULLED); i++) {
+      before = world.meters().count(PULLED);
+      world.runFor(SECONDS);
+    }
   }
 
   private void measure(World world) {
