@@ -1,5 +1,6 @@
 package io.gridfold.control;
 
+import io.gridfold.env.Tuning;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
@@ -163,6 +164,11 @@ final class LastHeartbeats {
         && beat.cut() >= sinceCut
         && beat.holdings().durableThrough(tile.id()) >= context.view().trim()
         && !known(node).lacking.contains(tile.id());
+  }
+
+  /** Whether the node has applied and folded all its tiles' cuts within twice the usual time. */
+  boolean keepsUp(NodeId node) {
+    return last(node) instanceof Heartbeat beat && beat.holdings().mergeLagNanos() < Tuning.SECONDS / 2;
   }
 
   /** Whether it also keeps up with the cuts. */

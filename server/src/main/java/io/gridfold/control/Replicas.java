@@ -167,10 +167,14 @@ final class Replicas implements Policy {
     }
   }
 
-  /** Such a tile is about to be divided, and a new reader could not even keep up with its rows. */
+  /**
+   * Whether a tile's trouble is its rows: it is about to be divided, or its replicas are behind. A new reader would then be further behind, and hold back the credit.
+   */
   private boolean isOutgrown(MovePlan plan, Tile tile) {
+    
     return tile.box().untilMillis() == Box.FOREVER
-        && plan.placement.activity(tile).rowsPerSecond() > LayerJudge.HEAVY * USUAL_ROWS_PER_SECOND;
+        && (plan.placement.activity(tile).rowsPerSecond() > LayerJudge.HEAVY * USUAL_ROWS_PER_SECOND
+            || !tile.replicas().stream().allMatch(heartbeats::keepsUp));
   }
 
   /** Readers stay for as long as they have enough to do. */

@@ -1,5 +1,6 @@
 package io.gridfold.intake;
 
+import java.util.HashSet;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.intake.IntakeMessage.AskGroup;
@@ -31,8 +32,7 @@ public final class ProgressRelay {
   private final Map<NodeId, Progress> replies = new HashMap<>();
   private Map<NodeId, AskGroup> waiting = new LinkedHashMap<>();
   private Map<NodeId, AskGroup> served = Map.of();
-  private int asked;
-  private long askedAtNanos;
+  private Set<NodeId> awaited = new HashSet<>();
 
   public ProgressRelay(Context context) {
     this.context = context;
@@ -45,16 +45,14 @@ public final class ProgressRelay {
   }
 
   public void onProgress(NodeId member, Progress progress) {
-    if (progress.ask().atNanos() == askedAtNanos) {
-      replies.put(member, progress);
-      if (replies.size() == asked) {
-        answer();
-      }
+    replies.put(member, progress);
+    if (awaited.remove(member) && awaited.isEmpty()) {
+      answer();
     }
   }
 
   private void ask() {
-    // A member that has not replied by now is left out.
+    // A member that is later than this is left out, and its reply serves the next writers.
     answer();
     served = waiting;
     waiting = new LinkedHashMap<>();
@@ -64,20 +62,22 @@ public final class ProgressRelay {
         tiles.computeIfAbsent(member.node(), _ -> new TreeSet<>()).addAll(member.ask().tiles());
       }
     }
-    asked = tiles.size();
-    askedAtNanos = context.nowNanos();
+    awaited = new HashSet<>(tiles.keySet());
     tiles.forEach(
-        (node, ids) -> context.send(node, new AskProgress(STREAM, askedAtNanos, List.copyOf(ids))));
-    if (asked > 0) {
+        (node, ids) -> context.send(node, new AskProgress(STREAM, context.nowNanos(), List.copyOf(ids))));
+    if (!awaited.isEmpty()) {
       asker.later();
     }
   }
 
   private void answer() {
+    if (served.isEmpty()) {
+      return;
+    }
     served.forEach((writer, group) -> {
       var members = new ArrayList<MemberProgress>();
       for (MemberAsk member : group.members()) {
-        if (replies.get(member.node()) instanceof Progress all) {
+        if (replies.get(member.node()) instanceof Progress all && all.ask().tiles().containsAll(member.ask().tiles())) {
           members.add(new MemberProgress(member.node(), partOf(all, member.ask())));
         }
       }

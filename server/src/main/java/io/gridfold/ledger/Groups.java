@@ -34,6 +34,11 @@ public final class Groups {
             columnOfStream.put(stream.id(), columnOfStream.size() / Math.max(1, relays.size())));
   }
 
+  /** Whether relays would spare a writer half of its messages to so many nodes. */
+  public boolean areFarFewerThan(int nodes) {
+    return 2 * relays.size() < nodes;
+  }
+
   /** The node through which a stream reaches another, which is that one if no relay will do. */
   public NodeId relay(int stream, NodeId to, Predicate<NodeId> isSilent) {
     List<NodeId> members = groupOf.get(to) instanceof Integer group ? relays.get(group) : List.of();
