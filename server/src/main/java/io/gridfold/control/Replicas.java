@@ -29,6 +29,7 @@ final class Replicas implements Policy {
   private static final double KEEP_READER_CORES = 0.2;
   private static final double MOVE_BELOW_FILL = 0.5;
   private static final int LASTING_RETILES = 3;
+  private static final int PATIENT_RETILES = 12;
   private static final double USUAL_ROWS_PER_SECOND = Tuning.standard(0).tileRowsPerSecond();
 
   /** A node has far more than its share. */
@@ -39,6 +40,10 @@ final class Replicas implements Policy {
   private final Absences absences;
   private final LongConsumer movesCounter;
   private final LongConsumer readersCounter;
+
+  /** When each tile first called for a reader. */
+  private final Map<Integer, Long> wantedReaders = new HashMap<>();
+
   private Map<Excess, Long> excessSinceNanos = Map.of();
 
   Replicas(Context context, LastHeartbeats heartbeats, Absences absences) {
@@ -161,10 +166,22 @@ final class Replicas implements Policy {
       }
       readers.add(node);
     }
-    if (!readers.isEmpty()) {
+    if (!readers.isEmpty() && hasLasted(tile)) {
       plan.addIncoming(tile, readers);
       readersCounter.accept(readers.size());
     }
+  }
+
+  /**
+   * Where small nodes share machines, searches seem dear whenever all are short of cores, as they
+   * are for minutes after a cold start. A reader is then one more cold process to feed.
+   */
+  private boolean hasLasted(Tile tile) {
+    long now = context.nowNanos();
+    long patienceNanos = PATIENT_RETILES * context.tuning().retileNanos();
+    wantedReaders.values().removeIf(since -> now - since > 2 * patienceNanos);
+    return !(context.tuning().isSmall() && context.map().isLarge() && tile.box().untilMillis() == Box.FOREVER)
+        || now - wantedReaders.computeIfAbsent(tile.id(), _ -> now) > patienceNanos;
   }
 
   /**
