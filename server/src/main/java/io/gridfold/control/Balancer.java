@@ -1,5 +1,6 @@
 package io.gridfold.control;
 
+import io.gridfold.reading.Box;
 import io.gridfold.control.Placement.Measure;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
@@ -63,7 +64,7 @@ final class Balancer {
           || plan.draft.changes(tile)
           || !tile.replicas().stream().allMatch(node -> heartbeats.holds(node, tile))) {
         busy.addAll(tile.replicas());
-      } else if (plan.measure(tile) == measure && tile.replicas().size() == Placement.COPIES) {
+      } else if (plan.measure(tile) == measure && tile.replicas().size() == Placement.COPIES && !isTooYoung(tile)) {
         tile.replicas()
             .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
       }
@@ -107,6 +108,11 @@ final class Balancer {
         return;
       }
     }
+  }
+
+  /** An open tile that no trim has passed may only seem cold, since its rate is not yet known. */
+  private boolean isTooYoung(Tile tile) {
+    return measure == Measure.ROWS && tile.box().untilMillis() == Box.FOREVER && tile.bornAt() > plan.draft.trim;
   }
 
   private double ratio() {

@@ -136,32 +136,32 @@ final class Replicas implements Policy {
   }
 
   /**
-   * Adds up to as many readers as there are replicas. Each must also write the tile's rows, so it
-   * is added only where it leaves a node clearly cooler than they are. While the tile is being
-   * written, a copy costs so much that the node must be far cooler now. Otherwise an overload would
-   * add readers everywhere, and they would keep it going.
+   * Adds readers on nodes that are cooler than the replicas are. Queries choose among them by their
+   * waits, so those of a closed tile cost only their copies, and it may treble them at once. Those
+   * of an open tile must also write its rows. They must be far cooler, or an overload would add
+   * readers everywhere, and they would keep it going.
    */
   private void addReaders(MovePlan plan, Tile tile) {
     Placement placement = plan.placement;
     int replicas = tile.replicas().size();
     double cores = placement.activity(tile).queryCores();
-    double margin = tile.box().untilMillis() == Box.FOREVER ? Balancer.WARM_RATIO : 1;
+    boolean open = tile.box().untilMillis() == Box.FOREVER;
     var readers = new ArrayList<NodeId>();
-    while (readers.size() < replicas
+    while (readers.size() < (open ? replicas : 2 * replicas)
         && cores > scaled(ADD_READER_CORES) * (replicas + readers.size())) {
       NodeId node =
           plan.candidate(tile, Stream.concat(tile.replicas().stream(), readers.stream()).toList());
       if (node == null) {
         break;
       }
-      double relief = cores / replicas - cores / (replicas + readers.size() + 1);
+      double relief = open ? cores / replicas - cores / (replicas + readers.size() + 1) : 0;
       double theirs =
           tile.replicas().stream()
               .mapToDouble(one -> placement.heatWith(one, -relief))
               .average()
               .orElseThrow();
-      if (placement.heatWith(node, placement.heat(tile) - relief) > theirs
-          || margin * placement.heatWith(node, 0) > theirs) {
+      if (placement.heatWith(node, 0) * (open ? Balancer.WARM_RATIO : 1) > theirs
+          || (open && placement.heatWith(node, placement.heat(tile) - relief) > theirs)) {
         break;
       }
       readers.add(node);
