@@ -1,11 +1,11 @@
 package io.gridfold.control;
 
-import io.gridfold.reading.Box;
 import io.gridfold.control.Placement.Measure;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -64,7 +64,9 @@ final class Balancer {
           || plan.draft.changes(tile)
           || !tile.replicas().stream().allMatch(node -> heartbeats.holds(node, tile))) {
         busy.addAll(tile.replicas());
-      } else if (plan.measure(tile) == measure && tile.replicas().size() == Placement.COPIES && !isTooYoung(tile)) {
+      } else if (plan.measure(tile) == measure
+          && tile.replicas().size() == Placement.COPIES
+          && !isTooYoung(tile)) {
         tile.replicas()
             .forEach(node -> movable.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile));
       }
@@ -112,7 +114,9 @@ final class Balancer {
 
   /** An open tile that no trim has passed may only seem cold, since its rate is not yet known. */
   private boolean isTooYoung(Tile tile) {
-    return measure == Measure.ROWS && tile.box().untilMillis() == Box.FOREVER && tile.bornAt() > plan.draft.trim;
+    return measure == Measure.ROWS
+        && tile.box().untilMillis() == Box.FOREVER
+        && tile.bornAt() > plan.draft.trim;
   }
 
   private double ratio() {

@@ -1,7 +1,7 @@
 package io.gridfold.control;
 
-import io.gridfold.env.Tuning;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
@@ -168,7 +168,8 @@ final class LastHeartbeats {
 
   /** Whether the node has applied and folded all its tiles' cuts within twice the usual time. */
   boolean keepsUp(NodeId node) {
-    return last(node) instanceof Heartbeat beat && beat.holdings().mergeLagNanos() < Tuning.SECONDS / 2;
+    return last(node) instanceof Heartbeat beat
+        && beat.holdings().mergeLagNanos() < Tuning.SECONDS / 2;
   }
 
   /** Whether it also keeps up with the cuts. */

@@ -22,7 +22,8 @@ final class PendingReports {
   /** The streams of the last cut that have not reported since. */
   private final Set<Integer> awaited = new HashSet<>();
 
-  private boolean awaitsAny;
+  private int streamsOfLastCut;
+  private long halfAtNanos;
 
   PendingReports(Context context) {
     this.context = context;
@@ -32,17 +33,31 @@ final class PendingReports {
     reported
         .computeIfAbsent(chunk.key().stream(), _ -> new TreeMap<>())
         .put(chunk.key().index(), chunk);
-    awaited.remove(chunk.key().stream());
+    if (awaited.remove(chunk.key().stream()) && awaited.size() == streamsOfLastCut / 2) {
+      halfAtNanos = context.nowNanos();
+    }
   }
 
   void onCut(List<ChunkRef> chunks) {
     awaited.clear();
     chunks.forEach(chunk -> awaited.add(chunk.key().stream()));
-    awaitsAny = !awaited.isEmpty();
+    streamsOfLastCut = awaited.size();
   }
 
-  boolean hasAllOfLastCut() {
-    return awaitsAny && awaited.isEmpty();
+  /**
+   * When the cut after one at this time is due, on a beat. A chunk that just misses a cut waits for
+   * the whole next one, so it waits for most streams, and then a little for the rest.
+   */
+  long beatNanos(long lastCutNanos, long gapNanos) {
+    long waitNanos;
+    if (streamsOfLastCut < Placement.COPIES) {
+      waitNanos = gapNanos;
+    } else if (awaited.size() > streamsOfLastCut / 2) {
+      waitNanos = 2 * gapNanos;
+    } else {
+      waitNanos = awaited.isEmpty() ? 0 : halfAtNanos + gapNanos / 3 - lastCutNanos;
+    }
+    return lastCutNanos + Math.clamp(waitNanos, gapNanos / 2, gapNanos * 3 / 2);
   }
 
   void clear() {

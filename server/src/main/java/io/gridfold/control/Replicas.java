@@ -180,15 +180,18 @@ final class Replicas implements Policy {
     long now = context.nowNanos();
     long patienceNanos = PATIENT_RETILES * context.tuning().retileNanos();
     wantedReaders.values().removeIf(since -> now - since > 2 * patienceNanos);
-    return !(context.tuning().isSmall() && context.map().isLarge() && tile.box().untilMillis() == Box.FOREVER)
+    return !(context.tuning().isSmall()
+            && context.map().isLarge()
+            && tile.box().untilMillis() == Box.FOREVER)
         || now - wantedReaders.computeIfAbsent(tile.id(), _ -> now) > patienceNanos;
   }
 
   /**
-   * Whether a tile's trouble is its rows: it is about to be divided, or its replicas are behind. A new reader would then be further behind, and hold back the credit.
+   * Whether a tile's trouble is its rows: it is about to be divided, or its replicas are behind. A
+   * new reader would then be further behind, and hold back the credit.
    */
   private boolean isOutgrown(MovePlan plan, Tile tile) {
-    
+
     return tile.box().untilMillis() == Box.FOREVER
         && (plan.placement.activity(tile).rowsPerSecond() > LayerJudge.HEAVY * USUAL_ROWS_PER_SECOND
             || !tile.replicas().stream().allMatch(heartbeats::keepsUp));

@@ -31,13 +31,12 @@ public final class Sequencer {
   private final Absences absences;
   private final BatchGap gap;
   private final SlowLeader slowLeader;
-  private final Pacer cutter;
-  private final Pacer earlyCutter;
   private final Pacer ticker;
   private List<NodeId> voters = List.of();
   private @Nullable Controller controller;
   private boolean proposing;
   private long cutAtNanos;
+  private @Nullable Long timerAtNanos;
 
   public Sequencer(Context context, Consensus consensus, BatchGap gap) {
     this.context = context;
@@ -49,8 +48,6 @@ public final class Sequencer {
     slowLeader = new SlowLeader(context.tuning());
     this.gap = gap;
     cutAtNanos = context.nowNanos() - Tuning.SECONDS;
-    cutter = new Pacer(context.loop(), this::nanosUntilCut, this::cutIfDue);
-    earlyCutter = new Pacer(context.loop(), this::nanosUntilCut, this::cutIfDue);
     ticker = new Pacer(context.loop(), () -> Controller.TICK_NANOS, this::tick);
   }
 
@@ -104,26 +101,31 @@ public final class Sequencer {
     return voters;
   }
 
+  /** A report may bring the cut forward, which leaves an earlier timer with nothing to do. */
   private void wake() {
-    if (!proposing) {
-      (isEarly() ? earlyCutter : cutter).later();
+    long dueNanos = dueNanos();
+    if (proposing || (timerAtNanos != null && timerAtNanos - dueNanos <= 0)) {
+      return;
+    }
+    timerAtNanos = dueNanos;
+    long waitNanos = dueNanos - context.nowNanos();
+    if (waitNanos <= 0) {
+      context.loop().execute(() -> onTimer(dueNanos));
+    } else {
+      context.loop().schedule(waitNanos, () -> onTimer(dueNanos));
     }
   }
 
-  /** On a beat there is nothing more to wait for, once the usual streams have all reported. */
-  private boolean isEarly() {
-    return context.view().hasBeat() && reports.hasAllOfLastCut();
-  }
-
-  private long nanosUntilCut() {
+  private long dueNanos() {
     long gapNanos = gap.nanos(context.view().cutGapNanos());
-    return cutAtNanos + (isEarly() ? gapNanos / 2 : gapNanos) - context.nowNanos();
+    return context.view().hasBeat()
+        ? reports.beatNanos(cutAtNanos, gapNanos)
+        : cutAtNanos + gapNanos;
   }
 
-  private void cutIfDue() {
-    if (nanosUntilCut() > 0) {
-      wake();
-    } else {
+  private void onTimer(long dueNanos) {
+    if (timerAtNanos != null && timerAtNanos == dueNanos) {
+      timerAtNanos = null;
       cutAtNanos = context.nowNanos();
       cut();
     }

@@ -1,6 +1,5 @@
 package io.gridfold.intake;
 
-import java.util.HashSet;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.intake.IntakeMessage.AskGroup;
@@ -13,6 +12,7 @@ import io.gridfold.ledger.Context;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +63,8 @@ public final class ProgressRelay {
       }
     }
     awaited = new HashSet<>(tiles.keySet());
-    tiles.forEach(
-        (node, ids) -> context.send(node, new AskProgress(STREAM, context.nowNanos(), List.copyOf(ids))));
+    tiles.forEach((node, ids) ->
+        context.send(node, new AskProgress(STREAM, context.nowNanos(), List.copyOf(ids))));
     if (!awaited.isEmpty()) {
       asker.later();
     }
@@ -77,7 +77,8 @@ public final class ProgressRelay {
     served.forEach((writer, group) -> {
       var members = new ArrayList<MemberProgress>();
       for (MemberAsk member : group.members()) {
-        if (replies.get(member.node()) instanceof Progress all && all.ask().tiles().containsAll(member.ask().tiles())) {
+        if (replies.get(member.node()) instanceof Progress all
+            && all.ask().tiles().containsAll(member.ask().tiles())) {
           members.add(new MemberProgress(member.node(), partOf(all, member.ask())));
         }
       }

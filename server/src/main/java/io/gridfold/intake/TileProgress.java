@@ -74,7 +74,8 @@ final class TileProgress {
         });
     byNode.keySet().removeIf(node -> !context.map().isUp(node));
     long now = context.nowNanos();
-    if (byNode.size() <= context.tuning().fanOut() / (waiting ? 1 : 2) || !context.map().groups().areFarFewerThan(byNode.size())) {
+    if (byNode.size() <= context.tuning().fanOut() / (waiting ? 1 : 2)
+        || !context.map().groups().areFarFewerThan(byNode.size())) {
       byNode.forEach((node, ids) -> context.send(node, new AskProgress(stream, now, ids)));
     } else if (now - askedGroupsAtNanos >= context.view().cutGapNanos()) {
       askedGroupsAtNanos = now;

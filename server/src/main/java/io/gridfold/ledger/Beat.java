@@ -49,7 +49,7 @@ public final class Beat {
     if (!view.hasBeat()) {
       return gap - sinceRun;
     }
-    long rest = view.cut() > ranAtCut ? gap / 3 - context.feed().nanosSinceCut() : gap / 3;
-    return Math.min(Math.max(rest, gap / 2 - sinceRun), gap * 3 / 2 - sinceRun);
+    long rest = view.cut() > ranAtCut ? gap / 4 - context.feed().nanosSinceCut() : gap / 4;
+    return Math.min(Math.max(rest, gap / 2 - sinceRun), 2 * gap - sinceRun);
   }
 }

@@ -45,7 +45,9 @@ public final class Shuffle {
       addTo(byNode, parcel);
       bytes += (long) parcel.slice().bytes() * parcel.to().size();
     }
-    if (byNode.size() <= context.tuning().fanOut() || bytes > (long) SMALL_BYTES * byNode.size() || !context.map().groups().areFarFewerThan(byNode.size())) {
+    if (byNode.size() <= context.tuning().fanOut()
+        || bytes > (long) SMALL_BYTES * byNode.size()
+        || !context.map().groups().areFarFewerThan(byNode.size())) {
       byNode.forEach((node, slices) -> context.send(node, new Slices(mapCut, slices)));
     } else {
       sendByRelays(stream, mapCut, parcels);

@@ -185,7 +185,9 @@ final class Scatter {
       if (pending.done || pending.asked.isEmpty()) {
         continue;
       }
-      boolean slow = now - pending.askedAtNanos > Peers.PATIENCE_NANOS + peers.meanReplyNanos(pending.asked.getLast());
+      boolean slow =
+          now - pending.askedAtNanos
+              > Peers.PATIENCE_NANOS + peers.meanReplyNanos(pending.asked.getLast());
       if (slow) {
         peers.probe(pending.asked.getLast());
         pending.working.forEach(peers::probe);

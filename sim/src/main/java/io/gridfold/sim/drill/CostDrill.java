@@ -54,6 +54,7 @@ public final class CostDrill {
             .with("tileRowsPerSecond", settings.tuning().tileRowsPerSecond() / SHRINK)
             .with("prefixRowsPerSecond", settings.tuning().prefixRowsPerSecond() / SHRINK)
             .with("retileNanos", 2 * SECONDS)
+            .with("pageBytes", settings.tuning().pageBytes() / SHRINK)
             .with("checkpointNanos", SECONDS);
     Rig rig = Rig.start(world, settings, nodes, nodes);
     rig.health().await();

@@ -12,6 +12,7 @@ import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Questions;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,9 +78,15 @@ final class Fleet {
     crowdedTown = world.random().nextInt(load.towns);
   }
 
-  /** Adds queries of which only the cuts are checked. */
+  /** Adds queries of the present, of which only the cuts are checked. They meet one layer. */
   void askMore(int perSecond) {
-    repeat(SECONDS / perSecond, () -> ask(Scrutiny.CUT_ONLY));
+    repeat(
+        SECONDS / perSecond,
+        () ->
+            ask(
+                rig.anyNode(),
+                Scrutiny.CUT_ONLY,
+                Buckets.of(nearACar().bounds().during(world.nowMillis() - 200, Box.FOREVER))));
   }
 
   private void repeat(long periodNanos, Runnable action) {
@@ -130,17 +137,19 @@ final class Fleet {
 
   private void ask() {
     ask(
+        rig.anyNode(),
         asked++ % Math.ceilDiv(load.queriesPerSecond, CHECKS_PER_SECOND) == 0
             ? Scrutiny.WITNESS
-            : Scrutiny.CUT_ONLY);
+            : Scrutiny.CUT_ONLY,
+        load.towns > 2 ? nearACar() : questions.next(dataset));
   }
 
-  private void ask(Scrutiny scrutiny) {
+  private void ask(Member node, Scrutiny scrutiny, Buckets buckets) {
     rig.client()
         .aggregate(
-            rig.anyNode(),
+            node,
             dataset,
-            List.of(load.towns > 2 ? nearACar() : questions.next(dataset)),
+            List.of(buckets),
             scrutiny,
             answer ->
                 mostRowsBuffered =
