@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
 
@@ -60,6 +61,7 @@ record Dictionary(Image image, int size, int directoryOffset) {
     byte[] page = new byte[mostBytes];
     long[] block = Image.buffer(mostBytes / Long.BYTES);
     for (int number = 0; number < directory.length; number++) {
+      Turn.giveWay();
       int first = number * PAGE_SENSORS;
       int until = Math.min(first + PAGE_SENSORS, sensors.size());
       for (int code = first; code < first + PAGE_SENSORS; code++) {

@@ -1,5 +1,7 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
+
 /**
  * A Bloom filter of readings, with all of a reading's bits in one word. It spares the search for
  * about 99 in 100 readings that it does not hold. That of a run never changes. Words are first read
@@ -21,6 +23,7 @@ public final class Filter {
   void add(UnpackedRows draft, int from) {
     long[] seen = Scratch.get().filterWords;
     for (int first = from; first < draft.size(); first += seen.length) {
+      Turn.giveWay();
       int some = Math.min(seen.length, draft.size() - first);
       for (int i = 0; i < some; i++) {
         seen[i] = words[word(draft.hash(first + i))];

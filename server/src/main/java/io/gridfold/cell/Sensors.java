@@ -198,11 +198,11 @@ final class Sensors {
     int zeros = Planes.bits(rows / SAMPLED_ROWS);
     var seen = new IntHashSet();
     for (Part part : tails) {
-      Turn.giveWay();
       Rows some = ((Tail) part).contents();
       for (int row = 0; row < some.size(); row++) {
         int hash = Hashes.sensor(some, row);
         if (Integer.numberOfLeadingZeros(hash) >= zeros) {
+          Turn.giveWay();
           seen.add(hash);
         }
       }

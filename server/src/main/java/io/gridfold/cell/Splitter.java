@@ -2,7 +2,6 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -24,6 +23,7 @@ final class Splitter {
   private static final boolean COMPRESSES = KEYS.vectorBitSize() >= 256;
 
   private static final int SAMPLE = 63;
+  private static final int TURN_ROWS = 1 << 15;
   private static final int LON = 0;
   private static final int LAT = 32;
 
@@ -51,8 +51,8 @@ final class Splitter {
     }
     for (int row = 0; row < draft.size(); row++) {
       rows[row] = row;
-      keys[row] = draft.time(row);
     }
+    load(0, draft.size(), UnpackedRows.TIME);
   }
 
   /** The draft's rows in their present order. */
@@ -72,7 +72,7 @@ final class Splitter {
 
   /** Ends the splitting of a range in time, and begins that in place. */
   void turnToPlace(int from, int until) {
-    load(from, until, draft::place);
+    load(from, until, UnpackedRows.PLACE);
   }
 
   /** Hands on the ranges of a division in order. */
@@ -110,8 +110,10 @@ final class Splitter {
     if (!splitLongerSide(from, at, until, Math.max(1, (until - from) / 32))
         && !splitLongerSide(from, at, until, 1)) {
       long place = keys[from];
-      if (!load(from, until, draft::time)) {
-        load(from, until, draft::hash);
+      if (!load(from, until, UnpackedRows.TIME)) {
+        for (int i = from; i < until; i++) {
+          keys[i] = draft.hash(rows[i]);
+        }
       }
       select(from, at, until, WHOLE);
       Arrays.fill(keys, from, until, place);
@@ -135,11 +137,14 @@ final class Splitter {
   }
 
   /** Returns whether the keys differ. */
-  private boolean load(int from, int until, IntToLongFunction key) {
+  private boolean load(int from, int until, int field) {
     long differences = 0;
-    for (int i = from; i < until; i++) {
-      keys[i] = key.applyAsLong(rows[i]);
-      differences |= keys[i] ^ keys[from];
+    for (int first = from; first < until; first += TURN_ROWS) {
+      Turn.giveWay();
+      for (int i = first; i < Math.min(until, first + TURN_ROWS); i++) {
+        keys[i] = draft.field(rows[i], field);
+        differences |= keys[i] ^ keys[from];
+      }
     }
     return differences != 0;
   }
@@ -173,12 +178,27 @@ final class Splitter {
     return sample[rank + Integer.signum(taken / 2 - rank)];
   }
 
-  /**
-   * Writes each row to both sides and keeps one. A branch would be mispredicted half of the time,
-   * and swapping in place would make each load wait for the last store.
-   */
+  /** Moves the rows below a pivot to the front, and returns where the others start. */
   private int partition(int from, int until, int half, long pivot) {
     int later = 0;
+    for (int first = from; first < until; first += TURN_ROWS) {
+      if (first > from) {
+        Turn.giveWay();
+      }
+      later = setAside(first, Math.min(until, first + TURN_ROWS), half, pivot, later);
+    }
+    System.arraycopy(laterKeys, 0, keys, until - later, later);
+    System.arraycopy(laterRows, 0, rows, until - later, later);
+    return until - later;
+  }
+
+  /**
+   * Adds to the later rows, and returns how many they now are. It writes each row to both sides and
+   * keeps one. A branch would be mispredicted half of the time, and swapping in place would make
+   * each load wait for the last store.
+   */
+  private int setAside(int from, int until, int half, long pivot, int laterBefore) {
+    int later = laterBefore;
     int i = from;
     for (; COMPRESSES && i <= until - KEYS.length(); i += KEYS.length()) {
       LongVector someKeys = LongVector.fromArray(KEYS, keys, i);
@@ -204,9 +224,7 @@ final class Splitter {
       laterRows[later] = row;
       later += (int) ((pivot - 1 - coordinate(key, half)) >>> 63);
     }
-    System.arraycopy(laterKeys, 0, keys, until - later, later);
-    System.arraycopy(laterRows, 0, rows, until - later, later);
-    return until - later;
+    return later;
   }
 
   private static long coordinate(long key, int half) {

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Turn;
 import java.util.Arrays;
 
 /**
@@ -37,6 +38,7 @@ final class Timeline {
     }
     var pieces = new Cells(Math.ceilDiv(size, pieceRows));
     for (int from = 0; from < size; from += pieceRows) {
+      Turn.giveWay();
       leaves.writePiece(cell, times, values, from, Math.min(pieceRows, size - from), pieces);
     }
     size = 0;

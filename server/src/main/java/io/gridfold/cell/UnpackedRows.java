@@ -23,8 +23,8 @@ final class UnpackedRows {
   /** With the array's header, these make the first row begin on half a cache line. */
   private static final int SKIPPED_WORDS = 2;
 
-  private static final int TIME = SKIPPED_WORDS;
-  private static final int PLACE = TIME + 1;
+  static final int TIME = SKIPPED_WORDS;
+  static final int PLACE = TIME + 1;
   private static final int VALUE = TIME + 2;
   private static final int HASH_AND_SENSOR = TIME + 3;
 
@@ -204,6 +204,10 @@ final class UnpackedRows {
 
   Sensors sensors() {
     return sensors;
+  }
+
+  long field(int row, int field) {
+    return words[WORDS * row + field];
   }
 
   long time(int row) {

@@ -82,36 +82,57 @@ final class EncodedRows {
 
   private void copyLongs(int at, long[] column, int first) {
     long base = in.getLong(at);
+    int from = at + Long.BYTES;
+    if (base == RowsCodec.WIDE) {
+      in.slice(from, Long.BYTES * size).order(in.order()).asLongBuffer().get(column, first, size);
+      return;
+    }
     for (int row = 0; row < size; row++) {
-      column[first + row] = longAt(at, base, row);
+      column[first + row] = base + intAt(from, row);
     }
   }
 
-  private long longAt(int at, long base, int row) {
-    return base == RowsCodec.WIDE
-        ? in.getLong(at + Long.BYTES * (1 + row))
-        : base + in.getInt(at + Long.BYTES + Integer.BYTES * row);
+  private int intAt(int column, int row) {
+    return (int) RowsCodec.INT.get(in.array(), column + Integer.BYTES * row);
   }
 
   Box bounds() {
-    int lonMin = Integer.MAX_VALUE;
-    int lonMax = Integer.MIN_VALUE;
-    int latMin = Integer.MAX_VALUE;
-    int latMax = Integer.MIN_VALUE;
-    long timeMin = Long.MAX_VALUE;
-    long timeMax = Long.MIN_VALUE;
-    long timeBase = in.getLong(TIMES_AT);
-    for (int row = 0; row < size; row++) {
-      int lon = in.getInt(lonsAt + Integer.BYTES * row);
-      int lat = in.getInt(latsAt + Integer.BYTES * row);
-      long time = longAt(TIMES_AT, timeBase, row);
-      lonMin = Math.min(lonMin, lon);
-      lonMax = Math.max(lonMax, lon);
-      latMin = Math.min(latMin, lat);
-      latMax = Math.max(latMax, lat);
-      timeMin = Math.min(timeMin, time);
-      timeMax = Math.max(timeMax, time);
+    long base = in.getLong(TIMES_AT);
+    int timesAt = TIMES_AT + Long.BYTES;
+    long firstMillis = Long.MAX_VALUE;
+    long lastMillis = Long.MIN_VALUE;
+    if (base == RowsCodec.WIDE) {
+      for (int row = 0; row < size; row++) {
+        firstMillis = Math.min(firstMillis, in.getLong(timesAt + Long.BYTES * row));
+        lastMillis = Math.max(lastMillis, in.getLong(timesAt + Long.BYTES * row));
+      }
+    } else if (size > 0) {
+      firstMillis = base + least(timesAt);
+      lastMillis = base + greatest(timesAt);
     }
-    return new Box(lonMin, lonMax + 1, latMin, latMax + 1, timeMin, timeMax + 1);
+    return new Box(
+        least(lonsAt),
+        greatest(lonsAt) + 1,
+        least(latsAt),
+        greatest(latsAt) + 1,
+        firstMillis,
+        lastMillis + 1);
+  }
+
+  /** A plain loop over one column, which the compiler makes vector code of. */
+  private int least(int column) {
+    int least = Integer.MAX_VALUE;
+    for (int row = 0; row < size; row++) {
+      least = Math.min(least, intAt(column, row));
+    }
+    return least;
+  }
+
+  private int greatest(int column) {
+    int greatest = Integer.MIN_VALUE;
+    for (int row = 0; row < size; row++) {
+      greatest = Math.max(greatest, intAt(column, row));
+    }
+    return greatest;
   }
 }

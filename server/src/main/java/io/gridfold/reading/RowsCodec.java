@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 public final class RowsCodec {
   static final byte FORMAT_VERSION = 1;
   static final long WIDE = Long.MIN_VALUE;
-  private static final VarHandle INT =
+  static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Run;
 import io.gridfold.env.Disk;
+import io.gridfold.env.Turn;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ public record Checkpoint(long cut, byte[] manifest, List<File> files) {
       byte[] chunk = new byte[(int) Math.min(Disk.HUGE_PAGE_BYTES, contents.byteSize())];
       try (Disk.Output out = disk.create(folder + "/" + name)) {
         for (long at = 0; at < contents.byteSize(); at += chunk.length) {
+          Turn.giveWay();
           int length = (int) Math.min(chunk.length, contents.byteSize() - at);
           MemorySegment.copy(contents, ValueLayout.JAVA_BYTE, at, chunk, 0, length);
           crc.update(chunk, 0, length);

@@ -3,15 +3,18 @@ package io.gridfold.store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.cell.Run;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 
 /** A store answers as brute force does, whatever its rows and however they are arranged. */
 class StoreTest {
@@ -41,6 +44,26 @@ class StoreTest {
     rig.add(50_000);
     rig.grow(10, 2_000);
     rig.checkpoint();
+    rig.add(List.copyOf(rig.held));
+    rig.verify();
+  }
+
+  /** One round needs no search for sensors. Further ones follow the first, apart from strays. */
+  @Property(tries = 12)
+  void aSegmentNamesEachSensorOnceInWhateverOrderTheyReport(
+      @ForAll @IntRange(min = 1, max = 4) int rounds, @ForAll long seed) {
+    var rig = new Rig(StoreSettings.standard(1 << 26, 0), Feed.Kind.TRAFFIC, seed);
+    var cars = new ArrayList<>(IntStream.range(0, 600).boxed().toList());
+    for (int round = 0; round < rounds; round++) {
+      long time = 1_800_000_000_000L + 5_000L * round;
+      rig.add(cars.stream().map(car -> new Reading("car-" + car, time, car, 0, 1)).toList());
+      Collections.rotate(cars, rig.random.nextInt(cars.size()));
+      Collections.shuffle(cars.subList(0, rig.random.nextInt(cars.size())), rig.random);
+      cars.set(rig.random.nextInt(cars.size()), 1_000 + round);
+    }
+
+    Run run = rig.checkpoint().files().getFirst().run();
+    assertEquals(rig.held.stream().map(Reading::sensor).distinct().count(), run.sensorCount());
     rig.add(List.copyOf(rig.held));
     rig.verify();
   }
