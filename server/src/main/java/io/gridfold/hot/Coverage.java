@@ -74,6 +74,10 @@ final class Coverage {
             : begunAt);
   }
 
+  long closedBins() {
+    return onTime.closedBins();
+  }
+
   long offeredRows() {
     return offeredRows;
   }

@@ -63,16 +63,20 @@ public final class HotIndex {
   private void add(Coverage covered, Rows rows, int from, int until) {
     BuildScratch scratch = BuildScratch.get();
     int stride = Math.max(shape.binRows() / 8, Math.min(shape.binRows(), 1_024));
+    long mostBins = covered.closedBins() + shape.mostBinsFor(until - from);
     for (int next = from; next < until; next += stride) {
       covered.add(scratch.first.set(rows, next, Math.min(until, next + stride)), scratch);
-      while (covered.closeBin(scratch)) {
+      while (covered.closedBins() <= mostBins && covered.closeBin(scratch)) {
         report();
         while (memory.mustShrink(this) && covered.dropOldest(scratch)) {
           report();
         }
       }
       report();
-      if (covered.isLost() || covered.isSwamped() || memory.mustEnd(this)) {
+      if (covered.closedBins() > mostBins
+          || covered.isLost()
+          || covered.isSwamped()
+          || memory.mustEnd(this)) {
         end();
         return;
       }

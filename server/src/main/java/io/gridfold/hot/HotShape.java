@@ -56,6 +56,14 @@ public record HotShape(int binRows, int savedBoxes, long spanMillis) {
     return Math.min(binRows, 8_192);
   }
 
+  /**
+   * Rows that close more bins than this at once are sparse history. A bin costs as much as a
+   * thousand rows however few it has, so they are left to the segments.
+   */
+  int mostBinsFor(int rows) {
+    return 32 + rows / Math.clamp(binRows / 2, 1, 512);
+  }
+
   /** A feed whose unclosed rows come to more than this is in no useful order. */
   int mostHeadRows() {
     return Math.min(64 * Math.max(binRows, TINY_ROWS / 4), 16 * MOST_BIN_ROWS);

@@ -120,7 +120,7 @@ final class SlabWriter {
     for (int row = 0; row < taken.size; row++) {
       awaitedRows += (int) ((taken.times[row] - untilMillis) >>> 63);
     }
-    return bins >= LEAST_BINS && awaitedRows > 2 * (Math.max(usualRows, binRows) + NOISE_ROWS);
+    return awaitedRows > 2 * (Math.max(usualRows, binRows) + NOISE_ROWS);
   }
 
   private boolean hasDrifted(int added, int[] cellRows) {

@@ -19,9 +19,12 @@ final class Slabs {
   private Head head = new Head(Splits.NONE, 0);
   private @Nullable SlabWriter open;
   private long closedUntilMillis;
+  private long closedBins;
 
   /** A new slab's first bin is known to end no earlier than this. */
   private long beginAtMillis;
+
+  private int mostBinBits = Bins.MOST_BIN_BITS;
 
   /** How many rows the head had when it was last divided. */
   private int dividedRows;
@@ -36,6 +39,10 @@ final class Slabs {
 
   long closedUntilMillis() {
     return closedUntilMillis;
+  }
+
+  long closedBins() {
+    return closedBins;
   }
 
   Head head() {
@@ -60,6 +67,8 @@ final class Slabs {
     recent.notePlaces(onTime);
     head.add(onTime, scratch);
     if (open != null && open.overflowsWith(onTime, shape.binRows())) {
+      // The head still begins with the slower feed, which would ask for bins as long again.
+      mostBinBits = open.slab.binBits - 2;
       finish();
     }
     if (open == null && head.rows() > 2 * dividedRows + HotShape.PART_ROWS) {
@@ -88,6 +97,7 @@ final class Slabs {
       head = head.from(untilMillis, scratch);
       writer.noteWritten(memory.tick());
       closedUntilMillis = untilMillis;
+      closedBins++;
     }
     if (!added || writer.isFull()) {
       finish();
@@ -135,7 +145,10 @@ final class Slabs {
     dividedRows = rows.size;
   }
 
-  /** Its bins are the shortest that hold enough rows. Its first is closed at once, so it fits. */
+  /**
+   * Its bins are the shortest that hold enough rows, unless the first would reach from stragglers
+   * far into the feed. That one is closed at once, so it fits.
+   */
   private boolean beginSlab(long settledMillis, BuildScratch scratch) {
     long fromMillis = head.firstMillis();
     if (settledMillis < Math.max(beginAtMillis, fromMillis + 1)) {
@@ -150,7 +163,8 @@ final class Slabs {
     int binBits = Bins.STEP_BITS;
     int rows = rowsByBits[binBits];
     while (10L * rows < 7L * shape.binRows(binBits)
-        && binBits < Bins.MOST_BIN_BITS
+        && binBits < mostBinBits
+        && rowsByBits[binBits + 1] < 2 * shape.binRows(binBits) + HotShape.PART_ROWS
         && fromMillis + (1L << binBits) <= settledMillis) {
       rows += rowsByBits[++binBits];
     }
@@ -158,6 +172,7 @@ final class Slabs {
     if (beginAtMillis > settledMillis) {
       return false;
     }
+    mostBinBits = Bins.MOST_BIN_BITS;
     Splits splits = recent.draw(shape.depth(rows));
     memory.onSplits(splits.leaves() - 1);
     ValueCode code = codeFor(scratch.second.choose(all, fromMillis, beginAtMillis));

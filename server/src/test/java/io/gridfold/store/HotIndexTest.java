@@ -17,9 +17,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The hot index, through the store that it serves. */
 class HotIndexTest {
@@ -147,11 +149,49 @@ class HotIndexTest {
     assertTrue(half.rowsScanned() < half.count(0), "scanned " + half.rowsScanned());
   }
 
+  /** Its bins last a second, so at most one of these jumps comes just as a bin ends. */
+  @ParameterizedTest
+  @ValueSource(ints = {8_000, 8_500})
+  void aFeedThatOutgrowsItsBinsGetsANewSlabAtOnce(int calmRows) {
+    start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
+    add(calmRows);
+    long splits = rig.counters.get("gridfold_cell_splits_total");
+    for (int millis = 0; millis < 300; millis += 5) {
+      long time = feed.nowMillis() + millis;
+      rig.add(
+          rig.random
+              .ints(150, 0, 100_000)
+              .mapToObj(at -> new Reading("a", time, at, at, 0))
+              .toList());
+      rig.store.foldTail();
+      rig.settle();
+    }
+    assertTrue(rig.counters.get("gridfold_cell_splits_total") > splits);
+    rig.verify();
+  }
+
   @Test
   void aNewTileIsInItsIndexFromItsFirstRow() {
     start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
     add(5_000);
     assertTrue(hotFromMillis() <= rig.held.stream().mapToLong(Reading::time).min().orElseThrow());
+    rig.verify();
+  }
+
+  @Test
+  void sparseHistoryInOrderOfTimeIsLeftToTheSegments() {
+    start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
+    for (int request = 0; request < 20; request++) {
+      rig.add(
+          LongStream.range(2_000L * request, 2_000L * (request + 1))
+              .mapToObj(i -> new Reading("a", LiveFeed.START_MILLIS + 6_000 * i, 1, (int) i, 0))
+              .toList());
+      rig.store.foldTail();
+      rig.settle();
+    }
+    // Indexing them all would take 15,000 bins, in over a hundred slabs of 63 splits.
+    long splits = rig.counters.get("gridfold_cell_splits_total");
+    assertTrue(splits < 10 * 63, splits + " splits");
     rig.verify();
   }
 
