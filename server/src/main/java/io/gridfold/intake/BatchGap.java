@@ -5,18 +5,24 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 
 /**
- * How long a node that is busy with queries gathers writes into one batch, and as the leader, into
- * one cut. Each batch and each cut costs messages, syncs and wake-ups whatever its size, so fewer
- * of them leave more of the cores to the queries, for a later acknowledgement. Owned by the main
- * loop.
+ * How long a node that is busy with queries or rows gathers writes into one batch, and as the
+ * leader, into one cut. Each batch and each cut costs messages, syncs and wake-ups whatever its
+ * size, so fewer of them leave more of the cores to that work, for a later acknowledgement. Owned
+ * by the main loop.
  */
 public final class BatchGap {
   private static final long MOST_NANOS = 16 * Tuning.MILLIS;
 
-  /** The shares of the cores spent on searches between which the gap grows from nothing to most. */
+  /**
+   * The shares of the cores spent on that work between which the gap grows from nothing to most.
+   */
   private static final double EASY_SHARE = 0.1;
 
   private static final double BUSY_SHARE = 0.25;
+
+  /** Adding counts twice, since folding and sealing follow it. */
+  private static final int ADDING_WEIGHT = 2;
+
   private static final double MEAN_NANOS = (double) Tuning.SECONDS;
 
   private final Context context;
@@ -28,8 +34,9 @@ public final class BatchGap {
     countedAtNanos = context.nowNanos();
   }
 
-  /** Takes the time that searches have taken since the last call. */
-  public void onSearching(long nanos) {
+  /** Takes the time that searches, and adding rows to tiles, have taken since the last call. */
+  public void onWork(long searchingNanos, long addingNanos) {
+    long nanos = searchingNanos + ADDING_WEIGHT * addingNanos;
     int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
     share *= StrictMath.exp((double) (countedAtNanos - context.nowNanos()) / MEAN_NANOS);
     share += (double) nanos / MEAN_NANOS / Math.max(1, cores);

@@ -443,6 +443,7 @@ public final class Tiles {
         awake.stream().map(replica -> replica.follower).filter(Objects::nonNull).toList();
     followers.forEach(Follower::tick);
     inbox.recount(followers);
-    batchGap.onSearching(awake.stream().mapToLong(Replica::newQueryNanos).sum());
+    batchGap.onWork(
+        awake.stream().mapToLong(Replica::newQueryNanos).sum(), host.bundler().newWorkNanos());
   }
 }

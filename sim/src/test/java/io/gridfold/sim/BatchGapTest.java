@@ -10,6 +10,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.fault.SlowSearches;
+import io.gridfold.sim.fault.Swamp;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,20 @@ class BatchGapTest {
 
     scene.world.runFor(3 * SECONDS);
     assertTrue(cutsInASecond(0) > 0.9 * easyCuts);
+    assertEquals(0, feed.refused());
+  }
+
+  @Test
+  void soDoNodesThatAreBusyWithRows() {
+    var feed = new Feed(scene.rig, "d", scene.nodes(), Feed.USUAL_ROWS_PER_SECOND, 0);
+    scene.world.runFor(SECONDS);
+    long easyCuts = cutsInASecond(0);
+
+    new Swamp(scene.world, scene.world.hosts(), 3 * Feed.USUAL_ROWS_PER_SECOND / 2);
+    scene.world.runFor(2 * SECONDS);
+    long busyCuts = cutsInASecond(0);
+
+    assertTrue(busyCuts < easyCuts / 3, () -> busyCuts + " against " + easyCuts);
     assertEquals(0, feed.refused());
   }
 
