@@ -7,11 +7,14 @@ import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeMessage.Appended;
 import io.gridfold.intake.IntakeMessage.AskCredit;
 import io.gridfold.intake.IntakeMessage.CreditReply;
+import io.gridfold.intake.IntakeMessage.Withdraw;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,9 @@ final class Dispatcher {
     /** One for each prefix that it was given. The last is the present one. */
     final List<Long> ids = new ArrayList<>();
 
+    /** The streams that have been sent its rows, by those ids. */
+    final Map<Long, StreamInfo> holders = new LinkedHashMap<>();
+
     /** Null while it is with no writer. */
     @Nullable StreamInfo stream;
 
@@ -89,7 +95,10 @@ final class Dispatcher {
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final Map<Long, Flight> byId = new HashMap<>();
   private final Map<Flow, Commit> lastCommits = new HashMap<>();
-  private final PrefixChooser prefixes;
+
+  /** A stream that keeps a backfill waiting may be quick for live writes. */
+  private final Map<Flow.Urgency, PrefixChooser> choosers = new EnumMap<>(Flow.Urgency.class);
+
   private final Pacer sweeper;
   private long dispatchedAtNanos;
 
@@ -100,7 +109,6 @@ final class Dispatcher {
     this.context = context;
     this.commands = commands;
     this.listener = listener;
-    prefixes = new PrefixChooser(context);
     waryUntilNanos = context.nowNanos();
     sweeper =
         new Pacer(
@@ -154,6 +162,7 @@ final class Dispatcher {
     long cut = appended.cut();
     boolean present = flight.stream != null && flight.ids.getLast() == appended.batch();
     listener.onLoad(flight.batch.flow(), appended.overloaded());
+    flight.holders.remove(appended.batch());
     flight.deliveries.onRefused(appended, context.nowNanos());
     if (cut > 0 && flight.deliveries.isFinal(cut)) {
       forget(flight);
@@ -161,7 +170,7 @@ final class Dispatcher {
         long tookNanos = context.nowNanos() - flight.sentAtNanos;
         lastCommits.put(
             flight.batch.flow(), new Commit(appended.stream(), flight.sentAtNanos, tookNanos));
-        prefixes.onPrompt(appended.stream(), flight.sentAtNanos);
+        prefixes(flight).onPrompt(appended.stream(), flight.sentAtNanos);
       }
       long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
       context.feed().await(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
@@ -190,7 +199,7 @@ final class Dispatcher {
       listener.onOutdated(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
       return null;
     }
-    StreamInfo stream = prefixes.choose();
+    StreamInfo stream = prefixes(flight).choose();
     flight.stream = stream;
     flight.sentAtNanos = context.nowNanos();
     flight.probedAtNanos = flight.sentAtNanos;
@@ -200,6 +209,10 @@ final class Dispatcher {
       flight.lengthAtSend = context.cuts().progress(stream.id()).length();
     }
     return stream;
+  }
+
+  private PrefixChooser prefixes(Flight flight) {
+    return choosers.computeIfAbsent(flight.batch.flow().urgency(), _ -> new PrefixChooser(context));
   }
 
   private void reassign(Flight flight) {
@@ -218,14 +231,18 @@ final class Dispatcher {
   private void sendRows(Flight flight, StreamInfo stream) {
     flight.awaitsCredit = false;
     long id = flight.ids.getLast();
+    flight.holders.put(id, stream);
     flight.deliveries.onSent(
         id, context.view().cut(), context.map().header().catalogCut(), context.nowNanos());
     context.send(stream.writer(), flight.batch.append(id, stream.id()));
   }
 
+  /** A copy that still waits for credit would only add to the load that it waits for. */
   private void forget(Flight flight) {
     flights.remove(flight);
     flight.ids.forEach(byId::remove);
+    flight.holders.forEach((id, stream) ->
+        context.send(stream.writer(), new Withdraw(id, stream.id(), flight.batch.flow())));
   }
 
   private void sweep() {
@@ -261,11 +278,11 @@ final class Dispatcher {
     if (gone || !context.map().isOpen(stream.id())) {
       reassign(flight);
     } else if (isOvertaken(flight, stream, slownessNanos)) {
-      prefixes.onSlow(stream);
+      prefixes(flight).onSlow(stream);
       reassign(flight);
     } else if (waitedNanos > flight.patienceNanos + 2 * slownessNanos) {
       if (isStuck(flight, stream)) {
-        prefixes.onSlow(stream);
+        prefixes(flight).onSlow(stream);
         reassign(flight);
       } else {
         // Another prefix would only add to the load, but the batch may have been lost on its way.

@@ -173,10 +173,15 @@ final class FlowQueue {
     long mostNanos =
         Math.min(isOverloaded() ? MOST_WAIT_NANOS : Long.MAX_VALUE, IN_TIME_NANOS - commitNanos);
     while (isWaiting() && now - first().sinceNanos > mostNanos) {
-      boolean overloaded = isOverloaded();
-      Waiting late = waiting.pollFirstEntry().getValue();
-      memory.add(-late.append.bulkBytes());
-      replies.refuse(late.sender, overloaded);
+      giveUp(first().sender, replies);
+    }
+  }
+
+  /** Gives up a batch, if it waits here. */
+  void giveUp(Sender sender, WriterReplies replies) {
+    if (waiting.remove(sender) instanceof Waiting gone) {
+      memory.add(-gone.append.bulkBytes());
+      replies.refuse(sender, isOverloaded());
     }
   }
 

@@ -32,6 +32,14 @@ public sealed interface IntakeMessage extends Message {
     }
   }
 
+  /** Says that nobody waits for this copy of a batch any more. */
+  record Withdraw(long batch, int stream, Flow flow) implements IntakeMessage {
+    @Override
+    public int bulkBytes() {
+      return 1;
+    }
+  }
+
   /**
    * Answers {@link AskCredit}, and promises nothing.
    *

@@ -6,6 +6,7 @@ import io.gridfold.intake.IntakeMessage.AskCredit;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
 import io.gridfold.intake.IntakeMessage.CreditReply;
 import io.gridfold.intake.IntakeMessage.Progress;
+import io.gridfold.intake.IntakeMessage.Withdraw;
 import io.gridfold.intake.WriterReplies.Sender;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -48,6 +49,13 @@ public final class StreamWriters {
         sender,
         writer -> writer.onAskCredit(sender, ask),
         () -> replies.tell(sender, CreditReply.Kind.DENIED, false));
+  }
+
+  public void onWithdraw(NodeId gateway, Withdraw withdraw) {
+    if (writers.get(withdraw.stream()) instanceof StreamWriter writer) {
+      writer.credits.withdraw(
+          new Sender(gateway, withdraw.batch(), withdraw.stream()), withdraw.flow());
+    }
   }
 
   public void onProgress(NodeId from, Progress progress) {

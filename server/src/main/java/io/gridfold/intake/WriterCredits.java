@@ -78,6 +78,13 @@ final class WriterCredits {
     replies.tell(sender, kind, queue != null && queue.isOverloaded());
   }
 
+  /** Gives a batch up if it still waits. */
+  void withdraw(Sender sender, Flow flow) {
+    if (queues.get(flow) instanceof FlowQueue queue) {
+      queue.giveUp(sender, replies);
+    }
+  }
+
   void onProgress(NodeId from, Progress reply) {
     progress.onProgress(from, reply);
     settle();

@@ -72,6 +72,7 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
       case IntakeMessage.Append append -> roles.writers.onAppend(from, append);
       case IntakeMessage.Appended appended -> roles.writes.onAppended(from, appended);
       case IntakeMessage.AskCredit ask -> roles.writers.onAskCredit(from, ask);
+      case IntakeMessage.Withdraw withdraw -> roles.writers.onWithdraw(from, withdraw);
       case IntakeMessage.CreditReply reply -> roles.writes.onCreditReply(reply);
       case IntakeMessage.AskProgress ask -> roles.progress.onAsk(from, ask);
       case IntakeMessage.Progress progress when progress.ask().stream() == ProgressRelay.STREAM ->

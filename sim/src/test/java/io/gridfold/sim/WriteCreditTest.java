@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus.TileStatus;
+import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.merge.MergeMessage;
 import io.gridfold.reading.Box;
@@ -78,6 +79,24 @@ class WriteCreditTest {
     assertTrue(history.acknowledgedRows() < 3 * LIMIT_ROWS_PER_SECOND / 4, history::toString);
     assertTrue(history.acknowledgedRows() >= 3 * 300, history::toString);
     finish(history);
+  }
+
+  @Test
+  void aBatchThatLeavesAWriterWithoutCreditIsStoredOnce() {
+    scene = new Scene(1, Feed.settings(), 3);
+    Feed feed = feed("d", Feed.USUAL_ROWS_PER_SECOND, 0);
+    scene.world.runFor(2 * SECONDS);
+    Member starved = scene.nodes().getFirst();
+    scene.swallow(
+        (to, message) -> to.equals(starved.host()) && message instanceof IntakeMessage.Progress);
+    scene.world.runFor(2 * SECONDS);
+    scene.swallow((_, _) -> false);
+    scene.world.runFor(2 * SECONDS);
+
+    assertEquals(0, feed.refused(), feed::toString);
+    assertTrue(feed.millis(1) > 100 && feed.millis(1) < 500, feed::toString);
+    assertEquals(0, scene.world.meters().count("gridfold_store_repeated_rows_total"));
+    finish(feed);
   }
 
   @Test
