@@ -16,6 +16,9 @@ export function showBackdrop(map) {
   map.attributionControl.setPrefix("Leaflet");
   L.control.scale({ imperial: false, position: "bottomright" }).addTo(map);
   map.createPane("backdrop").style.zIndex = "300";
+  // A screen reader has no use for the degrees' labels, or for images without a text.
+  for (const pane of ["backdrop", "markerPane", "overlayPane"])
+    map.getPane(pane)?.setAttribute("aria-hidden", "true");
   const graticule = L.layerGroup().addTo(map);
   map.on("moveend", () => drawGraticule(map, graticule));
   drawGraticule(map, graticule);

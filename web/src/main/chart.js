@@ -85,7 +85,7 @@ export function chart(parent, lines) {
           values: (_, splits, _axis, _space, spacing) =>
             splits.map((at) => (Number.isInteger(at) ? timeLabel(at, spacing) : null)),
         },
-        { ...AXIS, size: 48, space: 24 },
+        { ...AXIS, size: 48, space: 16 },
       ],
     },
     [[]],

@@ -9,6 +9,8 @@ import { state } from "./state.js";
 const KEY = "gridfold-districts";
 const MOST_BYTES = 64 * 2 ** 20;
 const USUAL_RADIUS_METRES = 25;
+/** WGS 84, and the European and American datums that lie within two metres of it. */
+const IN_DEGREES = /CRS:?84|\b(4326|4258|4269)$/i;
 
 /** @type {DistrictFile | null} */
 let kept = JSON.parse(sessionStorage.getItem(KEY) ?? "null");
@@ -41,6 +43,11 @@ export async function readDistricts(file) {
   if (typeof top?.type !== "string" || /** @type {string} */ (top.type) === "Topology") {
     throw new Error("it is not GeoJSON");
   }
+  const crs = nameOf(
+    /** @type {{crs?: {properties?: {name?: unknown}}}} */ (top).crs?.properties?.name,
+  );
+  if (crs && !IN_DEGREES.test(crs))
+    throw new Error(`it is in ${crs}; save it in WGS 84 (EPSG:4326)`);
   /** @type {(GeoJSON.Feature | null)[]} */
   const all =
     top.type === "FeatureCollection"

@@ -20,16 +20,19 @@ const THINNEST_ROAD_PIXELS = 3;
 /** @param {number} index */
 const choose = (index) => go({ ...NO_REGION, district: `${index}` });
 
-/** @param {L.Map} map */
+/**
+ * @param {L.Map} map
+ * @returns {() => L.LatLngBounds | null} what holds all districts, while there are any
+ */
 export function showDistricts(map) {
   const renderer = L.canvas({ tolerance: 4 });
-  const group = L.layerGroup().addTo(map);
+  const group = L.featureGroup().addTo(map);
   /** @type {L.GeoJSON[]} */
   let layers = [];
   /** @type {(import("./api.js").Figures | undefined)[]} */
   let figures = [];
-  /** @type {(figures: import("./api.js").Figures) => string} */
-  let colourOf = () => EMPTY;
+  const tooltip = L.tooltip({ direction: "top", offset: [0, -4], permanent: true });
+  let pointed = -1;
   const rank = ranking((index) => {
     choose(index);
     const bounds = layers[index]?.getBounds();
@@ -37,17 +40,37 @@ export function showDistricts(map) {
   });
 
   function paint() {
-    const districts = chosenFile()?.districts ?? [];
+    const districts = chosenFile()?.districts;
+    if (!districts) return;
+    const colourOf = showLegend(figures.flatMap((all) => (all?.count ? [all] : [])));
     const colours = districts.map((_, i) => (figures[i]?.count ? colourOf(figures[i]) : EMPTY));
     districts.forEach((district, i) => {
       const chosen = state.district === `${i}`;
       layers[i]?.setStyle(styleOf(district, colours[i] ?? EMPTY, chosen, map));
       if (chosen) layers[i]?.bringToFront();
-      if (layers[i]?.isTooltipOpen()) layers[i].getTooltip()?.update();
     });
+    describe();
     rank(
       districts.map(({ name }, i) => ({ name, figures: figures[i], colour: colours[i] ?? EMPTY })),
     );
+  }
+
+  function describe() {
+    const [district, all] = [chosenFile()?.districts[pointed], figures[pointed]];
+    if (!district) return void tooltip.close();
+    tooltip.setContent(
+      make("span", "", make("strong", "", district.name), all ? summary(all) : ""),
+    );
+    tooltip.addTo(map);
+  }
+
+  /** @param {L.LeafletMouseEvent} event */
+  function point({ type, target, latlng }) {
+    const busy = map.getContainer().classList.contains("drawing");
+    pointed = type === "mouseout" || busy ? -1 : layers.indexOf(target);
+    tooltip.setLatLng(latlng);
+    describe();
+    if (type === "click" && pointed >= 0) choose(pointed);
   }
 
   follow(["file"], () => {
@@ -55,14 +78,11 @@ export function showDistricts(map) {
     element("districts").hidden = !file;
     element("districts-title").textContent = file?.name ?? "";
     group.clearLayers();
-    figures = [];
-    layers = (file?.districts ?? []).map(({ name, feature }, i) =>
+    pointed = -1;
+    describe();
+    layers = (file?.districts ?? []).map(({ feature }) =>
       layerOf(feature, renderer)
-        .bindTooltip(
-          () => make("span", "", make("strong", "", name), figures[i] ? summary(figures[i]) : ""),
-          { sticky: true, direction: "top" },
-        )
-        .on("click", () => map.getContainer().classList.contains("drawing") || choose(i))
+        .on({ mousemove: point, mouseout: point, click: point })
         .addTo(group),
     );
   });
@@ -70,10 +90,10 @@ export function showDistricts(map) {
     figures = [];
     paint();
   });
-  follow(["district"], paint);
+  follow(["district", "colour", "scale"], paint);
   map.on("zoomend", paint);
 
-  follow(["view", "file", ...READINGS, "colour", "scale"], async (signal) => {
+  follow(["view", "file", ...READINGS], async (signal) => {
     const file = chosenFile();
     if (!file || !state.dataset || state.view !== "map") return;
     const body = await geoJsonBody(file.districts.map(({ feature }) => feature));
@@ -84,7 +104,6 @@ export function showDistricts(map) {
     void keepFresh("districts", periodMillis, signal, async (fresh) => {
       const query = { ...timeBounds(), ...valueBounds() };
       figures = (await aggregate(state.dataset, { body }, query, signal)).map(([all]) => all);
-      colourOf = showLegend(figures.flatMap((all) => (all?.count ? [all] : [])));
       paint();
       fresh();
     });
@@ -94,12 +113,7 @@ export function showDistricts(map) {
     go({ file: "", district: "" });
     element("districts-open").focus();
   });
-}
-
-/** @returns {L.LatLngBounds | undefined} What holds all districts, if there are any. */
-export function districtBounds() {
-  const features = chosenFile()?.districts.map(({ feature }) => feature);
-  return features && L.geoJSON(features).getBounds();
+  return () => (layers.length > 0 ? group.getBounds() : null);
 }
 
 /** @type {(feature: GeoJSON.Feature, renderer: L.Renderer) => L.GeoJSON} */

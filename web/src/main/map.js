@@ -27,13 +27,13 @@ export function showMap() {
   const moveTo = keepPosition(map);
   showBackdrop(map);
   showHeat(map);
-  showDistricts(map);
+  const districtBounds = showDistricts(map);
   takeDistrictFiles();
   showChosenShape(map);
   showDrawing(map);
   showRegionPanel();
   showScaleSwitch();
-  showSearch(moveTo);
+  showSearch(moveTo, districtBounds);
 }
 
 /**

@@ -1,5 +1,4 @@
 // Chooses where to look while the URL names no place: at the start, and for "Find data".
-import { districtBounds } from "./districts.js";
 import { element } from "./dom.js";
 import { findPlace, findTime } from "./find.js";
 import { keepFresh } from "./freshness.js";
@@ -8,8 +7,11 @@ import { follow, go, range, READINGS, state, update } from "./state.js";
 
 const PERIOD_MILLIS = 3000;
 
-/** @param {(bounds: L.LatLngBounds) => void} moveTo */
-export function showSearch(moveTo) {
+/**
+ * @param {(bounds: L.LatLngBounds) => void} moveTo
+ * @param {() => L.LatLngBounds | null} districtBounds
+ */
+export function showSearch(moveTo, districtBounds) {
   /** Only a search that somebody asked for may leave a time that they chose. */
   let asked = false;
   element("find").addEventListener("click", () => {

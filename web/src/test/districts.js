@@ -113,6 +113,10 @@ export function testDistricts() {
     const page = await visit(url + BERLIN);
     for (const [text, cause] of /** @type {const} */ ([
       ["name,lat,lon", "not GeoJSON"],
+      [
+        '{"type": "Polygon", "crs": {"properties": {"name": "EPSG:25833"}}}',
+        "in EPSG:25833; save it in WGS 84",
+      ],
       ['{"type": "FeatureCollection", "features": [null, 7]}', "no feature"],
       ['{"type": "Polygon", "coordinates": [[[13, 52], [13, 5820000], [14, 52]]]}', "latitude"],
     ])) {

@@ -1,6 +1,6 @@
 // Ranges of time, and the chart.
 import assert from "node:assert/strict";
-import { pageTest, shows, town, url, write } from "./site.js";
+import { BERLIN, pageTest, shows, town, url, write } from "./site.js";
 
 /**
  * Runs in the browser, and counts the columns of pixels that have both lines, and those of them
@@ -95,5 +95,16 @@ export function testTime() {
     const live = await visit(`${url}/#dataset=weeks&map=9,50,10&box=9,49,11,51`);
     await shows(live, "#region-chart", /UTCaverage30maximum30last week55/);
     await shows(live, "#region-note", "UTC time");
+  });
+
+  pageTest("the figures are live while last week cannot be had", async (visit) => {
+    const page = await visit("about:blank");
+    const isOld = (/** @type {URL} */ link) =>
+      Date.parse(link.searchParams.get("from") ?? "") < Date.now() - 86_400_000;
+    await page.route(isOld, (route) => route.abort());
+    await page.goto(url + BERLIN);
+    await shows(page, "#region-week", "No last week: the node does not answer");
+    await shows(page, "#region-count", "401");
+    await shows(page, "#freshness", "Live");
   });
 }

@@ -1,0 +1,108 @@
+// A region's average and maximum over time, beside last week's average.
+import { chart } from "./chart.js";
+import { element, setText } from "./dom.js";
+import { moment, ZONE } from "./format.js";
+import { CHART_WINDOWS, endOf, filledWindows, lastWeek, series, startOf } from "./series.js";
+import { LIVE_SECONDS, range } from "./state.js";
+
+/**
+ * @typedef {import("./api.js").Window} Window
+ * @typedef {import("./chart.js").Point} Point
+ */
+
+/** After a longer silence, the chart's past is asked for again. */
+const GAP_MILLIS = 20_000;
+const WEEK_RETRY_MILLIS = 10_000;
+
+const plot = chart(element("region-chart"), [
+  { label: "average", stroke: "#45c8d8" },
+  { label: "maximum", stroke: "#ffc857" },
+  { label: "last week", stroke: "#b9a7f5", dash: [5, 4] },
+]);
+
+export function clearChart() {
+  plot([]);
+  setText(element("region-note"), "");
+  setText(element("region-week"), "");
+}
+
+/**
+ * @param {import("./api.js").Place} place
+ * @param {AbortSignal} signal
+ * @returns {(total: Window) => Promise<void>} brings the chart up to each new answer for the chosen time
+ */
+export function regionChart(place, signal) {
+  /** @type {Window[]} */
+  let windows = [];
+  /** @type {Point[]} */
+  let earlier = [];
+  let weekDueAt = 0;
+
+  function draw() {
+    /** @type {(name: "avg" | "max") => Point[]} */
+    const line = (name) => windows.map((window) => [endOf(window) / 1000, window[name]]);
+    const averages = line("avg");
+    const [[start = 0] = [], [end = 0] = []] = [averages[0], averages.at(-1)];
+    const lines = [averages, line("max"), earlier.filter(([at]) => at >= start && at <= end)];
+    const first = Math.min(...lines.map((all) => all.find(([, y]) => y !== null)?.[0] ?? end));
+    plot(lines.map((all) => all.filter(([at]) => at >= first)));
+  }
+
+  /**
+   * Last week may lie on a slow disk, so the figures never wait for it.
+   * @type {(span: import("./series.js").Span, windowMillis: number, stepMillis: number, keepMillis: number) => void}
+   */
+  function addLastWeek(span, windowMillis, stepMillis, keepMillis) {
+    const askedAt = Date.now();
+    if (askedAt < weekDueAt) return;
+    weekDueAt = Infinity;
+    lastWeek(place, span, windowMillis, stepMillis, signal).then(
+      (points) => {
+        [earlier, weekDueAt] = [points, askedAt + keepMillis];
+        setText(element("region-week"), "");
+        draw();
+      },
+      (error) => {
+        [earlier, weekDueAt] = [[], Date.now() + WEEK_RETRY_MILLIS];
+        if (!signal.aborted) setText(element("region-week"), `No last week: ${error.message}.`);
+      },
+    );
+  }
+
+  /**
+   * Fills the past with one sliding series, and then adds each answer as a point.
+   * @param {Window} newest
+   */
+  async function slide(newest) {
+    const [from, now] = [startOf(newest), endOf(newest)];
+    const [millis, step] = [now - from, (now - from) / CHART_WINDOWS];
+    const before = windows.at(-1);
+    if (!before || now - endOf(before) > GAP_MILLIS) {
+      const sliding = { window: `${millis}ms`, step: `${step}ms` };
+      windows = await series(place, { from: from - millis, to: now, ...sliding }, signal);
+    }
+    windows = [...windows.filter((window) => endOf(window) >= from && endOf(window) < now), newest];
+    // Last week's future is known, so one series lasts for a whole range.
+    addLastWeek({ from: from - millis, to: now + millis }, millis, step, millis);
+    return `A point covers the ${range()} before it · ${ZONE} time`;
+  }
+
+  /**
+   * Charts the part of a fixed range that has readings.
+   * @param {Window} total
+   */
+  async function fill(total) {
+    windows = await filledWindows(place, { from: startOf(total), to: endOf(total) }, signal);
+    const [first, last] = [windows[0], windows.at(-1)];
+    if (!first || !last) return "";
+    const [from, to, step] = [startOf(first), endOf(last), endOf(first) - startOf(first)];
+    addLastWeek({ from, to }, step, step, 0);
+    return `${moment(from)} to ${moment(to)}`;
+  }
+
+  return async (total) => {
+    const note = await (LIVE_SECONDS.has(range()) ? slide(total) : fill(total));
+    setText(element("region-note"), note);
+    draw();
+  };
+}
