@@ -66,7 +66,8 @@ final class PendingReports {
 
   /**
    * The reported chunks that come next in open streams, from each stream in turn. A tile applies a
-   * cut all at once, so a cut's size is bounded.
+   * cut all at once, so a cut's size is bounded. The bound grows with the streams, or it would be
+   * the cluster's limit.
    */
   List<ChunkRef> nextChunks() {
     reported
@@ -82,7 +83,7 @@ final class PendingReports {
             stream -> next.add(new ChunkKey(stream, context.cuts().progress(stream).length())));
     Collections.rotate(next, (int) (context.view().cut() % Math.max(1, next.size())));
     var chunks = new ArrayList<ChunkRef>();
-    long room = (7L + Math.ceilDiv(next.size(), Placement.COPIES)) * context.tuning().pageBytes();
+    long room = Math.max(8, 3L * next.size() - 1) * context.tuning().pageBytes();
     for (int i = 0; i < next.size() && room > 0; i++) {
       ChunkKey key = next.get(i);
       if (Objects.requireNonNull(reported.get(key.stream())).get(key.index())

@@ -21,7 +21,8 @@ package io.gridfold.env;
  * @param bufferBytes the most that a node's share of the intake buffer may hold
  * @param logFileBytes the size of one file of the intake buffer
  * @param reserveBytes writes are refused when a disk has less room than this
- * @param pageBytes the size of one message of an export or a copy; a chunk may hold 4, and a cut 8
+ * @param pageBytes the size of one message of an export or a copy; a chunk may hold 4, and a cut 8,
+ *     or 3 for each stream
  * @param copyBytesPerSecond the pace at which a node copies tiles in
  * @param fanOut clusters with more nodes than this use relays
  */

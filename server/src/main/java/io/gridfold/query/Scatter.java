@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * share counts, and no other. Owned by the main loop.
  */
 final class Scatter {
+  /** A small read that ends within this has no long search behind it. */
+  private static final long BRIEF_NANOS = 500 * Tuning.MILLIS;
+
   /** Where a read stands. */
   enum State {
     WAITING,
@@ -219,7 +222,8 @@ final class Scatter {
 
   /** Tells the nodes that may still be working on the read, other than those given, to stop. */
   void end(Set<NodeId> keeping) {
-    if (isSmall()) {
+    long ageNanos = context.nowNanos() - (request.deadlineNanos - Tuning.REQUEST_NANOS);
+    if (isSmall() && ageNanos < BRIEF_NANOS && !request.question.future().isCancelled()) {
       // A message for each node would cost more than the searches that it could still spare.
       return;
     }

@@ -90,16 +90,16 @@ class LargeClusterTest {
   /** Some come as if a newer map had narrowed their tiles to nothing, among others that do not. */
   @Test
   void aRelayKeepsTheNewestMapOfWhatItGathers() {
-    start(SETTINGS);
+    start(SETTINGS.with("prefixRowsPerSecond", 500));
     scene
         .world
         .network()
         .setWrapper((_, message) ->
-            message instanceof Parcels sent && scene.world.chance(0.2)
+            message instanceof Parcels sent && scene.world.chance(0.4)
                 ? new Parcels(
                     FAR_AHEAD, sent.parcels().stream().map(LargeClusterTest::emptied).toList())
                 : message);
-    scene.world.runFor(SECONDS);
+    scene.world.runFor(3 * SECONDS);
     finish();
   }
 
