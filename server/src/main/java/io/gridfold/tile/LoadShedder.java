@@ -18,6 +18,9 @@ import java.util.function.LongSupplier;
 public final class LoadShedder {
   private static final long INTERVAL_NANOS = 100 * MILLIS;
 
+  /** A stall makes the wait grow faster than the clock for less than this. */
+  private static final long STEEP_NANOS = 3 * INTERVAL_NANOS;
+
   /** A long wait that outlasts so many arrivals is no burst. */
   private static final int BURST_QUERIES = 12_000;
 
@@ -61,6 +64,7 @@ public final class LoadShedder {
   private volatile int judgedCount;
 
   private volatile long lateSinceNanos;
+  private volatile long calmAtNanos;
   private volatile long judgedAtNanos;
   private volatile long refusedAtNanos;
   private volatile long othersFullAtNanos;
@@ -171,13 +175,16 @@ public final class LoadShedder {
     if (arrivals == 1) {
       // The first interval lets a burst arrive.
       lateSinceNanos = now;
+      calmAtNanos = now;
       judgedAtNanos = now;
       judgedCount = limits.most;
     } else if (now - judgedAtNanos >= INTERVAL_NANOS) {
       boolean steep = (count - judgedCount) * meanCostNanos / cores > now - judgedAtNanos;
       judgedAtNanos = now;
       judgedCount = count;
-      if (steep) {
+      if (!steep) {
+        calmAtNanos = now;
+      } else if (now - calmAtNanos >= STEEP_NANOS) {
         return true;
       }
     }

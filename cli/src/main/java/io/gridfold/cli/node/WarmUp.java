@@ -52,7 +52,7 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
 
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final int WRITERS = 2;
-  private static final int READERS = 32;
+  private static final int READERS = 12;
 
   /** So small that a few seconds split, seal, compact and trim. */
   private static final Map<String, String> THRESHOLDS =
