@@ -142,7 +142,7 @@ public final class ShortPath {
   private void search(Query query, long cut, List<Pinned> pins) {
     AggregateQuestion question = query.question;
     if (question.future().isDone()) {
-      load.release(false);
+      load.releaseAbandoned();
       return;
     }
     long startedAtNanos = context.nowNanos();

@@ -18,9 +18,6 @@ import java.util.function.LongSupplier;
 public final class LoadShedder {
   private static final long INTERVAL_NANOS = 100 * MILLIS;
 
-  /** A stall makes the wait grow faster than the clock for less than this. */
-  private static final long STEEP_NANOS = 3 * INTERVAL_NANOS;
-
   /** A long wait that outlasts so many arrivals is no burst. */
   private static final int BURST_QUERIES = 12_000;
 
@@ -61,10 +58,12 @@ public final class LoadShedder {
   /** The arrivals since the wait was last short. */
   private final AtomicInteger lateArrivals = new AtomicInteger();
 
+  /** The queries since then whose clients gave up. */
+  private final AtomicInteger abandoned = new AtomicInteger();
+
   private volatile int judgedCount;
 
   private volatile long lateSinceNanos;
-  private volatile long calmAtNanos;
   private volatile long judgedAtNanos;
   private volatile long refusedAtNanos;
   private volatile long othersFullAtNanos;
@@ -111,6 +110,12 @@ public final class LoadShedder {
       long mean = meanCostNanos;
       meanCostNanos = mean - mean / limits.samples;
     }
+  }
+
+  /** Ends a query whose client has given up. Many such show that waiting is of no use. */
+  public void releaseAbandoned() {
+    release(false);
+    abandoned.incrementAndGet();
   }
 
   /** How long a new query would wait for a core. */
@@ -174,22 +179,21 @@ public final class LoadShedder {
     int arrivals = lateArrivals.incrementAndGet();
     if (arrivals == 1) {
       // The first interval lets a burst arrive.
+      abandoned.set(0);
       lateSinceNanos = now;
-      calmAtNanos = now;
       judgedAtNanos = now;
       judgedCount = limits.most;
     } else if (now - judgedAtNanos >= INTERVAL_NANOS) {
       boolean steep = (count - judgedCount) * meanCostNanos / cores > now - judgedAtNanos;
       judgedAtNanos = now;
       judgedCount = count;
-      if (!steep) {
-        calmAtNanos = now;
-      } else if (now - calmAtNanos >= STEEP_NANOS) {
+      // A stall is steep too, but brings no crowd.
+      if (steep && count > 3 * limits.few) {
         return true;
       }
     }
     long lateNanos = now - lateSinceNanos;
-    return arrivals
+    return abandoned.get() > limits.few || arrivals
         > BURST_QUERIES + (lateNanos > LONGEST_NANOS ? 0 : USUAL_QUERIES * lateNanos / SECONDS);
   }
 }

@@ -90,6 +90,19 @@ class LoadShedderTest {
   }
 
   @Test
+  void aWaitThatClientsGiveUpOnIsShedAtOnce() {
+    offer(500, 2);
+    for (int i = 0; i < 256; i++) {
+      arrive();
+    }
+    for (int i = 0; i < 129; i++) {
+      assertTrue(load.admit());
+      load.releaseAbandoned();
+    }
+    assertFalse(load.admit());
+  }
+
+  @Test
   void aFullNodePassesQueriesOnUntilAReplicaIsFullToo() {
     offer(3_000, 2);
     while (load.admit()) {
