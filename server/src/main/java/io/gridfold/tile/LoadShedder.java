@@ -193,7 +193,8 @@ public final class LoadShedder {
       }
     }
     long lateNanos = now - lateSinceNanos;
-    return abandoned.get() > limits.few || arrivals
-        > BURST_QUERIES + (lateNanos > LONGEST_NANOS ? 0 : USUAL_QUERIES * lateNanos / SECONDS);
+    return abandoned.get() > limits.few
+        || arrivals
+            > BURST_QUERIES + (lateNanos > LONGEST_NANOS ? 0 : USUAL_QUERIES * lateNanos / SECONDS);
   }
 }

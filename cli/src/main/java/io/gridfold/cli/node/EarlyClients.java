@@ -3,7 +3,7 @@ package io.gridfold.cli.node;
 import io.gridfold.api.Refusal;
 import io.gridfold.env.Tuning;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +12,13 @@ import org.jspecify.annotations.Nullable;
  * may call.
  */
 final class EarlyClients {
-  /** More requests than a monitor sends. */
-  static final int MANY = 200;
-
   /** A node keeps up once no request has been refused or nearly late for this long. */
-  static final long CALM_NANOS = 5 * Tuning.SECONDS;
+  static final long CALM_NANOS = 3 * Tuning.SECONDS;
+
+  /** A node that is overloaded for good must still become ready. */
+  private static final long LONGEST_NANOS = 40 * Tuning.SECONDS;
 
   private final LongSupplier clock;
-  private final AtomicInteger asked = new AtomicInteger();
-  private final AtomicInteger served = new AtomicInteger();
   private volatile long calmAtNanos;
 
   EarlyClients(LongSupplier clock) {
@@ -29,7 +27,6 @@ final class EarlyClients {
   }
 
   void follow(CompletableFuture<?> request) {
-    asked.incrementAndGet();
     long startNanos = clock.getAsLong();
     var _ =
         request.handle((_, failure) -> {
@@ -37,7 +34,7 @@ final class EarlyClients {
           if (isNodesFault(failure) || now - startNanos > Tuning.REQUEST_NANOS / 2) {
             calmAtNanos = now + CALM_NANOS;
           }
-          return served.addAndGet(failure == null ? 1 : 0);
+          return this;
         });
   }
 
@@ -47,16 +44,15 @@ final class EarlyClients {
             || refusal.reason() == Refusal.Reason.UNAVAILABLE);
   }
 
-  int served() {
-    return served.get();
-  }
-
-  /** Whether they are warming the node, which a stand-in would only hinder. */
-  boolean areMany() {
-    return asked.get() >= MANY;
-  }
-
   boolean areKeptUpWith() {
     return clock.getAsLong() - calmAtNanos >= 0;
+  }
+
+  /** Returns once the node has caught up with its cluster and keeps up with them, or too late. */
+  void awaitKeepingUp(BooleanSupplier caughtUp) throws InterruptedException {
+    long endNanos = clock.getAsLong() + LONGEST_NANOS;
+    while (!(caughtUp.getAsBoolean() && areKeptUpWith()) && clock.getAsLong() - endNanos < 0) {
+      Thread.sleep(10);
+    }
   }
 }

@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
 final class NodeOptions {
   private static final Duration WARM_UP = Duration.ofSeconds(20);
 
-  /** Catching up has warmed half of the code, and a pair must be ready within 30 s of a start. */
-  private static final Duration RESTART_WARM_UP = Duration.ofSeconds(10);
+  /** The cluster may be waiting, and a pair must serve within 30 s of a start. */
+  private static final Duration RESTART_WARM_UP = Duration.ofSeconds(12);
 
   private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(30);
   private static final Duration SMALL_WARM_UP = Duration.ofSeconds(4);
@@ -125,7 +125,7 @@ final class NodeOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "TIME",
-      description = "The longest to warm up before it is ready: up to 30s, or off.")
+      description = "The longest to run made-up requests before joining: up to 30s, or off.")
   @Nullable String warmUp;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a threshold.")

@@ -68,21 +68,17 @@ final class NodeProcess {
       if (secrets != null) {
         secrets.follow(http, node::setWarnings);
       }
-      var progress = new WarmUpProgress(warmUp, System::nanoTime);
-      node.beginWarmUp(firstStart ? _ -> {} : progress.clients::follow);
-      // Nobody waits for a new node, but a cluster may be down until this one is back.
-      if (!firstStart) {
-        node.start();
-        progress.awaitCatchingUp(node::hasCaughtUp);
-      }
+      var clients = new EarlyClients(System::nanoTime);
+      node.beginWarmUp(clients::follow);
       if (warmUp.isPositive()) {
         new WarmUp(env, options.dir, config.cores(), httpSettings)
-            .run(progress, memory.memoryBytes(), memory.hotBytes());
+            .run(warmUp, memory.memoryBytes(), memory.hotBytes());
+      }
+      node.start();
+      if (warmUp.isPositive() && !firstStart) {
+        clients.awaitKeepingUp(node::hasCaughtUp);
       }
       node.endWarmUp();
-      if (firstStart) {
-        node.start();
-      }
       new CountDownLatch(1).await();
     }
   }

@@ -26,10 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets a process's code compiled before its node is ready. A stand-in, which is a cluster of one
- * within the process, takes made-up writes and queries over HTTP and is then thrown away. So
- * whatever code serves a client is warmed, and none of it knows about warming. If clients use the
- * node meanwhile, as after a power loss, their requests take the stand-in's place.
+ * Gets a process's code compiled before its node meets the cluster. A stand-in, which is a cluster
+ * of one within the process, takes made-up writes and queries over HTTP and is then thrown away. So
+ * whatever code serves a client is warmed, and none of it knows about warming.
  *
  * @param real the node's own environment, whose pools the stand-in borrows
  * @param http the node's own settings, whose threads it borrows
@@ -64,13 +63,14 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
           "slab-rows", "32768",
           "log-file-bytes", "1m");
 
-  /** Returns when the warm-up is over. If it cannot be done, real work warms the node. */
-  void run(WarmUpProgress progress, long memoryBytes, long hotBytes) throws InterruptedException {
+  /** Takes about {@code longest} at most. If it cannot be done, real work warms the node. */
+  void run(Duration longest, long memoryBytes, long hotBytes) throws InterruptedException {
     if (real.disk().freeBytes() < LEAST_DISK_BYTES) {
       LOG.info("This node does not warm up, since its disk has under 1 GiB free.");
       return;
     }
     LOG.info("This node warms up on a stand-in, which keeps nothing.");
+    var progress = new WarmUpProgress(longest);
     long heapBytes = Math.min(memoryBytes, MOST_MEMORY_BYTES);
     long indexBytes = Math.min(hotBytes, MOST_MEMORY_BYTES);
     try {
@@ -82,18 +82,12 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
     } finally {
       real.disk().delete(NAME);
     }
-    while (progress.awaitsClients()) {
-      Thread.sleep(PAUSE);
-    }
   }
 
   /** One life of the stand-in, which lasts until this share of the warm-up is done. */
   private void serve(Thresholds thresholds, WarmUpProgress progress, double untilShare)
       throws IOException, InterruptedException {
-    BooleanSupplier goesOn = () -> progress.share() < untilShare && !progress.clients.areMany();
-    if (!goesOn.getAsBoolean()) {
-      return;
-    }
+    BooleanSupplier goesOn = () -> progress.share() < untilShare;
     String token = UUID.randomUUID().toString();
     Tokens tokens = Tokens.parse(List.of("admin " + token));
     try (var scratch = new ScratchEnv(real, dir.resolve(NAME))) {
