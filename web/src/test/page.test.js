@@ -1,5 +1,6 @@
 // Runs all of the page's tests on one cluster. Those between the first and the last share nothing that they change.
 import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
 import { before, describe } from "node:test";
 import { testDistricts } from "./districts.js";
 import { testFreshness } from "./freshness.js";
@@ -37,7 +38,7 @@ pageTest("it waits for the first readings, finds them, and follows a drawn box",
   await shows(await visit(page.url()), "#region-max", "130.5");
 });
 
-void describe("side by side", { concurrency: 4 }, () => {
+void describe("side by side", { concurrency: Math.min(availableParallelism(), 6) }, () => {
   testFreshness();
   testTokens();
   testRegions();
