@@ -1,6 +1,8 @@
 package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
+import static io.gridfold.region.Region.HEAP_BYTES_A_CORNER;
+import static io.gridfold.region.Region.HEAP_BYTES_A_STROKE;
 
 import io.gridfold.http.Features.Feature;
 import io.gridfold.input.BadInputException;
@@ -24,8 +26,6 @@ final class GeoJsonRegions {
   static final int MOST_CORNERS = 500_000;
 
   // Each is held as numbers, in messages, and in the trees that searches prepare.
-  private static final int HEAP_BYTES_A_CORNER = 130;
-  private static final int HEAP_BYTES_A_STROKE = 700;
 
   /** The {@code coordinates} at some depth: a position at 1, a line at 2, and lists above. */
   private record Nest(int depth, long[] cornersE7, List<Nest> inner) {}

@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  * prepared for testing on first use. It never changes, and any thread may use it.
  */
 public final class Region {
+  /**
+   * The most heap that a corner takes once it is prepared, and that a ring or line does besides.
+   */
+  public static final int HEAP_BYTES_A_CORNER = 130;
+
+  public static final int HEAP_BYTES_A_STROKE = 700;
+
   private static final int HEAD_WORDS = 3;
 
   /** For each stroke: its kind, its metres' bits, how many numbers follow, and those. */
@@ -63,6 +70,15 @@ public final class Region {
               Arrays.copyOfRange(words, from, from + (int) words[at + 2])));
     }
     return strokes;
+  }
+
+  /** About how much heap it takes once it is prepared. */
+  public long heapBytes() {
+    long bytes = 0;
+    for (int at = 0; at < words.length; at += HEAD_WORDS + (int) words[at + 2]) {
+      bytes += HEAP_BYTES_A_STROKE + HEAP_BYTES_A_CORNER * words[at + 2] / 2;
+    }
+    return bytes;
   }
 
   /** It holds nothing outside this, which has all longitudes if it crosses the antimeridian. */

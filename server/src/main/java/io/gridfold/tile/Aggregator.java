@@ -37,6 +37,7 @@ public final class Aggregator {
   private final QueryLoops loops;
   private final LoadShedder small;
   private final LoadShedder large;
+  private final RegionRoom regions;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
 
@@ -50,6 +51,7 @@ public final class Aggregator {
     long memoryBytes = context.tuning().memoryBytes();
     small = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.small(cores, memoryBytes));
     large = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.large(cores));
+    regions = new RegionRoom(memoryBytes);
     timer =
         context.timer(
             "gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
@@ -113,6 +115,10 @@ public final class Aggregator {
     private final AtomicInteger begun = new AtomicInteger();
     private final AtomicInteger finished = new AtomicInteger();
     private final AtomicBoolean ended = new AtomicBoolean();
+    private final long regionBytes;
+
+    /** The turns under way, and the job itself until it ends. The last gives its room back. */
+    private final AtomicInteger holders = new AtomicInteger(1);
 
     Job(NodeId from, Read read, List<Pinned> shares, boolean isLarge, long deadlineNanos) {
       this.from = from;
@@ -121,12 +127,19 @@ public final class Aggregator {
       this.isLarge = isLarge;
       this.deadlineNanos = deadlineNanos;
       load = load(isLarge);
+      regionBytes =
+          read.large() && !from.equals(context.self()) ? RegionRoom.bytesOf(read.parts()) : 0;
     }
 
     void start() {
       // An ordinary query that turns out long is not refused for a flood of huge ones.
       boolean turnedLarge = isLarge && !Read.isLarge(read.parts());
       if (!(turnedLarge ? load.admitFavoured() : load.admit())) {
+        turnAway();
+        return;
+      }
+      if (regionBytes > 0 && !regions.take(regionBytes)) {
+        load.release(false);
         turnAway();
         return;
       }
@@ -160,6 +173,22 @@ public final class Aggregator {
     }
 
     private void takeTurn() {
+      if (holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0) {
+        try {
+          search();
+        } finally {
+          letGo();
+        }
+      }
+    }
+
+    private void letGo() {
+      if (holders.decrementAndGet() == 0 && regionBytes > 0) {
+        regions.giveBack(regionBytes);
+      }
+    }
+
+    private void search() {
       var results = new ArrayList<Result>();
       long startedAtNanos = context.nowNanos();
       while (context.nowNanos() - startedAtNanos < TURN_NANOS
@@ -213,6 +242,7 @@ public final class Aggregator {
         return false;
       }
       load.release(begun.get() > 0);
+      letGo();
       jobs.computeIfPresent(
           read.read(),
           (_, all) -> all.size() == 1 ? null : all.stream().filter(job -> !equals(job)).toList());

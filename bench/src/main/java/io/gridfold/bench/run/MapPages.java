@@ -22,6 +22,7 @@ record MapPages(Run run, Access access, Duration duration) {
   private static final int CONNECTIONS_A_NODE = 1_000;
   private static final double LONGEST_GAP_MILLIS = 5_000;
   private static final String TIMES = "times";
+  private static final String FRAMES = "frames";
   private static final String GAPS = "gaps";
 
   /** One piece of each frame is offered to the check. */
@@ -43,10 +44,10 @@ record MapPages(Run run, Access access, Duration duration) {
         thread.join();
       }
     }
-    return "%d pages got %d frames %s, %d failed; between frames at most %s s, %d over 5 s"
+    return "%d pages got %d frames, the later ones in %s, and %d failed; between frames at most %s s, %d over 5 s"
         .formatted(
             pages,
-            tally.spread(TIMES).count(),
+            tally.count(FRAMES),
             Lines.spread(tally.spread(TIMES)),
             tally.count(Tally.MISSES),
             Lines.number(tally.spread(GAPS).maxMs() / 1e3),
@@ -89,9 +90,10 @@ record MapPages(Run run, Access access, Duration duration) {
         return false;
       }
       run.traffic().sawCut("a frame", node, floorCut, done.cut());
+      tally.add(FRAMES, 1);
+      queries.sample(view.heatMap(checked), Clock.millis(), 0, done);
       if (counts) {
         tally.time(Clock.nanos() - dueNanos, TIMES);
-        queries.sample(view.heatMap(checked), Clock.millis(), 0, done);
       }
       return true;
     }

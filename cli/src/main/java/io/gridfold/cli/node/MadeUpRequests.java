@@ -1,6 +1,7 @@
 package io.gridfold.cli.node;
 
 import io.gridfold.cli.node.LoopbackClient.Request;
+import io.gridfold.reading.Piece;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -74,6 +75,7 @@ final class MadeUpRequests {
           case 1 -> "/v1/datasets";
           case 2, 3 -> PATH + "/readings?bbox=" + box(1) + range;
           case 4, 5 -> PATH + "/grid?cols=32&rows=32&bbox=" + box(9) + range;
+          case 6, 7, 8, 9 -> frame();
           default ->
               PATH
                   + "/aggregate?bbox="
@@ -83,6 +85,21 @@ final class MadeUpRequests {
                       ? "&window=" + 2 * window + "ms&step=" + (window + behind) / 4 + "ms"
                       : "");
         });
+  }
+
+  /** A few pieces near the centre, whose window moves on every few seconds. */
+  private String frame() {
+    int level = random.nextInt(11, 15);
+    Piece middle = Piece.around(level, 13 * ONE_DEGREE + CENTRE, 52 * ONE_DEGREE + CENTRE);
+    return "%s/pieces?format=packed&window=%s&level=%s&pieces=%s_%s,%s_%s"
+        .formatted(
+            PATH,
+            random.nextBoolean() ? "20s" : "5m",
+            level,
+            middle.x(),
+            middle.y(),
+            middle.x() + 1,
+            middle.y() + random.nextInt(2));
   }
 
   /** Polygons, circles, corridors and moving cars. Half of the places come again and again. */

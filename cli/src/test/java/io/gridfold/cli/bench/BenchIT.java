@@ -21,12 +21,13 @@ class BenchIT {
   void regionsAndFiltersGetRightAnswers() throws Exception {
     String line =
         "bench --scale 0.002 --preload 2m --rows 50 --queries 50 --warm-up 0 --settle 0 --duration 0"
-            + " --drill polygons,circles,corridors,moving,districts --drill-time 500ms"
+            + " --drill polygons,circles,corridors,moving,districts,pages --pages 9 --drill-time 500ms"
             + " --nodes 1 --memory 512m --port "
             + Gridfold.freePorts(5);
     String output = Gridfold.run((Object[]) line.split(" ", -1)).succeeded();
     assertTrue(
-        output.matches("(?s).*1 replies of 200 regions.*: [1-9]\\d* exact, .* 0 wrong\\s*"),
+        output.matches(
+            "(?s).*1 replies of 200 regions.*9 pages got 9 frames.*: [1-9]\\d* exact, .* 0 wrong\\s*"),
         output);
   }
 }
