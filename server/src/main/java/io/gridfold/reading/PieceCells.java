@@ -29,7 +29,7 @@ public final class PieceCells {
   private static final class Room {
     final Totals totals = new Totals(Piece.CELLS);
     final int[] filled = new int[Piece.CELLS];
-    final byte[] bytes = new byte[(Piece.CELLS + 1) * MOST_BYTES_A_CELL];
+    final byte[] bytes = new byte[(Piece.CELLS + 1) * MOST_BYTES_A_CELL + Varints.SPARE_BYTES];
   }
 
   private static final ThreadLocal<Room> ROOM = ThreadLocal.withInitial(Room::new);

@@ -7,12 +7,14 @@ import java.nio.ByteOrder;
 /**
  * Reads or writes unsigned numbers of up to 128 bits, as LEB128: seven bits a byte, the lowest
  * first, and the top bit set in all bytes but the last. It takes eight bytes at a time, since a
- * branch on a number's length would often be mispredicted. So its array needs eight to spare. One
- * thread uses it at a time.
+ * branch on a number's length would often be mispredicted. One thread uses it at a time.
  */
 final class Varints {
   /** The most that a number of 64 bits takes. */
   static final int MOST_BYTES = 10;
+
+  /** It may reach this far past the last number. */
+  static final int SPARE_BYTES = Long.SIZE;
 
   private static final long DIGITS = 0x7F7F_7F7F_7F7F_7F7FL;
   private static final int WORD_BITS = 56;
@@ -22,6 +24,11 @@ final class Varints {
   private final byte[] bytes;
   private int at;
   private long high;
+
+  /** A bit for each of 64 bytes from {@code endsAt} that ends a number not yet read. */
+  private long ends;
+
+  private int endsAt;
 
   Varints(byte[] bytes) {
     this.bytes = bytes;
@@ -54,14 +61,26 @@ final class Varints {
 
   /** The next number's low half. */
   long get() {
-    high = 0;
-    long word = (long) WORD.get(bytes, at);
-    long ends = ~word & ~DIGITS;
     if (ends == 0) {
+      findEnds();
+    }
+    int length = endsAt + Long.numberOfTrailingZeros(ends) + 1 - at;
+    ends &= ends - 1;
+    high = 0;
+    if (length > Long.BYTES) {
       return getLong();
     }
-    at += Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
-    return Long.compress(word & (ends ^ (ends - 1)), DIGITS);
+    long word = (long) WORD.get(bytes, at);
+    at += length;
+    return Long.compress(word, DIGITS >>> (-Byte.SIZE * length));
+  }
+
+  /** With these known in advance, no number waits for the one before it. */
+  private void findEnds() {
+    endsAt = at;
+    for (int from = 0; from < SPARE_BYTES; from += Long.BYTES) {
+      ends |= Long.compress(~(long) WORD.get(bytes, at + from), ~DIGITS) << from;
+    }
   }
 
   private long getLong() {

@@ -32,6 +32,7 @@ public final class Aggregator {
   private static final long LEAST_LEFT_NANOS = Tuning.REQUEST_NANOS / 4;
 
   private static final long TURN_NANOS = 2 * Tuning.MILLIS;
+  private static final long LONG_TURN_NANOS = 50 * Tuning.MILLIS;
 
   private final Context context;
   private final QueryLoops loops;
@@ -112,6 +113,7 @@ public final class Aggregator {
     private final boolean isLarge;
     private final LoadShedder load;
     private final long deadlineNanos;
+    private final AtomicInteger threads = new AtomicInteger();
     private final AtomicInteger begun = new AtomicInteger();
     private final AtomicInteger finished = new AtomicInteger();
     private final AtomicBoolean ended = new AtomicBoolean();
@@ -149,7 +151,14 @@ public final class Aggregator {
         loops.queue(this::runSmall);
         return;
       }
-      for (int i = Math.min(shares.size(), loops.count()); i > 0; i--) {
+      // Pieces that are kept take little time, and would crowd the loops if they took every core.
+      boolean pieces = read.large() && read.parts().getFirst().asked() != null;
+      widenTo(pieces ? 1 : loops.count());
+    }
+
+    private void widenTo(int wanted) {
+      int most = Math.min(shares.size(), wanted);
+      for (int i = threads.getAndAccumulate(most, Math::max); i < most; i++) {
         context.env().heavy().execute(this::takeTurn);
       }
     }
@@ -210,6 +219,9 @@ public final class Aggregator {
         context.loop().execute(this::end);
       } else if (begun.get() < shares.size()) {
         context.env().heavy().execute(this::takeTurn);
+        if (context.nowNanos() - startedAtNanos > LONG_TURN_NANOS) {
+          widenTo(loops.count());
+        }
       }
     }
 
