@@ -4,10 +4,10 @@ package io.gridfold.cell;
 public final class Axis {
   private final long[] edges;
 
-  /** The second edge before it was clipped, and the intervals in a unit from there on. */
+  /** The second edge before it was clipped, and the intervals in 2^64 units from there on. */
   private final long origin;
 
-  private final double perUnit;
+  private final long perUnit;
 
   /** The interval last found, which is usually the next one too. */
   private int last;
@@ -19,7 +19,7 @@ public final class Axis {
     }
     origin = unclipped[1];
     double inner = (double) unclipped[edges.length - 2] - (double) origin;
-    perUnit = edges.length < 4 ? 0 : (edges.length - 3.0) / inner;
+    perUnit = edges.length < 4 ? 0 : (long) (0x1p64 * (edges.length - 3) / inner);
   }
 
   public static Axis of(int[] unclipped, long from, long until) {
@@ -50,7 +50,7 @@ public final class Axis {
 
   /** The same for numbers that come in no order. Most axes are divided evenly. */
   public int guess(long number) {
-    int guess = Math.clamp((long) ((double) (number - origin) * perUnit + 1), 0, edges.length - 2);
+    int guess = Math.clamp(Math.multiplyHigh(number - origin, perUnit) + 1, 0, edges.length - 2);
     if (((number - edges[guess]) | (edges[guess + 1] - 1 - number)) >= 0) {
       last = guess;
       return guess;

@@ -100,6 +100,13 @@ final class BruteForce {
     Box clip = random.nextInt(3) == 0 ? buckets(held, 1, 1, random).bounds() : Box.ALL;
     Buckets always = Buckets.of(Box.ALL);
     verifyBuckets(version, held, Box.ALL, always.selecting(values));
+    // Each shares one end with that range, whose totals it must not be given.
+    for (Selection half :
+        List.of(
+            new Selection(List.of(), values.minE6(), values.minE6() + 1),
+            new Selection(List.of(), Long.MIN_VALUE, values.maxE6()))) {
+      verifyBuckets(version, held, Box.ALL, always.selecting(half));
+    }
     verifyBuckets(version, held, clip, buckets(held, 1, 1, random).selecting(values));
     verifyBuckets(version, held, clip, buckets(held, 1, 70, random).selecting(values));
     Buckets grid = buckets(held, List.of(3, 20, 300).get(random.nextInt(3)), 1, random);
