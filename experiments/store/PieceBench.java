@@ -23,7 +23,8 @@ public final class PieceBench {
   static final int PAGES = Integer.getInteger("pages", 1_000);
   static final int STEP_MILLIS = 20;
   static final int FRAME_STEPS = 2_000 / STEP_MILLIS;
-  static final int REPORT_MILLIS = 10_000;
+  static final int REPORT_MILLIS = Integer.getInteger("reportMillis", 10_000);
+  static final int PHASE_MILLIS = Integer.getInteger("phaseMillis", 10_000);
   static final int PANES = Integer.getInteger("panes", 11);
 
   static List<Tile> tiles;
@@ -31,7 +32,7 @@ public final class PieceBench {
 
   public static void main(String[] args) {
     var counters = new Counters();
-    var settings = StoreSettings.standard(Long.getLong("cacheBytes", 384 << 20), 9L << 30);
+    var settings = StoreSettings.standard(384 << 20, 9L << 30);
     var stores = new NodeStores(new FileDisk(Path.of(args[0])), PieceBench::later, PieceBench::later, () -> at * 1_000_000, counters, settings);
     var boxes = new ArrayList<Box>();
     StoreBench.divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), StoreBench.TILES, boxes);
@@ -49,7 +50,7 @@ public final class PieceBench {
         if (views[page] == null || random.nextInt(30) == 0) {
           views[page] = MapView.random(WORLD, ORIGIN + at, random);
         }
-        long until = ((ORIGIN + at) / 60_000 + 1) * 60_000;
+        long until = ORIGIN + at - (ORIGIN + at - views[page].level() * PHASE_MILLIS) % 60_000 + 60_000;
         long start = THREAD.getCurrentThreadCpuTime();
         for (MapView.Piece piece : views[page].pieces()) {
           Buckets buckets = new Piece(views[page].level(), (int) piece.x(), (int) piece.y()).during(until - 660_000, until, PANES);

@@ -36,6 +36,9 @@ record PiecesQuery(
   /** A trailing window moves on in so many steps of its length. */
   private static final int STEPS = 10;
 
+  /** Levels take turns to move on, since many pieces are then searched again. */
+  private static final int PHASES = 6;
+
   private static final Pattern NAME = Pattern.compile("([0-9]{1,8})_([0-9]{1,8})");
   private static final int PACKED_BYTES_A_CELL = 32;
   private static final int JSON_BYTES_A_CELL = 110;
@@ -54,7 +57,8 @@ record PiecesQuery(
       throw HttpError.badRequest("give either window, or from and to");
     }
     long step = Math.ceilDiv(QueryTimes.duration("window", window), STEPS);
-    long until = nowMillis - Math.floorMod(nowMillis, step) + step;
+    long phase = step * (pieces.getFirst().level() % PHASES) / PHASES;
+    long until = nowMillis - Math.floorMod(nowMillis - phase, step) + step;
     long from = until - (STEPS + 1) * step;
     if (from < 0) {
       throw HttpError.badRequest("window reaches back before 1970; leave it out for all time");

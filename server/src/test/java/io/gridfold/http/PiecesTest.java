@@ -79,8 +79,9 @@ class PiecesTest {
     assertEquals(expected, cells(json));
     var packed = ByteBuffer.wrap(node.get(url + "&format=packed").bytes());
     assertEquals(json.get("cut").asLong(), number(packed).longValueExact());
-    assertEquals(NOW / 60_000 * 60_000 - 600_000, number(packed).longValueExact());
-    assertEquals(NOW / 60_000 * 60_000 + 60_001, number(packed).longValueExact());
+    long end = NOW / 60_000 * 60_000 + (level % 6 == 0 ? 60_000 : level % 6 * 10_000);
+    assertEquals(end - 660_000, number(packed).longValueExact());
+    assertEquals(end + 1, number(packed).longValueExact());
     assertEquals(expected, cells(packed, pieces));
     assertFalse(packed.hasRemaining());
   }
