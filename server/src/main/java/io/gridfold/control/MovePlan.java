@@ -17,6 +17,9 @@ final class MovePlan {
   /** Below this many cores, a tile is placed by its size. */
   private static final double WARM_CORES = Placement.CORES_PER_TILE / 5;
 
+  /** The same for a tile that is only read. One query on a cold disk must not get it copied. */
+  private static final double WARM_READ_CORES = 10 * WARM_CORES;
+
   private static final int INCOMING_PER_NODE = 6;
 
   final Draft draft;
@@ -45,7 +48,10 @@ final class MovePlan {
   }
 
   Measure measure(Tile tile) {
-    return placement.heat(tile) > WARM_CORES ? Measure.HEAT : Measure.ROWS;
+    boolean written = placement.activity(tile).rowsPerSecond() >= 1;
+    return placement.heat(tile) > (written ? WARM_CORES : WARM_READ_CORES)
+        ? Measure.HEAT
+        : Measure.ROWS;
   }
 
   /**

@@ -2,10 +2,12 @@ package io.gridfold.control;
 
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import io.gridfold.tile.Holdings;
@@ -49,6 +51,30 @@ class ReadersTest {
     assertEquals(List.of(3), run(20, 6, 6, 6, 6));
   }
 
+  @Test
+  void aClosedTileWaitsForARebootUnlessItIsMuchRead() {
+    NodeId away = nodes.getFirst();
+    leader.commit(draft ->
+        draft.nodes.add(
+            new NodeInfo(
+                away,
+                "",
+                "",
+                away.name(),
+                "",
+                4,
+                1,
+                1,
+                NodeInfo.Health.GIVEN_UP,
+                false,
+                false,
+                null)));
+    run(20, 0.1, 0, 0, 0);
+    assertEquals(nodes.subList(0, 3), context.map().tile(1).holders());
+    run(10, 0.6, 0, 0, 0);
+    assertFalse(context.map().tile(1).holders().contains(away));
+  }
+
   /** Gives the numbers of replicas that the first tile had in turn. */
   private List<Integer> run(int seconds, double... coresByTile) {
     var sizes = new ArrayList<Integer>();
@@ -67,7 +93,7 @@ class ReadersTest {
       if (tile.replicas().contains(node)) {
         long nanos = (long) (coresByTile[tile.id() - 1] * 1e9 / tile.replicas().size());
         long sum = queryNanos.merge(List.of(node, tile.id()), nanos, Long::sum);
-        loads.add(new Holdings.Load(tile.id(), 1_000, 0, 0, sum, true));
+        loads.add(new Holdings.Load(tile.id(), 1_000, 0, 1L << 40, sum, true));
       }
     }
     leader.beat(node, 0, loads, List.of());
