@@ -318,10 +318,10 @@ class ScopeTest {
             node.get("/readyz").ok();
             assertEquals(1, node.server.openWatches() + node.service.openExports.get());
             node.server.use(tokens(narrower));
+            TestNode.eventually(
+                "it ends", () -> node.server.openWatches() + node.service.openExports.get() == 0);
             stream.drain();
           }
-          TestNode.eventually(
-              "it ends", () -> node.server.openWatches() + node.service.openExports.get() == 0);
         }
       }
     }
