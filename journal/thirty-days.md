@@ -47,7 +47,11 @@ which was safe only while a run held its mapping.
 
 `up` used to mean that every byte had been read, and a drop rested on that. So the leader now asks the nodes that stay to read their copies through. Starting that from the map alone needs no
 message, but would read a hot tile when readers are added, and not when they go. The simulation and `chaos` harm the next disk only when the last has been read, which the status now shows.
-At the least pace that took over the three minutes that `chaos` allows, for 109 million readings a node. So a first round hurries for five minutes.
+At the least pace that took over the three minutes that `chaos` allows, for 109 million readings a node. So a first round keeps the pace of copying.
+
+At first the status showed unread copies as healthy, and the guarantees were reworded to wait for `unchecked_tiles`. That broke every script that followed 0.3.1's rule.
+Now each replica's load says whether it has been read, and the status withholds `healthy` until then. The simulation and `chaos` wait for that alone.
+Withholding `/readyz` would have brought back the slow start. The price is a warning that stands for 80 minutes a terabyte after each start.
 
 ## Reboots
 
@@ -73,14 +77,54 @@ Three tiles of 128 million Kestrel readings, 54 minutes each. Mean CPU for one n
 
 Regrouping costs 230 ns a row, and saves bytes because a segment has far fewer sensors.
 
-It is a trade. **A short window over old readings costs 7 to 25 times what it did**, since every leaf spans the hour. Timelines win most of that back for 30% more disk, and the disks set the
-size of a cluster. Quarters (`experiments/store/quarter-hours.patch`) win back less than half, and a cold month reads 2.5 times as much. Slabs end on the clock's hours, so hourly and daily series cross no cell at all.
+It was a trade, which [slices and an overview](old-hours.md) have since replaced. **A short window over old readings costs 7 to 25 times what it did**, since every leaf spans the hour. Timelines win most of that back for 30% more disk, and the disks set the
+size of a cluster. Quarters (`experiments/store/quarter-hours.patch`, for 41ebc75) win back less than half, and a cold month reads 2.5 times as much. Slabs end on the clock's hours, so hourly and daily series cross no cell at all.
 Regrouping only after a day is untried; `recent` delays it, but lengthens the hour too.
 
 The cold figures were a surprise. This disk reads 8 MB around each fault, so the layout hardly decided what was read. `madvise` on the blocks of each batch reads only those, and all at once. It makes a warm search up to twice as dear, so recent segments go without.
 
 On three real nodes of 2 GiB, with 254 million readings over six hours and `segment-rows=500000`, 20 new boxes of 1-5 km a second over all of them had a p99 of 9 to 13 ms. The 42 answers that
-were checked, also through restarts, were exact. Each node was ready 9 to 10 s after its restart, most of it the warm-up, and read its 2.1 GB through in 12 s more. Ten billion readings have not been run.
+were checked, also through restarts, were exact. Each node was ready 9 to 10 s after its restart, most of it the warm-up, and read its 2.1 GB through in 12 s more.
 Thirty days project to 0.3 s of CPU for such a box, 1.1 s at p99, and 1.3 GB from cold disks, shared among the nodes.
 
 Ids stay a column of their own, no total is stored outside the segment that has its rows, and each segment still stands alone. A backup of what is new will see each hour twice.
+
+## Ten billion readings
+
+The [figures](../docs/benchmarks.md#ten-billion-readings) are from a second pass over the same files. The first, with 1a7f6e9, found two faults:
+
+| seen | cause | change |
+| --- | --- | --- |
+| With `scrub=4m`, one flipped bit of three lay for 297 s | Each round had a new order, so a tile could be first in one and last in the next | The order stays |
+| A reboot under 20 long windows a second copied two closed tiles, and two more moved after it | Probably heat: a tile counted as warm from 0.005 cores, which one query on a cold disk reaches | Ten times that for a tile that nobody writes. None was copied or moved in the second pass |
+
+Every timing of 1-5 km boxes but those that warmed the cluster up, as p50 / p99 in ms:
+
+| | first pass | second pass |
+| --- | --- | --- |
+| seven hours, partly in the page cache | 24 / 66, 18 / 33, 15 / 33 | |
+| seven hours, warm | 17 / 50 | 12 / 24 |
+| the same, while a node is away | 20 / 63 | 27 / 72 |
+| seven hours, seconds after 19 GB of cache were dropped | 50 / 529 | 33 / 411 |
+| cold, some time later: five hours; seven | 26 / 67 | 23 / 73 |
+| 144 nearly equal boxes at once over five hours: partly cached; warm | 47 / 248; 41 / 185 | 30 / 86 |
+| 144 different boxes at once, cold: p50 / worst, of 10 and of 20 | 116 / 135 | 115 / 147 |
+
+Just before the two slow cold runs, a query that read no segment took 48 and 89 ms, and not 10. The machines were probably still freeing the memory.
+A burst of 2,000 queries at once, or the runs of 144, also made the first pass add 23 readers to closed tiles, which copied 30 GB.
+
+The projection has the trees and rows of 720 hours. It flatters, since nearly equal boxes share the processors' caches and no file has to be mapped. It is also harsh, since a few replicas do all the work.
+On one thread, a box over 810 linked tiles took 258 ms, and 1.4 s at worst of 100, mapping included.
+
+## A restart, against 0.3.1
+
+Three machines of four cores, idle, with 456 million readings. The builds ran alternately, and each machine was killed in turn. Seconds until `/readyz`:
+
+| | warm page cache | cold |
+| --- | --- | --- |
+| 0.3.1 | 8.2, 8.9, 6.3 | 9.0, 11.1, 8.4 |
+| 210d52c | 11.9, 15.4, 14.9 | 15.1, 16.2, 15.0 |
+| a later build, once | 11.4 | 12.0 |
+| that with `--warm-up off` | 3.9, 2.8 | 4.8, 2.6 |
+
+**At this size a restart is slower than it was.** The store's part is less than half, and the [warm-up](one-warm-up.md) adds 8 to 12 s, so that a node can take the load when it says that it is ready.
