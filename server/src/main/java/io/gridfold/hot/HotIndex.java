@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class HotIndex {
   private static final int SAMPLED_TIMES = 15;
   private static final long LONGEST_REACH_MILLIS = 1L << 34;
+  private static final long SCATTERED_MILLIS = 1L << 22;
   private static final long SHORTEST_REACH_MILLIS = 1L << 18;
 
   final Runnable wake;
@@ -48,7 +49,10 @@ public final class HotIndex {
           times, i -> rows.timeMillis()[from + (int) ((long) i * (until - from) / times.length)]);
       Arrays.sort(times);
       typicalMillis = times[times.length / 2];
-      waitRows -= until - from;
+      // Trying to begin among rows of all times would read every segment, again and again.
+      boolean scattered =
+          times[times.length / 2 + 1] - times[times.length / 2 - 1] > SCATTERED_MILLIS;
+      waitRows = scattered ? Math.max(0, waitRows) : waitRows - (until - from);
       return;
     }
     try {

@@ -12,6 +12,7 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Meters;
+import io.gridfold.env.Turn;
 import io.gridfold.hot.HotMemory;
 import io.gridfold.piece.PieceMemory;
 import io.gridfold.reading.Box;
@@ -58,6 +59,7 @@ final class NodeStores implements Stores {
   private final Set<Job> paused = new LinkedHashSet<>();
 
   private boolean pausing;
+  private volatile boolean hurrying;
 
   /** The present, as the data shows it. */
   private final AtomicLong newestMillis = new AtomicLong();
@@ -187,7 +189,15 @@ final class NodeStores implements Stores {
    */
   boolean withRoomFor(List<? extends Part> parts, Job job, Runnable task) {
     long weight = parts.stream().mapToLong(Part::weight).sum();
-    return merging.within(Math.min(weight, settings.segmentRows()), job, task);
+    return merging.within(
+        Math.min(weight, settings.segmentRows()),
+        job,
+        () -> Turn.runUrgentWhile(() -> hurrying, task));
+  }
+
+  @Override
+  public void hurryBuilds(boolean hurry) {
+    hurrying = hurry;
   }
 
   @Override

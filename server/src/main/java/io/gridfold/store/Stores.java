@@ -38,6 +38,11 @@ public interface Stores {
   /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
   boolean isBuildingMuch();
 
+  /**
+   * While unsealed rows are short of memory, the feed waits for builds, so they do not give way.
+   */
+  void hurryBuilds(boolean hurry);
+
   /** For drills: while paused, new rows stay in the tails. */
   void pauseFolding(boolean paused);
 }

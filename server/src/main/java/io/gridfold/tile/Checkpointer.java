@@ -20,7 +20,7 @@ import java.util.function.LongConsumer;
  * filling, and at once when they take too much memory. Owned by the main loop.
  */
 final class Checkpointer {
-  private static final int AT_ONCE = 3;
+  private static final int AT_ONCE = 4;
 
   /** Unfolded rows may come to one for so many bytes of the share. */
   private static final int BYTES_AN_UNFOLDED_ROW = 384;
@@ -129,6 +129,7 @@ final class Checkpointer {
       }
     }
     memoryGauge.accept(memoryBytes);
+    stores.hurryBuilds(memoryBytes > shareBytes() / 5 * 3);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
     }

@@ -4,12 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cell.Run;
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -66,6 +68,17 @@ class StoreTest {
     assertEquals(rig.held.stream().map(Reading::sensor).distinct().count(), run.sensorCount());
     rig.add(List.copyOf(rig.held));
     rig.verify();
+  }
+
+  @Property
+  void aSealGivesWayUnlessItIsHurried(@ForAll boolean hurried) {
+    var rig = new Rig(StoreSettings.standard(1 << 26, 0), Feed.Kind.TRAFFIC, 1);
+    rig.add(5_000);
+    rig.stores.hurryBuilds(hurried);
+    var turns = new AtomicInteger();
+    Turn.runUntil(() -> turns.incrementAndGet() < 0, rig::checkpoint);
+    assertEquals(hurried, turns.get() == 0);
+    assertEquals(0, rig.store.size().memoryBytes());
   }
 
   private static void verifyWhileGrowing(Rig rig, int mostRows) {
