@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,6 +20,7 @@ public final class HotMemory {
   final BlockPool pool;
   final Executor background;
 
+  private final BooleanSupplier hurried;
   private final long mostHeapBytes;
   private final LongConsumer bytesGauge;
   private final LongConsumer splitsCounter;
@@ -31,11 +33,13 @@ public final class HotMemory {
 
   public HotMemory(
       Executor background,
+      BooleanSupplier hurried,
       long mostPoolBytes,
       long mostHeapBytes,
       LongConsumer bytesGauge,
       LongConsumer splitsCounter) {
     this.background = background;
+    this.hurried = hurried;
     this.mostHeapBytes = mostHeapBytes;
     this.bytesGauge = bytesGauge;
     this.splitsCounter = splitsCounter;
@@ -88,10 +92,14 @@ public final class HotMemory {
   }
 
   /**
-   * One rebuild runs at a time, so that they leave the node its cores, and only into spare room.
+   * One rebuild runs at a time, so that they leave the node its cores, only into spare room, and
+   * not while the feed waits for seals.
    */
   synchronized boolean mayRebuild() {
-    return !rebuilding && poolBytes <= pool.capacityBytes / 5 * 4 && mayBegin();
+    return !rebuilding
+        && !hurried.getAsBoolean()
+        && poolBytes <= pool.capacityBytes / 5 * 4
+        && mayBegin();
   }
 
   synchronized boolean beginRebuild() {

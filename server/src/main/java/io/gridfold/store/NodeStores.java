@@ -85,7 +85,10 @@ final class NodeStores implements Stores {
     filters = new Filters(settings.bytesFor(HeapShare.FILTERS));
     partials =
         new Partials(
-            settings.bytesFor(HeapShare.REMEMBERED_TOTALS), settings.leafRows(), background);
+            settings.bytesFor(HeapShare.REMEMBERED_TOTALS),
+            settings.leafRows(),
+            background,
+            () -> hurrying);
     repeatedRows =
         meters.counter("gridfold_store_repeated_rows_total", "Rows dropped as already held");
     builtRows =
@@ -94,6 +97,7 @@ final class NodeStores implements Stores {
     hotMemory =
         new HotMemory(
             background,
+            () -> hurrying,
             settings.hotBytes(),
             settings.hotHeapBytes(),
             meters.gauge("gridfold_hot_bytes", "Memory held by the hot indexes"),
