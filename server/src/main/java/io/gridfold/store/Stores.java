@@ -39,7 +39,8 @@ public interface Stores {
   boolean isBuildingMuch();
 
   /**
-   * While unsealed rows are short of memory, the feed waits for builds, so they do not give way.
+   * While unsealed rows are short of memory, the feed waits for builds, so they do not give way,
+   * and no cache is built beside them.
    */
   void hurryBuilds(boolean hurry);
 
