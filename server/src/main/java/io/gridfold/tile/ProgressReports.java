@@ -26,7 +26,9 @@ public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crow
       boolean room =
           switch (urgency) {
             case LIVE -> fill < 1;
-            case LATE -> fill < LIVE_ONLY_FILL;
+            case LATE ->
+                fill < LIVE_ONLY_FILL
+                    && !(crowded.getAsBoolean() && tiles.batchGap().isBusyWithRows());
             case HISTORY -> fill < LIVE_ONLY_FILL && !crowded.getAsBoolean();
           };
       if (room) {
