@@ -8,7 +8,6 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 
 /**
  * Remembers the totals of whole slabs for the places that are asked for again and again, and those
@@ -32,9 +31,6 @@ public final class Partials {
 
   final Executor background;
 
-  /** Whether the feed waits for seals. Tails are then about to go, and get no cells. */
-  final BooleanSupplier hurried;
-
   private final int sets;
   private final Object[] locks;
   private final AtomicLong nextSlab = new AtomicLong(1);
@@ -47,8 +43,7 @@ public final class Partials {
   /** Counts new entries, roughly: the clock by which the least used one is found. */
   private long age;
 
-  public Partials(long budgetBytes, int leafRows, Executor background, BooleanSupplier hurried) {
-    this.hurried = hurried;
+  public Partials(long budgetBytes, int leafRows, Executor background) {
     this.leafRows = leafRows;
     this.background = background;
     sets = Math.clamp(budgetBytes / (Long.BYTES * WORDS * WAYS), 1, MAX_SETS);

@@ -43,7 +43,6 @@ final class TailCells {
     long cost = rows + (long) TESTING_A_ROW * TailScan.add(tail.contents(), from, question);
     if (spent.addAndGet(cost) >= (long) BUILDING_A_ROW * rows
         && rows >= Math.min(LEAST_LEAVES, known.leafRows / 2) * known.leafRows
-        && !known.hurried.getAsBoolean()
         && building.compareAndSet(false, true)) {
       known.background.execute(() -> build(tail, from, known));
     }
@@ -51,7 +50,7 @@ final class TailCells {
 
   private void build(Tail tail, int from, Partials known) {
     // Another build may have ended since that search looked.
-    if (runs.stream().mapToInt(Run::rows).sum() == from && !known.hurried.getAsBoolean()) {
+    if (runs.stream().mapToInt(Run::rows).sum() == from) {
       var shape = new RunShape(known.leafRows, Integer.MAX_VALUE, false);
       List<Tail> rows = List.of(tail.withoutSensors(from));
       if (RunBuilder.merge(rows, Box.ALL, shape, new Workspace()) instanceof Run run) {

@@ -87,8 +87,7 @@ final class NodeStores implements Stores {
         new Partials(
             settings.bytesFor(HeapShare.REMEMBERED_TOTALS),
             settings.leafRows(),
-            background,
-            () -> hurrying);
+            task -> background.execute(hurriable(task)));
     repeatedRows =
         meters.counter("gridfold_store_repeated_rows_total", "Rows dropped as already held");
     builtRows =
@@ -196,7 +195,11 @@ final class NodeStores implements Stores {
     return merging.within(
         Math.min(weight, settings.segmentRows()),
         job,
-        () -> Turn.runUrgentWhile(() -> hurrying, task));
+        hurriable(task));
+  }
+
+  private Runnable hurriable(Runnable build) {
+    return () -> Turn.runUrgentWhile(() -> hurrying, build);
   }
 
   @Override

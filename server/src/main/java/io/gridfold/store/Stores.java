@@ -40,7 +40,7 @@ public interface Stores {
 
   /**
    * While unsealed rows are short of memory, the feed waits for builds, so they do not give way,
-   * and no cache is built beside them.
+   * and no index is rebuilt beside them.
    */
   void hurryBuilds(boolean hurry);
 
