@@ -26,8 +26,7 @@ public final class BatchGap {
   private static final double MEAN_NANOS = (double) Tuning.SECONDS;
 
   private final Context context;
-  private double searchingShare;
-  private double addingShare;
+  private double share;
   private long countedAtNanos;
 
   public BatchGap(Context context) {
@@ -37,22 +36,15 @@ public final class BatchGap {
 
   /** Takes the time that searches, and adding rows to tiles, have taken since the last call. */
   public void onWork(long searchingNanos, long addingNanos) {
+    long nanos = searchingNanos + ADDING_WEIGHT * addingNanos;
     int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
-    double allNanos = MEAN_NANOS * Math.max(1, cores);
-    double kept = StrictMath.exp((double) (countedAtNanos - context.nowNanos()) / MEAN_NANOS);
-    searchingShare = kept * searchingShare + (double) searchingNanos / allNanos;
-    addingShare = kept * addingShare + ADDING_WEIGHT * (double) addingNanos / allNanos;
+    share *= StrictMath.exp((double) (countedAtNanos - context.nowNanos()) / MEAN_NANOS);
+    share += (double) nanos / MEAN_NANOS / Math.max(1, cores);
     countedAtNanos = context.nowNanos();
-  }
-
-  /** Whether it is the feed that keeps the node busy, and no flood of queries. */
-  public boolean isBusyWithRows() {
-    return addingShare > EASY_SHARE && searchingShare < 2 * BUSY_SHARE;
   }
 
   /** The gap, which is never under the one that the cluster's size calls for. */
   public long nanos(long leastNanos) {
-    double share = searchingShare + addingShare;
     double busy = Math.min(1, (share - EASY_SHARE) / (BUSY_SHARE - EASY_SHARE));
     return Math.max(leastNanos, (long) (busy * MOST_NANOS));
   }

@@ -150,15 +150,11 @@ final class FlowQueue {
     debts.forEach(debt -> debt.tiles.addTo(tiles));
   }
 
-  /**
-   * Earns back what the tiles have applied. A live flow that is overloaded earns as a late one
-   * does, or it would leave no core for queries, and the slowest replica ever further behind.
-   */
+  /** Earns back what the tiles have applied. */
   void settle(TileProgress progress) {
-    Flow.Urgency urgency = flow.isLive() && isOverloaded() ? Flow.Urgency.LATE : flow.urgency();
     while (debts.peek() instanceof Debt debt
         && debt.cut > 0
-        && progress.hasApplied(debt.tiles, debt.cut, urgency)) {
+        && progress.hasApplied(debt.tiles, debt.cut, flow.urgency())) {
       debts.remove();
       credit.earn(debt.bytes, context.nowNanos() - debt.sinceNanos, context.nowNanos());
     }

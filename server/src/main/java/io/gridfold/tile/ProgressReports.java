@@ -26,9 +26,7 @@ public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crow
       boolean room =
           switch (urgency) {
             case LIVE -> fill < 1;
-            case LATE ->
-                fill < LIVE_ONLY_FILL
-                    && !(crowded.getAsBoolean() && tiles.batchGap().isBusyWithRows());
+            case LATE -> fill < LIVE_ONLY_FILL;
             case HISTORY -> fill < LIVE_ONLY_FILL && !crowded.getAsBoolean();
           };
       if (room) {
