@@ -7,6 +7,23 @@ again, but a live feed was hardly faster, and past its limit the queries took se
 
 All figures are single runs on virtual machines whose speed moved by a factor of 1.6 from minute to minute. Shares of a profile mean more than rates.
 
+## Where it stands
+
+**The target is missed.** Three nodes of four cores ran within a quarter of an hour, beside builds on the machine's other cores, in steps of 14 s:
+
+    bin/gridfold bench --seed 7 --cores 0-3,4-7,8-11 --load-cores 12-17 --preload 2m --warm-up 8s --duration 14s --feed RATES
+
+| million a second offered | 0.3.1: stored; query p99; acknowledgement p99 | this |
+| --- | --- | --- |
+| 1.8 | all; 121; 249 | |
+| 2.2 | all, with 6,744 refusals; 160; 2,800 | |
+| 2.4 | | all; 120; 156, on 8.5 cores |
+| 2.6 | 2.23; 194; 7,540 | |
+| 3 | | 2.92; 844; 721 |
+| 3.6 | | 2.7; 721; 6,130 |
+
+On nodes of two cores with 500 queries a second, 0.3.1 stored 0.76 to 0.9 million at the most. This stored 1.5 to 1.8 million, at a query p99 of 140 to 370.
+
 ## The roofline
 
 Every node holds every row of three, so four cores at 4.5 million a second leave 890 ns a row, queries included. The floor
@@ -40,7 +57,7 @@ Nor does a short step fill the window: ten minutes of such a feed are five times
 | a slab ends as soon as its next bin is twice too full | a jump to five times the rate no longer ends the index, whose rebuild had taken 6% of the CPU |
 | a node that is busy with rows gathers batches for up to 16 ms | on nodes of two cores at 1.5 million, the main loop, logs and connections fall from 340 to 215 ns. The median acknowledgement rises from 31 to 69 ms |
 | at most two mixed collections in a cycle | 8 full collections to none on those nodes, in one pair. Tails are freed only by marking, which waits for them. Nodes of four cores still had 6 to 12 far past their limit |
-| seals stop giving way when unsealed rows are short of memory, and no cache is built then | a seal of 0.13 s had taken 0.5 to 1.5 s, behind queries and tails' cells, which held a node to 3 million |
+| builds stop giving way when unsealed rows are short of memory, and no index is rebuilt then | not timed by itself. A seal of 0.13 s had taken 0.5 to 1.5 s, behind queries and tails' cells, and unsealed rows stood at their limit from 3 million a second |
 | a batch's waiting copy is withdrawn | in the simulation no row is stored twice when a writer has no credit |
 | sparse history gets no index | ten years in order of time, a row every 6 s: 69,000 ns a row to 1,400. Each bin of 16 s had held three rows |
 | no index begins among rows of all times | CPU for each 5 million rows in random order, up to 50 million in 1 GiB: 23 to 33 s before, and 18 falling to 11 after. In order it is 7 |
@@ -64,6 +81,8 @@ Tiny requests were dearer than in 0.3.1 in that run, and why was not sought.
 | --- | --- |
 | recycled log files | In a probe, a sync of 40 KB took 239 µs of CPU appended, 188 over old blocks and 162 with `O_DIRECT`: 0.02 cores a node. Its p99 was 6.1, 5.1 and 4.5 ms. Deleting logs and writing segments moved that p99 less than the disk's other users did |
 | withdrawing a copy when the batch moves on | It lost its place in the queue, and at twice the limit a write took 2.5 s. Now the copies race |
+| no cells for tails while seals are hurried | Far past the limit 12,645 queries were missed, against none. Taken back |
+| an overloaded live flow earns credit as a late one, and none while the feed crowds the queries | On nodes of two cores it stored 1.0 and 1.15 million against 1.15, and missed as many queries. The load generator was late in all three. Taken back |
 | one replica seals and ships | It would save 85 ns of 935 before the cost of copying, and replicas would need equal checkpoints. Not built |
 | sealing from the hot index's order | The index has no sensors, and its bins are not a cut's rows. Splitting is only a fifth of a seal. Not built |
 | a cheap first segment, sorted when the index drops it | Restarts and the windows before the index read those segments. Not built |
@@ -81,4 +100,4 @@ An acknowledgement waits for two syncs in turn, on a disk whose own p99 was 5 to
 follows the cuts, and no method has more than 2% of it.
 
 Far past the limit, clients send refused rows again many seconds late. No head can hold such disorder, so the index ends, and queries scan up to a million
-rows of tails in each tile. The stored rate then falls, and the queries' p99 passes 200 ms.
+rows of tails in each tile. The stored rate then falls to between a third and nine tenths of the limit, and queries take seconds. **0.3.1 kept its queries near 200 ms there.**
