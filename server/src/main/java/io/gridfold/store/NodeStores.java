@@ -192,10 +192,7 @@ final class NodeStores implements Stores {
    */
   boolean withRoomFor(List<? extends Part> parts, Job job, Runnable task) {
     long weight = parts.stream().mapToLong(Part::weight).sum();
-    return merging.within(
-        Math.min(weight, settings.segmentRows()),
-        job,
-        hurriable(task));
+    return merging.within(Math.min(weight, settings.segmentRows()), job, hurriable(task));
   }
 
   private Runnable hurriable(Runnable build) {
