@@ -25,6 +25,7 @@ final class HeadSearch {
   private static final int SCANS_AT_ONCE = 32;
 
   private final SearchScratch scratch;
+  private final PartSquares squares = new PartSquares();
   private final int[] found = new int[2 << HotShape.MOST_HEAD_DEPTH];
   private final Bounds.Masks masks = new Bounds.Masks();
 
@@ -101,10 +102,14 @@ final class HeadSearch {
     }
     scratch.scans.rows += summary[at + Head.COUNT];
     if (grid || last - first >= MOST_SPANS) {
-      Columns rows = head.columns();
       int start = (int) summary[at + Head.START];
-      for (int row = start; row < start + summary[at + Head.COUNT]; row++) {
-        question.add(rows.lons[row], rows.lats[row], rows.times[row], rows.values[row]);
+      int end = start + (int) summary[at + Head.COUNT];
+      Columns rows = head.columns();
+      boolean whole = first == last && axes == 0 && all;
+      if (!(whole && squares.add(rows, start, end, head.bounds().of(part), first, question))) {
+        for (int row = start; row < end; row++) {
+          question.add(rows.lons[row], rows.lats[row], rows.times[row], rows.values[row]);
+        }
       }
       return;
     }

@@ -69,7 +69,7 @@ final class Contents {
     version =
         new Version(
             node.partials,
-            new TilePieces(node.pieceMemory, settings.leafRows() / 4),
+            new TilePieces(node.pieceMemory, settings.leafRows()),
             new Segments(segments),
             List.of(),
             null,
