@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Matches {
   private final Selection values;
-  private final Partials known;
+  private final TotalsCache known;
   private final Digest key;
 
-  private Matches(Selection values, Partials known, Digest key) {
+  private Matches(Selection values, TotalsCache known, Digest key) {
     this.values = values;
     this.known = known;
     this.key = key;
   }
 
   /** Null unless the selection has a range that has been asked for lately. */
-  static @Nullable Matches ifRepeated(Selection selection, Partials known) {
+  static @Nullable Matches ifRepeated(Selection selection, TotalsCache known) {
     Selection values = selection.in(List.of());
     if (values.selectsAll()) {
       return null;

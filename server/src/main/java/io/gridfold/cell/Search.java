@@ -25,7 +25,7 @@ public final class Search {
   private final Scratch scratch = Scratch.get();
   private final List<Crossed> crossed = new ArrayList<>();
 
-  private final @Nullable Partials known;
+  private final @Nullable TotalsCache known;
 
   /** Null for a plain box. */
   private final @Nullable Selector selector;
@@ -38,7 +38,7 @@ public final class Search {
 
   private long repeated;
 
-  private Search(BucketTotals question, @Nullable Partials known) {
+  private Search(BucketTotals question, @Nullable TotalsCache known) {
     this.question = question;
     this.known = known;
     leaves = new LeafScan(question);
@@ -51,7 +51,7 @@ public final class Search {
       Box clip,
       Buckets buckets,
       Totals totals,
-      @Nullable Partials known) {
+      @Nullable TotalsCache known) {
     var question = new BucketTotals(clip, buckets, totals);
     var search = new Search(question, known);
     search.notePlaces();
@@ -71,7 +71,7 @@ public final class Search {
       places = selector.places();
     }
     if (known != null && question.onePlace) {
-      keys = Partials.keys(question.box, question.selection);
+      keys = TotalsCache.keys(question.box, question.selection);
       for (long rest = places; rest != 0; rest &= rest - 1) {
         boolean again = known.isRepeated(keys[Long.numberOfTrailingZeros(rest)]);
         repeated |= again ? Long.lowestOneBit(rest) : 0;
@@ -136,14 +136,14 @@ public final class Search {
   }
 
   /** Adds one slab, which lies within a span, to the repeated places through remembered totals. */
-  private void recall(Partials partials, Crossed slab, long number, int span) {
+  private void recall(TotalsCache totalsCache, Crossed slab, long number, int span) {
     Totals totals = question.totals;
     long unknown = 0;
     for (long rest = repeated; rest != 0; rest &= rest - 1) {
       int place = Long.numberOfTrailingZeros(rest);
       Digest key = keys[place];
-      if (partials.addKnown(
-          number, key, Partials.hash(key), totals, question.inPlace(place, span))) {
+      if (totalsCache.addKnown(
+          number, key, TotalsCache.hash(key), totals, question.inPlace(place, span))) {
         totals.addWork(1, 0, 0);
       } else {
         unknown |= 1L << place;
@@ -153,7 +153,7 @@ public final class Search {
       Totals own = searchAlone(new Crossed(slab.run(), slab.roots(), slab.slabs(), unknown));
       for (long rest = unknown; rest != 0; rest &= rest - 1) {
         int place = Long.numberOfTrailingZeros(rest);
-        partials.remember(number, keys[place], Partials.hash(keys[place]), own, place);
+        totalsCache.remember(number, keys[place], TotalsCache.hash(keys[place]), own, place);
         totals.add(question.inPlace(place, span), own, place);
       }
       totals.addWork(own.cellsSummarized(), own.rowsScanned(), 0);

@@ -23,7 +23,7 @@ final class Selector {
   private final Region[] regions;
   private final @Nullable Matches matches;
 
-  Selector(BucketTotals question, @Nullable Partials known) {
+  Selector(BucketTotals question, @Nullable TotalsCache known) {
     this.question = question;
     selection = question.selection;
     regions = selection.regions().toArray(Region[]::new);

@@ -27,7 +27,7 @@ final class TailCells {
   private volatile List<Run> runs = List.of();
 
   /** Hands on the runs that the tail has whole, and adds its other rows to a question. */
-  void add(Tail tail, BucketTotals question, Partials known, Consumer<Run> toSearch) {
+  void add(Tail tail, BucketTotals question, TotalsCache known, Consumer<Run> toSearch) {
     List<Run> built = runs;
     int first = 0;
     for (Run run : built) {
@@ -48,7 +48,7 @@ final class TailCells {
     }
   }
 
-  private void build(Tail tail, int from, Partials known) {
+  private void build(Tail tail, int from, TotalsCache known) {
     // Another build may have ended since that search looked.
     if (runs.stream().mapToInt(Run::rows).sum() == from) {
       var shape = new RunShape(known.leafRows, Integer.MAX_VALUE, false);

@@ -178,12 +178,12 @@ final class Replicas implements Policy {
    */
   private boolean hasLasted(Tile tile) {
     long now = context.nowNanos();
-    long patienceNanos = PATIENT_RETILES * context.tuning().retileNanos();
-    wantedReaders.values().removeIf(since -> now - since > 2 * patienceNanos);
+    long timeoutNanos = PATIENT_RETILES * context.tuning().retileNanos();
+    wantedReaders.values().removeIf(since -> now - since > 2 * timeoutNanos);
     return !(context.tuning().isSmall()
             && context.map().isLarge()
             && tile.box().untilMillis() == Box.FOREVER)
-        || now - wantedReaders.computeIfAbsent(tile.id(), _ -> now) > patienceNanos;
+        || now - wantedReaders.computeIfAbsent(tile.id(), _ -> now) > timeoutNanos;
   }
 
   /**

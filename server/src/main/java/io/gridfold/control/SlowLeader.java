@@ -9,14 +9,14 @@ import io.gridfold.env.Tuning;
  * is no better, each hand-over makes it wait eight times as long. Owned by the main loop.
  */
 final class SlowLeader {
-  private static final long FIRST_PATIENCE_NANOS = Tuning.SECONDS;
-  private static final long MOST_PATIENCE_NANOS = 3_600 * Tuning.SECONDS;
+  private static final long FIRST_TIMEOUT_NANOS = Tuning.SECONDS;
+  private static final long MOST_TIMEOUT_NANOS = 3_600 * Tuning.SECONDS;
   private static final int LEAST_CUTS = 3;
   private static final int LEAST_CHUNKS = 10;
   private static final int QUICK_CUTS_TO_FORGIVE = 1_000;
 
   private final long slowNanos;
-  private long patienceNanos = FIRST_PATIENCE_NANOS;
+  private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
   /** The time that the cuts since the last quick one have taken, and their number. */
   private long spentNanos;
@@ -42,18 +42,18 @@ final class SlowLeader {
   boolean shouldHandOver(long tookNanos) {
     if (tookNanos < slowNanos) {
       forget();
-      patienceNanos = ++quickCuts >= QUICK_CUTS_TO_FORGIVE ? FIRST_PATIENCE_NANOS : patienceNanos;
+      timeoutNanos = ++quickCuts >= QUICK_CUTS_TO_FORGIVE ? FIRST_TIMEOUT_NANOS : timeoutNanos;
       return false;
     }
     spentNanos += tookNanos;
-    if (++slowCuts < LEAST_CUTS || spentNanos < patienceNanos || chunks < LEAST_CHUNKS) {
+    if (++slowCuts < LEAST_CUTS || spentNanos < timeoutNanos || chunks < LEAST_CHUNKS) {
       return false;
     }
     // On machines that are short of cores, some chunks are quick by chance.
     boolean alone = slowChunks <= chunks / 10;
     forget();
     if (alone) {
-      patienceNanos = Math.min(8 * patienceNanos, MOST_PATIENCE_NANOS);
+      timeoutNanos = Math.min(8 * timeoutNanos, MOST_TIMEOUT_NANOS);
       quickCuts = 0;
     }
     return alone;

@@ -76,7 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void install() {
-    long periodNanos = shared.limits.patience().toNanos() / 10;
+    long periodNanos = shared.limits.timeout().toNanos() / 10;
     allow(overLimit ? Duration.ofNanos(periodNanos) : shared.limits.idle());
     ScheduledFuture<?> timer =
         channel
@@ -91,7 +91,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     lastInputNanos = System.nanoTime();
     if (betweenRequests) {
       betweenRequests = false;
-      allow(shared.limits.patience());
+      allow(shared.limits.timeout());
     }
   }
 
@@ -146,7 +146,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       } else if (message instanceof HttpContent content) {
         exchange.receive(content);
       } else {
-        allow(shared.limits.patience());
+        allow(shared.limits.timeout());
         exchange.attempt(() -> router.route(exchange));
       }
     } finally {
@@ -225,7 +225,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     closing = true;
-    allow(shared.limits.patience().dividedBy(5));
+    allow(shared.limits.timeout().dividedBy(5));
     if (last.length == 0) {
       channel.close();
     } else if (pipeline.resetsOnClose()) {
@@ -244,7 +244,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.close();
       return;
     }
-    allow(shared.limits.patience().dividedBy(5));
+    allow(shared.limits.timeout().dividedBy(5));
     channel.config().setAutoRead(true);
     var tls = channel.pipeline().get(SslHandler.class);
     (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
@@ -302,7 +302,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         new HttpError(
             HttpError.Code.TIMEOUT,
             "the request came too slowly: it may stall for "
-                + shared.limits.patience().toSeconds()
+                + shared.limits.timeout().toSeconds()
                 + " s, and must average "
                 + HttpLimits.MIN_BODY_BYTES_PER_SECOND
                 + " bytes a second"));

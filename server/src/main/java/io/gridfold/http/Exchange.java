@@ -262,7 +262,7 @@ final class Exchange {
 
   private void send(Object message, Runnable next) {
     if (read) {
-      connection.allow(shared.limits.replyPatience());
+      connection.allow(shared.limits.replyTimeout());
     }
     channel
         .writeAndFlush(message)
@@ -333,13 +333,13 @@ final class Exchange {
     bodyBytes += content.content().readableBytes();
     read = content instanceof LastHttpContent;
     if (!read) {
-      Duration patience = shared.limits.patience();
+      Duration timeout = shared.limits.timeout();
       long aheadNanos =
           TimeUnit.SECONDS.toNanos(bodyBytes) / HttpLimits.MIN_BODY_BYTES_PER_SECOND
               - (System.nanoTime() - startNanos);
-      connection.allow(patience.plusNanos(Math.min(0, aheadNanos)));
+      connection.allow(timeout.plusNanos(Math.min(0, aheadNanos)));
     } else if (replied && !streaming) {
-      connection.allow(shared.limits.replyPatience());
+      connection.allow(shared.limits.replyTimeout());
     } else {
       connection.clearDeadline();
     }

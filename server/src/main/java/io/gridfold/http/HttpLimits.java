@@ -7,12 +7,12 @@ import java.time.Duration;
 /**
  * What one node allows its clients.
  *
- * @param patience how long a request's head may take, and how long its body may stall
- * @param replyPatience how long a client may take to read a reply, or one page of a stream
+ * @param timeout how long a request's head may take, and how long its body may stall
+ * @param replyTimeout how long a client may take to read a reply, or one page of a stream
  * @param idle how long a connection stays open between requests
  */
 record HttpLimits(
-    int connections, int watches, Duration patience, Duration replyPatience, Duration idle) {
+    int connections, int watches, Duration timeout, Duration replyTimeout, Duration idle) {
   static final int LINE_BYTES = 8192;
   static final int HEADER_BYTES = 16_384;
   static final int BODY_BYTES = 32 << 20;
@@ -23,7 +23,7 @@ record HttpLimits(
    */
   static final int UNSENT_BYTES = 8192;
 
-  /** A body must keep up this average once its patience has run out. */
+  /** A body must keep up this average once its time-out has passed. */
   static final int MIN_BODY_BYTES_PER_SECOND = 4096;
 
   /** Connections past the limit that are kept until they have had a reply. */

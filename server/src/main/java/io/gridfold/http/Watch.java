@@ -56,7 +56,7 @@ final class Watch {
     long delay = ThreadLocalRandom.current().nextLong(step / 2, step + 1);
     ticks = key.loop().scheduleAtFixedRate(this::tick, delay, step, TimeUnit.MILLISECONDS);
     // Proxies close a connection that stays silent for a minute or less.
-    long quiet = shared.limits.patience().toMillis() * 3 / 2;
+    long quiet = shared.limits.timeout().toMillis() * 3 / 2;
     keepAlives =
         step <= quiet
             ? null

@@ -35,7 +35,7 @@ final class Dispatcher {
   /** Longer than a pause of the collector, since a batch that is sent twice is stored twice. */
   private static final long LULL_NANOS = 100 * Tuning.MILLIS;
 
-  private static final long PATIENCE_NANOS = 700 * Tuning.MILLIS;
+  private static final long TIMEOUT_NANOS = 700 * Tuning.MILLIS;
 
   private static final long NO_ID = -1;
   private static final long WARY_NANOS = 5 * Tuning.SECONDS;
@@ -77,7 +77,7 @@ final class Dispatcher {
     long sentAtNanos;
     long probedAtNanos;
     long lengthAtSend;
-    long patienceNanos = PATIENCE_NANOS;
+    long timeoutNanos = TIMEOUT_NANOS;
     long restNanos;
     boolean awaitsCredit;
 
@@ -280,7 +280,7 @@ final class Dispatcher {
     } else if (isOvertaken(flight, stream, slownessNanos)) {
       prefixes(flight).onSlow(stream);
       reassign(flight);
-    } else if (waitedNanos > flight.patienceNanos + 2 * slownessNanos) {
+    } else if (waitedNanos > flight.timeoutNanos + 2 * slownessNanos) {
       if (isStuck(flight, stream)) {
         prefixes(flight).onSlow(stream);
         reassign(flight);
@@ -289,7 +289,7 @@ final class Dispatcher {
         askCredit(flight, stream);
       }
       waryUntilNanos = context.nowNanos() + WARY_NANOS;
-      flight.patienceNanos *= 2;
+      flight.timeoutNanos *= 2;
     }
   }
 
@@ -303,7 +303,7 @@ final class Dispatcher {
   /** Whether the stream has stood still for long, and not because of the tiles. */
   private boolean isStuck(Flight flight, StreamInfo stream) {
     return context.cuts().progress(stream.id()).length() == flight.lengthAtSend
-        && flight.patienceNanos > PATIENCE_NANOS
+        && flight.timeoutNanos > TIMEOUT_NANOS
         && !flight.held;
   }
 }

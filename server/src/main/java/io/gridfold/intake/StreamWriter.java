@@ -61,7 +61,7 @@ final class StreamWriter {
   private final Beat chunker;
   private final Pacer repeater;
   private final Map<NodeId, Progress> progress = new HashMap<>();
-  private long patienceNanos = REPEAT_NANOS;
+  private long timeoutNanos = REPEAT_NANOS;
   private long nextIndex;
 
   StreamWriter(Context context, StreamInfo stream, WriteMemory memory, WriterReplies replies) {
@@ -93,7 +93,7 @@ final class StreamWriter {
     Unconfirmed chunk = uncommitted.get(index);
     if (chunk != null && stream.replicas().contains(replica) && chunk.synced.add(replica)) {
       progress.put(replica, new Progress(chunk.sentAtNanos, context.nowNanos()));
-      patienceNanos = replica.equals(context.self()) ? patienceNanos : REPEAT_NANOS;
+      timeoutNanos = replica.equals(context.self()) ? timeoutNanos : REPEAT_NANOS;
       report(false);
     }
   }
@@ -202,9 +202,9 @@ final class StreamWriter {
       long sentAtNanos = chunk.sentAtNanos;
       if (isDurable(chunk) || now - sentAtNanos < REPEAT_NANOS) {
         oldest &= isDurable(chunk);
-      } else if (oldest && now - sentAtNanos > patienceNanos + chunk.chunk.slownessNanos()) {
+      } else if (oldest && now - sentAtNanos > timeoutNanos + chunk.chunk.slownessNanos()) {
         send(chunk, replica -> hasSyncedSince(replica, sentAtNanos) || isQuiet(replica));
-        patienceNanos = Math.min(2 * patienceNanos, Tuning.SECONDS);
+        timeoutNanos = Math.min(2 * timeoutNanos, Tuning.SECONDS);
         oldest = false;
       } else {
         send(chunk, replica -> hasSyncedSince(replica, sentAtNanos));

@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Freshness {
   private static final long IN_TOUCH_NANOS = 2_500 * Tuning.MILLIS;
-  private static final long MOST_PATIENCE_NANOS = 500 * Tuning.MILLIS;
+  private static final long MOST_TIMEOUT_NANOS = 500 * Tuning.MILLIS;
 
   /** Queries that wait this long for a core anyway are better served by fewer rounds. */
   private static final long CROWDED_GAP_NANOS = 2 * Tuning.MILLIS;
 
-  private static final Backoff RELAY_AGAIN = new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS);
+  private static final Backoff RELAY_AGAIN = new Backoff(Tuning.HEDGE_NANOS, MOST_TIMEOUT_NANOS);
   private static final Backoff VOTERS_AGAIN =
-      new Backoff(Tuning.HEDGE_NANOS, MOST_PATIENCE_NANOS / 5);
+      new Backoff(Tuning.HEDGE_NANOS, MOST_TIMEOUT_NANOS / 5);
 
   /**
    * A relayed waiter needs a round with the voters themselves, or two relays could ask each other.
@@ -226,7 +226,7 @@ public final class Freshness {
   }
 
   private long lookGapNanos() {
-    return Math.max(Tuning.HEDGE_NANOS / 6, round == null ? 0 : patienceNanos(round) / 6);
+    return Math.max(Tuning.HEDGE_NANOS / 6, round == null ? 0 : timeoutNanos(round) / 6);
   }
 
   private void widen() {
@@ -234,7 +234,7 @@ public final class Freshness {
     if (current == null) {
       return;
     }
-    if (loop.nanoTime() - askedAtNanos >= patienceNanos(current)) {
+    if (loop.nanoTime() - askedAtNanos >= timeoutNanos(current)) {
       askedFor.keySet().forEach(peers::probe);
       attempts++;
       ask(current);
@@ -246,7 +246,7 @@ public final class Freshness {
    * It grows while rounds are slow. Otherwise a thousand nodes would each ask a busy relay, and
    * then the voters, thirty times a second.
    */
-  private long patienceNanos(Round current) {
+  private long timeoutNanos(Round current) {
     long soFarNanos = askedAtNanos - current.startedAtNanos;
     if (viaRelay) {
       // As if several usual rounds had already gone by.
@@ -318,7 +318,7 @@ public final class Freshness {
     confirmedAtNanos = loop.nanoTime();
     long tookNanos = confirmedAtNanos - ended.startedAtNanos;
     roundTimer.accept(tookNanos);
-    meanRoundNanos += (Math.min(tookNanos, MOST_PATIENCE_NANOS) - meanRoundNanos) / 4;
+    meanRoundNanos += (Math.min(tookNanos, MOST_TIMEOUT_NANOS) - meanRoundNanos) / 4;
     for (Waiter waiter; (waiter = served.poll()) != null; ) {
       waiter.then.accept(cut);
     }

@@ -10,7 +10,7 @@ import io.gridfold.env.Tuning;
  */
 public final class LeaderWatch {
   /** Longer than an election, and shorter than a write may wait. */
-  private static final long PATIENCE_NANOS = 2_500 * Tuning.MILLIS;
+  private static final long TIMEOUT_NANOS = 2_500 * Tuning.MILLIS;
 
   private final Loop loop;
   private boolean follows;
@@ -31,7 +31,7 @@ public final class LeaderWatch {
 
   /** Whether the ledger has had a leader lately, as far as this node has heard. */
   boolean isLed() {
-    return follows || loop.nanoTime() - heardAtNanos < PATIENCE_NANOS;
+    return follows || loop.nanoTime() - heardAtNanos < TIMEOUT_NANOS;
   }
 
   /** Whether this node knows of a leader first-hand, at this moment. */

@@ -35,7 +35,7 @@ public final class SliceServer {
   }
 
   public void onPull(NodeId from, Pull pull) {
-    // A puller that has lost patience asks again, which must not make a busy node busier.
+    // A puller that has waited too long asks again, which must not make a busy node busier.
     var job = new Job(from, pull.chunks().getFirst(), pull.shapes());
     if (!running.add(job)) {
       context.send(from, new Pulled(pull.call(), 0));

@@ -27,7 +27,7 @@ final class Calls {
   Calls(Loop loop, Peers peers) {
     this.loop = loop;
     this.peers = peers;
-    sweeper = new Pacer(loop, () -> Peers.PATIENCE_NANOS / 2, this::sweep);
+    sweeper = new Pacer(loop, () -> Peers.PROBE_AFTER_NANOS / 2, this::sweep);
   }
 
   /** Gives {@code done} the reply to a request that was just sent, or null once it gives up. */
@@ -53,7 +53,7 @@ final class Calls {
 
   private boolean isOverdue(Call call) {
     long waitedNanos = loop.nanoTime() - call.sentAtNanos;
-    if (waitedNanos > Peers.PATIENCE_NANOS && call.giveUp == GiveUp.WHEN_SILENT) {
+    if (waitedNanos > Peers.PROBE_AFTER_NANOS && call.giveUp == GiveUp.WHEN_SILENT) {
       peers.probe(call.to);
       if (peers.isSilent(call.to)) {
         return true;

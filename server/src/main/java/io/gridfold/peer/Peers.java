@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's own, quick opinion of which peers answer. A peer that keeps us waiting is probed, and
  * is silent from shortly after that until anything arrives from it. A slow peer still answers
- * probes, and one that answers them late gets more {@link ProbePatience}, so load alone does not
+ * probes, and one that answers them late gets a longer {@link ProbeTimeout}, so load alone does not
  * make work be done twice. Owned by the main loop.
  */
 public final class Peers {
@@ -31,10 +31,10 @@ public final class Peers {
    * How long a reply may take before its sender is probed, and on a quiet network, a probe before
    * it is silent.
    */
-  public static final long PATIENCE_NANOS = Tuning.HEDGE_NANOS / 2;
+  public static final long PROBE_AFTER_NANOS = Tuning.HEDGE_NANOS / 2;
 
   private static final long PROBE_AGAIN_NANOS = 250 * Tuning.MILLIS;
-  private static final long DEAF_NANOS = 2 * ProbePatience.MOST_NANOS;
+  private static final long DEAF_NANOS = 2 * ProbeTimeout.MOST_NANOS;
   private static final long FORGET_NANOS = 60 * Tuning.SECONDS;
 
   /** When a call ends without a reply. */
@@ -51,7 +51,7 @@ public final class Peers {
   /** The same, but only a probe's own answer ends the wait. */
   private final Map<NodeId, Long> unheardSinceNanos = new LinkedHashMap<>();
 
-  private final ProbePatience patience = new ProbePatience(PATIENCE_NANOS);
+  private final ProbeTimeout timeout = new ProbeTimeout(PROBE_AFTER_NANOS);
   private final ReplyTimes times = new ReplyTimes();
   private final RetryBudget budget;
   private final Pacer prober;
@@ -102,7 +102,7 @@ public final class Peers {
 
   public void heard(NodeId from) {
     if (probedAtNanos.remove(from) instanceof Long since) {
-      patience.onAnswer(from, loop.nanoTime() - since, loop.nanoTime());
+      timeout.onAnswer(from, loop.nanoTime() - since, loop.nanoTime());
     }
   }
 
@@ -125,7 +125,7 @@ public final class Peers {
 
   public void probe(NodeId node) {
     if (!node.equals(self)
-        && !patience.isResting(node, loop.nanoTime())
+        && !timeout.isResting(node, loop.nanoTime())
         && probedAtNanos.putIfAbsent(node, loop.nanoTime()) == null) {
       unheardSinceNanos.putIfAbsent(node, loop.nanoTime());
       send(node, new Ping());
@@ -170,7 +170,7 @@ public final class Peers {
 
   public boolean isSilent(NodeId node) {
     long nanos = silentNanos(node);
-    return nanos > PATIENCE_NANOS && nanos > patience.nanos(node, loop.nanoTime());
+    return nanos > PROBE_AFTER_NANOS && nanos > timeout.nanos(node, loop.nanoTime());
   }
 
   /** Whether the node is silent, or talks but has long failed to hear this one. */

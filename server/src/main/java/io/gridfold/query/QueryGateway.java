@@ -37,7 +37,7 @@ public final class QueryGateway {
 
   private static final int MAX_READS = 4_096;
   private static final long RESTART_NANOS = 10 * Tuning.MILLIS;
-  private static final Backoff SWEEP = new Backoff(Peers.PATIENCE_NANOS / 3, 50 * Tuning.MILLIS);
+  private static final Backoff SWEEP = new Backoff(Peers.PROBE_AFTER_NANOS / 3, 50 * Tuning.MILLIS);
 
   private static final class Admitted {
     final Question question;

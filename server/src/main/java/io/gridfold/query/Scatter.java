@@ -190,7 +190,7 @@ final class Scatter {
       }
       boolean slow =
           now - pending.askedAtNanos
-              > Peers.PATIENCE_NANOS + peers.meanReplyNanos(pending.asked.getLast());
+              > Peers.PROBE_AFTER_NANOS + peers.meanReplyNanos(pending.asked.getLast());
       if (slow) {
         peers.probe(pending.asked.getLast());
         pending.working.forEach(peers::probe);

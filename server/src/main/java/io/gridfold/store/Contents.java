@@ -65,10 +65,10 @@ final class Contents {
     batchRows =
         Integer.highestOneBit(
             Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16));
-    segments.forEach(segment -> node.partials.enroll(segment.run()));
+    segments.forEach(segment -> node.totalsCache.enroll(segment.run()));
     version =
         new Version(
-            node.partials,
+            node.totalsCache,
             new TilePieces(node.pieceMemory, settings.leafRows()),
             new Segments(segments),
             List.of(),

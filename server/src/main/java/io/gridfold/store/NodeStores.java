@@ -1,11 +1,11 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Part;
-import io.gridfold.cell.Partials;
 import io.gridfold.cell.PeriodBuilder;
 import io.gridfold.cell.Run;
 import io.gridfold.cell.RunBuilder;
 import io.gridfold.cell.RunShape;
+import io.gridfold.cell.TotalsCache;
 import io.gridfold.cell.Workspace;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
@@ -34,7 +34,7 @@ final class NodeStores implements Stores {
   final Executor background;
   final MergePolicy policy;
   final Filters filters;
-  final Partials partials;
+  final TotalsCache totalsCache;
   final HotMemory hotMemory;
   final PieceMemory pieceMemory;
 
@@ -83,8 +83,8 @@ final class NodeStores implements Stores {
     merging = new RoomQueue(settings.mergingRows());
     policy = new MergePolicy(settings);
     filters = new Filters(settings.bytesFor(HeapShare.FILTERS));
-    partials =
-        new Partials(
+    totalsCache =
+        new TotalsCache(
             settings.bytesFor(HeapShare.REMEMBERED_TOTALS),
             settings.leafRows(),
             task -> background.execute(hurriable(task)));

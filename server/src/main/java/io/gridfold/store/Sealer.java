@@ -50,7 +50,7 @@ final class Sealer {
 
   /** Replaces some segments by others that have been written, at the same cut. */
   void swap(List<Run> runs, List<Segment> written) {
-    written.forEach(segment -> node.partials.enroll(segment.run()));
+    written.forEach(segment -> node.totalsCache.enroll(segment.run()));
     commit(Objects.requireNonNull(durable).cut(), runs, List.of(), written, Box.ALL);
   }
 
@@ -76,7 +76,7 @@ final class Sealer {
       for (var group : node.policy.groupsToSeal(wanted)) {
         if (node.mergeInto(folder, group, kept) instanceof Segment segment) {
           segments.add(segment);
-          node.partials.enroll(segment.run());
+          node.totalsCache.enroll(segment.run());
         }
       }
       manifest = new Manifest(cut, segments.stream().map(Segment::file).toList());

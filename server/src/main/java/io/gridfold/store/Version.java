@@ -1,9 +1,9 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Part;
-import io.gridfold.cell.Partials;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
+import io.gridfold.cell.TotalsCache;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.hot.Columns;
 import io.gridfold.hot.HeldRows;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param unfoldedRows so many of the tails' last rows have not been given to the hot index
  */
 record Version(
-    Partials partials,
+    TotalsCache totalsCache,
     TilePieces pieces,
     Segments segments,
     List<Tail> closed,
@@ -96,12 +96,12 @@ record Version(
     Box covered =
         hot == null || !HotVersion.serves(buckets) ? null : hot.aggregate(box, buckets, totals);
     if (covered == null || covered.isEmpty()) {
-      search(box, buckets, totals, partials);
+      search(box, buckets, totals, totalsCache);
       return;
     }
     forEachUnfolded((tail, first) -> tail.aggregate(first, covered, buckets, totals));
-    search(box.during(box.fromMillis(), covered.fromMillis()), buckets, totals, partials);
-    search(box.during(covered.untilMillis(), box.untilMillis()), buckets, totals, partials);
+    search(box.during(box.fromMillis(), covered.fromMillis()), buckets, totals, totalsCache);
+    search(box.during(covered.untilMillis(), box.untilMillis()), buckets, totals, totalsCache);
   }
 
   @Override
@@ -114,7 +114,7 @@ record Version(
     return totals.pack();
   }
 
-  private void search(Box clip, Buckets buckets, Totals totals, @Nullable Partials known) {
+  private void search(Box clip, Buckets buckets, Totals totals, @Nullable TotalsCache known) {
     if (clip.isEmpty()) {
       return;
     }
@@ -162,19 +162,26 @@ record Version(
             ? closed
             : Stream.concat(closed.stream(), newlyClosed.stream()).toList();
     return new Version(
-        partials, pieces, segments, all, newOpen, hot, addedRows + newRows, unfoldedRows + newRows);
+        totalsCache,
+        pieces,
+        segments,
+        all,
+        newOpen,
+        hot,
+        addedRows + newRows,
+        unfoldedRows + newRows);
   }
 
   /** The same readings, with an index that has been given so many more of them. */
   Version withHot(@Nullable HotVersion newHot, int foldedRows) {
     return new Version(
-        partials, pieces, segments, closed, open, newHot, addedRows, unfoldedRows - foldedRows);
+        totalsCache, pieces, segments, closed, open, newHot, addedRows, unfoldedRows - foldedRows);
   }
 
   /** The same readings, with these segments in place of the old ones and of some folded tails. */
   Version withSegments(List<Segment> newSegments, List<? extends Part> gone) {
     List<Tail> left = closed.stream().filter(tail -> !gone.contains(tail)).toList();
     return new Version(
-        partials, pieces, new Segments(newSegments), left, open, hot, addedRows, unfoldedRows);
+        totalsCache, pieces, new Segments(newSegments), left, open, hot, addedRows, unfoldedRows);
   }
 }

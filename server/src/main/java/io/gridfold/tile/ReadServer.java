@@ -52,7 +52,7 @@ public final class ReadServer {
     scans = new Scans(context, tiles);
     aggregator = new Aggregator(context);
     releaser = new Pacer(context.loop(), () -> waiting.size() * 2_000L, this::release);
-    sweeper = new Pacer(context.loop(), () -> Peers.PATIENCE_NANOS / 2, this::sweep);
+    sweeper = new Pacer(context.loop(), () -> Peers.PROBE_AFTER_NANOS / 2, this::sweep);
     tiles.onProgress(() -> {
       if (!waiting.isEmpty()) {
         releaser.soon();
@@ -133,7 +133,7 @@ public final class ReadServer {
     waitingByRead.values().retainAll(waiting);
     for (Waiting one : waiting) {
       sweeper.later();
-      if (!one.saidBehind && context.nowNanos() - one.sinceNanos > Peers.PATIENCE_NANOS) {
+      if (!one.saidBehind && context.nowNanos() - one.sinceNanos > Peers.PROBE_AFTER_NANOS) {
         one.saidBehind = true;
         context.send(
             one.from,

@@ -20,7 +20,7 @@ final class HostNames {
   private static final Logger LOG = LoggerFactory.getLogger(HostNames.class);
 
   /** A name service that is down often says nothing, for longer than a write may take. */
-  private static final int PATIENCE_MILLIS = 500;
+  private static final int TIMEOUT_MILLIS = 500;
 
   private final Function<String, InetSocketAddress> lookUp;
   private final Executor resolver;
@@ -48,7 +48,7 @@ final class HostNames {
     }
     return answer
         .copy()
-        .orTimeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(failure -> {
           if (failing.add(address)) {
             LOG.warn(

@@ -10,17 +10,17 @@ import java.util.Map;
  * for silent raises it by half, and it halves every few seconds, so it settles where such mistakes
  * are rare. One long pause counts no more than one short one. Owned by the main loop.
  */
-final class ProbePatience {
+final class ProbeTimeout {
   static final long MOST_NANOS = 250 * Tuning.MILLIS;
   static final long HALF_LIFE_NANOS = 3 * Tuning.SECONDS;
 
-  /** The patience with a peer when it last answered a probe. */
+  /** The time-out for a peer when it last answered a probe. */
   private record Raised(long nanos, long atNanos) {}
 
   private final long leastNanos;
   private final Map<NodeId, Raised> raised = new HashMap<>();
 
-  ProbePatience(long leastNanos) {
+  ProbeTimeout(long leastNanos) {
     this.leastNanos = leastNanos;
   }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * edges. A slab never changes, since late rows go to other slabs, so an entry is never stale. It is
  * a set-associative table in one array, made on first use. Any thread may call it.
  */
-public final class Partials {
+public final class TotalsCache {
   private static final int SLAB = 0;
   private static final int KEY_HIGH = 1;
   private static final int KEY_LOW = 2;
@@ -43,7 +43,7 @@ public final class Partials {
   /** Counts new entries, roughly: the clock by which the least used one is found. */
   private long age;
 
-  public Partials(long budgetBytes, int leafRows, Executor background) {
+  public TotalsCache(long budgetBytes, int leafRows, Executor background) {
     this.leafRows = leafRows;
     this.background = background;
     sets = Math.clamp(budgetBytes / (Long.BYTES * WORDS * WAYS), 1, MAX_SETS);
