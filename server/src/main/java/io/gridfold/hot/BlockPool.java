@@ -23,6 +23,9 @@ final class BlockPool {
   /** A vector may reach this far past the rows that it is loaded for. */
   private static final int SPARE_BYTES = 2 * Memory.LINE_BYTES;
 
+  /** Less than this is not worth giving back, and then touching again. */
+  private static final long LEAST_GIVEN_BACK_BYTES = 256 << 20;
+
   final long capacityBytes;
 
   private final TreeMap<Long, Block> holes = new TreeMap<>();
@@ -31,6 +34,11 @@ final class BlockPool {
 
   /** Keeps the memory mapped. */
   private @Nullable MemorySegment reserved;
+
+  private long usedBytes;
+
+  /** The most that was in use since the holes were last given back. */
+  private long peakBytes;
 
   BlockPool(long capacityBytes) {
     this.capacityBytes = capacityBytes & -Memory.LINE_BYTES;
@@ -49,6 +57,8 @@ final class BlockPool {
     }
     removeHole(hole);
     addHole(new Block(hole.address() + bytes, hole.bytes() - bytes));
+    usedBytes += bytes;
+    peakBytes = Math.max(peakBytes, usedBytes);
     return new Block(hole.address(), bytes);
   }
 
@@ -68,6 +78,18 @@ final class BlockPool {
       from = before.getValue().address();
     }
     addHole(new Block(from, until - from));
+    usedBytes -= block.bytes();
+    if (peakBytes - usedBytes > Math.max(usedBytes, LEAST_GIVEN_BACK_BYTES)) {
+      giveHolesBack();
+    }
+  }
+
+  /**
+   * What the indexes no longer cover is read from segments, which need the room for their pages.
+   */
+  private void giveHolesBack() {
+    holes.values().forEach(hole -> HugePages.giveBack(hole.address(), hole.end()));
+    peakBytes = usedBytes;
   }
 
   private void addHole(Block hole) {

@@ -20,6 +20,8 @@ final class HugePages {
   private static final int READ_AND_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x4022;
   private static final int ADVISE_HUGE_PAGES = 14;
+  private static final int ADVISE_NOT_NEEDED = 4;
+  private static final long PAGE_BYTES = 2 << 20;
 
   private static final MethodHandle MAP =
       function(
@@ -42,6 +44,15 @@ final class HugePages {
     }
     call(ADVISE, start, bytes, ADVISE_HUGE_PAGES);
     return start.reinterpret(bytes, Arena.ofAuto(), unreachable -> call(UNMAP, unreachable, bytes));
+  }
+
+  /** The whole pages between these addresses take no memory until they are touched again. */
+  static void giveBack(long from, long until) {
+    long start = (from + PAGE_BYTES - 1) & -PAGE_BYTES;
+    long bytes = (until & -PAGE_BYTES) - start;
+    if (bytes > 0) {
+      call(ADVISE, MemorySegment.ofAddress(start), bytes, ADVISE_NOT_NEEDED);
+    }
   }
 
   private static MethodHandle function(String name, FunctionDescriptor type) {
