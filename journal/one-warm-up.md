@@ -78,7 +78,7 @@ knows only the HTTP API, so it warms whichever index and request path there are.
   The rate jumps once the vector code is compiled: 2,200 queries in 6 s, and 37,000 in 12.
 - **It restarts halfway.** A wrong guess was that the stand-in would follow any index by itself. The hot index answered nearly all of its
   queries, so no method of `Search` or `LeafScan` was fully compiled (19 are now), and a restarted node needs just that until its index is rebuilt. The
-  first half now runs with no index. That did not end the stalls above.
+  first half now runs with no index. That did not end the stalls above, which came from [accepting too few connections](short-of-cores.md).
 
 The price is that a node is away for longer, also after a power loss, when nobody serves meanwhile. The transport between
 nodes and TLS are not warmed. Small nodes warm up only at their first start and for 4 s, and a cold start of hundreds
