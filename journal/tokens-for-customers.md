@@ -85,4 +85,4 @@ A share's result carries 8 more bytes, for its search time.
   of large queries protect the neighbours then, and acknowledgements went from a median of 8 ms to 26. Charging every query for its search would refuse
   requests that the rate promises, whenever a node is cold or slow.
 - A node's limits on connections, watches and memory are shared by all tokens.
-- An answer's `stats` count the rows that were scanned, some of which lie just outside the area.
+- How long an answer takes depends a little on rows just outside the area.

@@ -161,14 +161,21 @@ final class Permit {
     }
   }
 
-  /** Counts a search that this request caused. */
-  void searched(Service.Answer answer) {
+  /**
+   * Counts a search that this request caused, before its answer is printed. A search also meets
+   * rows outside its box, so a token with an area is not told how many.
+   */
+  Service.Answer searched(Service.Answer answer) {
     long nanos = 0;
     for (Totals part : answer.totals()) {
       nanos += part.searchNanos();
+      if (account.grant().area() != null) {
+        part.forgetWork();
+      }
     }
     searchNanos += nanos;
     account.usage().meter(dataset, true).searchNanos().accept(nanos);
+    return answer;
   }
 
   /**

@@ -102,9 +102,9 @@ final class Watch {
     } catch (HttpError refusal) {
       asked = CompletableFuture.failedFuture(refusal);
     }
-    var _ = asked.thenAcceptAsync(permit::searched, key.loop());
     Executor printer = Objects.requireNonNullElse(shared.poolFor(query.textBytes()), key.loop());
     asked
+        .thenApplyAsync(permit::searched, key.loop())
         .thenApplyAsync(answer -> event("data: ", query.print(answer)), printer)
         .whenCompleteAsync(
             (event, failure) -> {

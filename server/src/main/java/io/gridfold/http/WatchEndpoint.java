@@ -64,24 +64,25 @@ final class WatchEndpoint {
     query.claim(exchange);
     exchange.await(
         query.ask(service, exchange.waitedNanos()),
-        answer ->
-            exchange.compute(
-                query.textBytes(),
-                () -> query.print(answer),
-                first -> {
-                  exchange.permit.searched(answer);
-                  exchange
-                      .channel
-                      .config()
-                      .setOption(
-                          ChannelOption.SO_SNDBUF, Math.max(first.length, HttpLimits.UNSENT_BYTES));
-                  exchange.replyHeaders.set("x-accel-buffering", "no");
-                  exchange.endless = true;
-                  exchange.startStream("text/event-stream");
-                  watches
-                      .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared))
-                      .join(exchange, first);
-                }));
+        answer -> {
+          exchange.permit.searched(answer);
+          exchange.compute(
+              query.textBytes(),
+              () -> query.print(answer),
+              first -> {
+                exchange
+                    .channel
+                    .config()
+                    .setOption(
+                        ChannelOption.SO_SNDBUF, Math.max(first.length, HttpLimits.UNSENT_BYTES));
+                exchange.replyHeaders.set("x-accel-buffering", "no");
+                exchange.endless = true;
+                exchange.startStream("text/event-stream");
+                watches
+                    .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared))
+                    .join(exchange, first);
+              });
+        });
   }
 
   private void leave(Watch.Key key, Exchange exchange) {

@@ -33,6 +33,11 @@ public final class Totals {
 
   void clear() {
     Arrays.fill(slots, 0);
+    forgetWork();
+  }
+
+  /** Sets the counts of cells and rows to 0. */
+  public void forgetWork() {
     cellsSummarized = 0;
     rowsScanned = 0;
     rowsBuffered = 0;

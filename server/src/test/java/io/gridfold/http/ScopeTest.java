@@ -295,6 +295,32 @@ class ScopeTest {
         status, node.get(SPEED + "/pieces?level=0&pieces=9375000_7031250", as("city")).status());
   }
 
+  /** A search also meets rows outside its box, and how many depends on their values. */
+  @Test
+  void aTokenWithAnAreaIsNotToldWhatWasScanned() throws IOException {
+    assertEquals(200, status(CALLS.getFirst(), "speed", "13.4"));
+    for (boolean hasArea : List.of(true, false)) {
+      node.server.use(tokens(hasArea ? BERLIN : "datasets=speed"));
+      for (Call call : CALLS) {
+        if (call.route.matches(".*/(aggregate|grid|watch|pieces)")) {
+          String query =
+              call.query
+                  .replace("step=1h", "window=1h&step=10ms")
+                  .replaceAll("level=.*", "level=10&pieces=9836_10871");
+          try (RawClient client = send(new Call(call.route, query, call.body), "speed", "13")) {
+            TestNode.Reply reply = client.reply();
+            boolean watch = call.route.endsWith("watch");
+            for (String text :
+                watch ? List.of(client.chunk(), client.chunk()) : List.of(reply.text())) {
+              assertTrue(text.contains("\"count\":"), text);
+              assertEquals(hasArea, text.contains("\"rows_scanned\":0,"), call + text);
+            }
+          }
+        }
+      }
+    }
+  }
+
   @Test
   void rowsOnBothSidesOfTheAntimeridianAreInside() throws IOException {
     node.server.use(tokens("area=13,52,-170,53"));
