@@ -40,8 +40,7 @@ The first two rows have no hot index for boxes either.
   popular ones there did not help. What the hot index remembers halves the districts, but few of the mix's saved regions
   come three times in the half minute that an entry lasts.
 - **Filters.** Nearly every cell holds a parked car, so no cell's own summary serves `min_value=3`. Summaries of the
-  matching rows are worked out on first use and shared by all places. The hot index has none, which is why a filter costs
-  four times a box. Running totals for one popular range there are the next thing to try.
+  matching rows are worked out on first use and shared by all places. The hot index has them for cells, [below](#ranges-of-values-in-the-hot-index).
 - **What is left** in the hot index is flat: unpacking 10%, the rows' tests 12%, a cell's sines and cosines 8%, and waiting for memory.
 
 ## On a cluster
@@ -61,12 +60,28 @@ than the window's ten minutes was stored. Of 189 checked answers, 180 were exact
 | 50,000 roads, once | 980 | 1,200 |
 | the boxes beside those roads | 2 / 33 | 2 / 29 |
 
-So the roads' target held, the districts' held at the median, and a p99 of 50 ms is not shown. It needs a quiet machine.
+So the roads' target held, the districts' held at the median, and those runs did not show a p99 of 50 ms.
 Before the warm-up sent regions, and before the hot index, the first polygons took 2 s at the median.
 
 **Memory.** A request first leased five times its text. Half a million points in one `MultiPoint` are 12 MB of text and
-hundreds once prepared, and they ended a node of 512 MiB. The lease now counts corners and pieces as they are read. Only
-the gateway leases: the replicas prepare their own copies, which its lease bounds only if the nodes are alike.
+hundreds once prepared, and they ended a node of 512 MiB. The lease now counts corners and pieces as they are read. The
+replicas prepare their own copies, for all gateways at once, so each also counts those, and turns away what does not fit.
+
+## Ranges of values in the hot index
+
+A box with a range of values is searched as a grid of one square. Each cell's matching rows are added up by bin on first use, and
+leaves are scanned. With `min_value=3` on Kestrel's mix, in µs of CPU. The builds of each pair ran in turns in one process.
+
+| | all | new box | new series | saved box |
+| --- | --- | --- | --- | --- |
+| segments and tails | 339 | 629 | 1,505 | 128 |
+| **the hot index** | 290 | 345 | 875 | 205 |
+| the same, at a quieter time | 173 | 210 | 601 | 121 |
+| with repeated boxes remembered as regions are; not kept | 156 | 215 | 595 | 93 |
+
+So the mean gained little. New boxes gained, repeated ones lost, and tails no longer need cells built for filters. On a third machine a filter
+cost 335 and a polygon 417, where a plain box cost 70. A third of the filter is scanning covered leaves, whose totals would take 260 MB a node for each range.
+[The cluster's figures](../docs/benchmarks.md#a-dispatchers-other-questions) now show a p99 under 50 ms for every kind. The aim of twice a box's cost is still missed.
 
 ## Checking
 

@@ -91,7 +91,7 @@ alone took on such a machine. Why was not found. That build lacked the changes a
 
 Half of a search is waiting for memory, at about 10 ns a line. The edges of new boxes are most of those lines, and they
 grow with the square root of a leaf's rows, while smaller leaves need larger tables. A heat map of 64 by 64 has squares
-as small as leaves, so it reads every row: 0.3.1's bit planes are nearly as good at that.
+as small as leaves, so it reads every row: 0.3.1's bit planes are nearly as good at that. [Heat maps](heat-maps.md) has what came of that.
 
 ## Wrong guesses
 
