@@ -55,7 +55,7 @@ the next look, at p99 490. Now all tiles at 1.9 times their share go together.
 With all of it, 28 machines at 9.3 x had no miss, and the last query over 200 ms ended 4.2 s into the drill.
 That was with 80 s of history. With ten minutes, on 30 machines at 10 x, 5,761 queries were refused in the first
 20 s. The likely cause is the old tile under the crowd, which is then far dearer to search and to copy.
-[Scaling](../docs/scaling.md) has the figures.
+[More machines](more-machines.md#the-crowd) goes on from here.
 
 ## Silence and retries
 

@@ -28,6 +28,15 @@ class GrowthDrillsTest {
   }
 
   @Test
+  void eightMachinesHoldTheUsualLoadAtTheMeasuredCosts() {
+    Report report = CostDrill.run(new World(1), 8, 1);
+    assertTrue(Math.abs(report.get("readings a second") - 400_000) < 20_000, report::toString);
+    assertTrue(report.get("percent busy: the median node") > 10, report::toString);
+    assertTrue(report.get("percent busy: the busiest node") <= 70, report::toString);
+    assertEquals(0, report.get("queries refused"));
+  }
+
+  @Test
   void aCrowdDividesItsOwnTilesAndLeavesTheOthersOpen() {
     Report report = CrowdDrills.crowd(new World(1));
     assertTrue(report.get("milliseconds until the split") < 15_000, report::toString);
