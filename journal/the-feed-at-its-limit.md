@@ -82,7 +82,7 @@ Tiny requests were dearer than in 0.3.1 in that run, and why was not sought.
 | recycled log files | In a probe, a sync of 40 KB took 239 µs of CPU appended, 188 over old blocks and 162 with `O_DIRECT`: 0.02 cores a node. Its p99 was 6.1, 5.1 and 4.5 ms. Deleting logs and writing segments moved that p99 less than the disk's other users did |
 | withdrawing a copy when the batch moves on | It lost its place in the queue, and at twice the limit a write took 2.5 s. Now the copies race |
 | no cells for tails while seals are hurried | Far past the limit 12,645 queries were missed, against none. Taken back |
-| an overloaded live flow earns credit as a late one, and none while the feed crowds the queries | On nodes of two cores it stored 1.0 and 1.15 million against 1.15, and missed as many queries. The load generator was late in all three. Taken back |
+| an overloaded live flow earns credit as a late one, and none while the feed crowds the queries | On nodes of two cores it stored 1.0 and 1.15 million against 1.15, and missed as many queries. The load generator was late in all three. On four cores it stored 1.8 of 4 million. Taken back |
 | one replica seals and ships | It would save 85 ns of 935 before the cost of copying, and replicas would need equal checkpoints. Not built |
 | sealing from the hot index's order | The index has no sensors, and its bins are not a cut's rows. Splitting is only a fifth of a seal. Not built |
 | a cheap first segment, sorted when the index drops it | Restarts and the windows before the index read those segments. Not built |
@@ -92,6 +92,8 @@ Tiny requests were dearer than in 0.3.1 in that run, and why was not sought.
 
 - **"A backfill cannot slow live writes."** Its overtaken batches marked streams as slow for every flow. All live writes then went to one writer, and
   used up its credit. Each urgency now has its own marks.
+- **"Larger batches cost only the acknowledgement."** Each writer could overdraw its credit by one, which took the slowest query at twice the limit from 170 ms to
+  192-246 on eight simulated seeds. A live batch must now fit in the credit, and they are 162-186.
 - **"An index that is of no use costs little."** See the last two changes.
 
 ## What is left
@@ -99,5 +101,5 @@ Tiny requests were dearer than in 0.3.1 in that run, and why was not sought.
 An acknowledgement waits for two syncs in turn, on a disk whose own p99 was 5 to 10 ms, so 15 ms was not reached. At Kestrel's load over half of the CPU
 follows the cuts, and no method has more than 2% of it.
 
-Far past the limit, clients send refused rows again many seconds late. No head can hold such disorder, so the index ends, and queries scan up to a million
+A jump from 0.4 to 3 million in one step fell into the state below, where steps of 2.4 and 3 had not. Far past the limit, clients send refused rows again many seconds late. No head can hold such disorder, so the index ends, and queries scan up to a million
 rows of tails in each tile. The stored rate then falls to between a third and nine tenths of the limit, and queries take seconds. **0.3.1 kept its queries near 200 ms there.**

@@ -51,6 +51,12 @@ final class Credit {
     return (double) spentBytes / Math.max((double) leastBytes, returnedBytes);
   }
 
+  /** Whether so many more bytes stay within the credit. Any number does while none is spent. */
+  boolean covers(long bytes, long nowNanos) {
+    fade(nowNanos);
+    return spentBytes == 0 || spentBytes + bytes <= Math.max((double) leastBytes, returnedBytes);
+  }
+
   private void fade(long nowNanos) {
     returnedBytes *= StrictMath.exp((double) (fadedAtNanos - nowNanos) / (double) queueNanos);
     fadedAtNanos = nowNanos;

@@ -117,7 +117,12 @@ final class FlowQueue {
 
   /** The next batch, if there is credit for it. */
   @Nullable Waiting next() {
-    return waiting.isEmpty() || credit.spentShare(context.nowNanos()) >= 1 ? null : first();
+    if (waiting.isEmpty()) {
+      return null;
+    }
+    // A busy node's live batches are large, and one too many at each writer makes the tiles late.
+    int bytes = flow.isLive() ? first().append.bulkBytes() : 1;
+    return credit.covers(bytes, context.nowNanos()) ? first() : null;
   }
 
   /** Lets the next batch into a chunk. */
@@ -131,7 +136,7 @@ final class FlowQueue {
 
   /** Whether the tiles should be asked how far they have come, before the credit runs out. */
   boolean needsCredit() {
-    return credit.spentShare(context.nowNanos()) > 0.5;
+    return credit.spentShare(context.nowNanos()) > 0.5 || (isWaiting() && next() == null);
   }
 
   boolean lacksCredit() {
