@@ -19,7 +19,10 @@ public record Status(JsonNode body) {
         .toList();
   }
 
-  /** Whether these nodes are up, and the ledger and every tile have three healthy copies. */
+  /**
+   * Whether these nodes are up with all their replicas healthy, and the ledger and every tile have
+   * three healthy copies.
+   */
   public boolean isWhole(Collection<String> names) {
     int copies = Math.min(3, names.size());
     List<String> up = named("health", "up");
@@ -28,7 +31,17 @@ public record Status(JsonNode body) {
         && up.containsAll(names)
         && leaders.size() == 1
         && named("ledger", "member").stream().filter(up::contains).count() >= copies - 1
-        && tiles().stream().allMatch(tile -> tile.path("healthy").size() >= copies);
+        && tiles().stream()
+            .allMatch(tile -> tile.path("healthy").size() >= copies && isHealthyOn(tile, names));
+  }
+
+  private static boolean isHealthyOn(JsonNode tile, Collection<String> names) {
+    List<String> healthy = tile.path("healthy").valueStream().map(JsonNode::asString).toList();
+    return tile.path("replicas")
+        .valueStream()
+        .map(JsonNode::asString)
+        .filter(names::contains)
+        .allMatch(healthy::contains);
   }
 
   /** Whether the ledger and every tile have so many healthy copies on other nodes than these. */
