@@ -22,7 +22,7 @@ takes about one core of each, so every waste showed. No run below lost a reading
 ## Every run
 
 The commands are [the earlier ones](checking-one-cluster.md), with `--memory 6g`. The system changed between any two runs of a seed.
-The figures are failed queries that a healthy node owed.
+The figures are failed queries that a healthy node owed, counted by a script from the record and the faults' times.
 
 | seed | build | failed | |
 | --- | --- | --- | --- |
@@ -38,6 +38,9 @@ The figures are failed queries that a healthy node owed.
 | 332 | ninth | 309 | beside the full disk, in seconds 219 to 221, after the crowd's tiles were split. The cause is not known |
 
 Seed 12 with four nodes on one machine passed on the ninth build: none of 4,883.
+
+With the pool's memory given back, the `outage` drill refused 4,791 queries for 405,871, and stored 891,000 readings a second for 213,000.
+That run had a little less data, as no other drill came first. The feed was still 230 s behind after 300.
 
 ## What failed
 
@@ -70,5 +73,7 @@ The kernel's priorities were needed after all, as were [five mechanisms for writ
 
 - **A restarted node is slow for a minute.** It compiles, catches up and rebuilds its hot index at once. In a rolling restart with 750 million
   readings, the third node left while the other two still did so, and they fell seconds behind. `/readyz` does not wait for the index.
+- **A feed that resumes ten minutes behind ends the hot index**, and searches then cost 3.7 ms. Credits do not leave the queries enough.
+- **Forty merge workers that crash while a cell splits** were tried only in the simulation.
 - **The queue before a client loop is not seen.** A flood waits in the sockets, where it cannot be shed, so answers and 429s are both late.
 - **Reads of mapped files take the disk's read-ahead**, which was 8 MiB. A working set just over the page cache then costs far too much.
