@@ -4,7 +4,6 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
-import io.gridfold.region.Extent;
 import java.util.Objects;
 
 /** A search's buckets, cut down to its clip, and their totals. One thread uses it. */
@@ -32,11 +31,6 @@ final class BucketTotals {
     onePlace = buckets.columns() == 1 && buckets.rows() == 1;
     oneBucket = onePlace && buckets.spans() == 1;
     selection = Objects.requireNonNullElse(buckets.selection(), Selection.ALL);
-  }
-
-  /** The box's place. */
-  Extent extent() {
-    return new Extent(box.lonFromE7(), box.latFromE7(), box.lonUntilE7() - 1, box.latUntilE7() - 1);
   }
 
   /** Adds one reading to a place of the selection, if it is in the box. */

@@ -34,7 +34,7 @@ final class Selector {
   long places() {
     long places = regions.length == 0 ? 1 : 0;
     for (int place = 0; place < regions.length; place++) {
-      places |= regions[place].bounds().overlaps(question.extent()) ? 1L << place : 0;
+      places |= regions[place].bounds().overlaps(question.box.extent()) ? 1L << place : 0;
     }
     return places;
   }

@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.Turn;
+import io.gridfold.region.Extent;
 
 /**
  * Totals of the crossed cells in the parts of bins at the ends of intervals. The rows' words settle
@@ -45,7 +46,7 @@ final class BinParts {
     binScan = new BinScan(scratch.tally);
   }
 
-  void add(Slab slab, Place place) {
+  void add(Slab slab, Extent place) {
     list(slab);
     doubted = 0;
     int stride = Math.max(1, PAIRS_AT_ONCE / Math.max(1, parts));
@@ -136,7 +137,7 @@ final class BinParts {
     }
   }
 
-  private void settle(Slab slab, Place place) {
+  private void settle(Slab slab, Extent place) {
     long seen = 0;
     for (int at = 0; at < doubted; at += FIELDS) {
       lines.want(slab.bins.leafEntry(doubts[at + TABLE], doubts[at + LEAF]));

@@ -4,6 +4,7 @@ import static io.gridfold.hot.RowScans.INTS;
 import static io.gridfold.hot.RowScans.LANES;
 import static io.gridfold.hot.RowScans.SHORTS;
 
+import io.gridfold.region.Extent;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
@@ -30,7 +31,7 @@ final class BinScan {
     this.tally = tally;
   }
 
-  void beginCell(Slab slab, int cell, Place place, int axes) {
+  void beginCell(Slab slab, int cell, Extent place, int axes) {
     code = slab.code;
     long lons = slab.splits.frame(cell, 0);
     long lats = slab.splits.frame(cell, 1);

@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.region.Extent;
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -70,13 +71,13 @@ final class Bounds {
     return 4 * (entry & -width) + (entry & (width - 1));
   }
 
-  Place of(int entry) {
+  Extent of(int entry) {
     int at = at(entry);
-    return new Place(sides[at], sides[at + width], sides[at + 2 * width], sides[at + 3 * width]);
+    return new Extent(sides[at], sides[at + 2 * width], sides[at + width], sides[at + 3 * width]);
   }
 
   /** The sides of a place beyond which an entry reaches. */
-  int sidesBeyond(int entry, Place place) {
+  int sidesBeyond(int entry, Extent place) {
     int at = at(entry);
     return (sides[at] < place.west() ? WEST : 0)
         | (sides[at + width] > place.east() ? EAST : 0)
@@ -109,12 +110,12 @@ final class Bounds {
    * Lists the entries that overlap a place, in order, and returns their number. Each is listed as
    * four times its number plus its flags.
    */
-  int find(Place place, int[] found, Masks masks) {
+  int find(Extent place, int[] found, Masks masks) {
     return find(place, found, 0, masks);
   }
 
   /** The groups that are met wait further up in the list. */
-  private int find(Place place, int[] found, int first, Masks masks) {
+  private int find(Extent place, int[] found, int first, Masks masks) {
     int groupsAt = first + sides.length / 4;
     found[groupsAt] = CROSSES_BOTH;
     int groups = coarser == null ? 1 : coarser.find(place, found, groupsAt, masks);
@@ -148,7 +149,7 @@ final class Bounds {
   }
 
   /** Compares a group with a place along one axis or both. */
-  void compare(int group, Place place, int axes, Masks masks) {
+  void compare(int group, Extent place, int axes, Masks masks) {
     masks.met = -1;
     int at = 4 * width * group;
     masks.lon = (axes & CROSSES_LON) == 0 ? 0 : along(at, place.west(), place.east(), masks);

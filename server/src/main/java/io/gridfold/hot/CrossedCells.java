@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+import io.gridfold.region.Extent;
+
 /**
  * Totals of the crossed cells in the whole bins of intervals. Two tables give the counts and sums
  * of the leaves inside the box, and the ranks to scan of those on its edge. The extremes of the
@@ -23,7 +25,7 @@ final class CrossedCells {
     met = scratch.met;
   }
 
-  void add(Slab slab, Place place) {
+  void add(Slab slab, Extent place) {
     Intervals intervals = scratch.intervals;
     int count = 0;
     for (int k = 0; k < intervals.size; k++) {
@@ -82,7 +84,7 @@ final class CrossedCells {
     scratch.summaries += Long.bitCount(inside);
   }
 
-  private void scanEdge(Slab slab, int i, int k, Place place) {
+  private void scanEdge(Slab slab, int i, int k, Extent place) {
     for (long rest = met.edge(i); rest != 0; rest &= rest - 1) {
       int inCell = Long.numberOfTrailingZeros(rest);
       int leaf = Slab.CELL_LEAVES * met.cell[i] + inCell;

@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.region.Extent;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ final class Demand {
   }
 
   /** Notes a place, and returns its box if it has been asked for often enough to have one. */
-  @Nullable SavedBox find(Place place) {
-    int hash = place.hash();
+  @Nullable SavedBox find(Extent place) {
+    int hash = hash(place);
     int set = (hash >>> 16) % (boxes.length / WAYS) * WAYS;
     for (int at = set; at < set + WAYS; at++) {
       if (hashes[at] == hash && boxes[at] instanceof SavedBox box && box.is(place)) {
@@ -46,12 +47,12 @@ final class Demand {
   }
 
   /** A place wears its set down, and takes the first slot whose box has not kept up with it. */
-  private @Nullable SavedBox adopt(Place place, int set) {
+  private @Nullable SavedBox adopt(Extent place, int set) {
     for (int at = set; at < set + WAYS; at++) {
       if (!(boxes[at] instanceof SavedBox box) || box.uses <= -MOST_USES) {
         var adopted = new SavedBox(place, at, serials.incrementAndGet());
         boxes[at] = adopted;
-        hashes[at] = place.hash();
+        hashes[at] = hash(place);
         return adopted;
       }
     }
@@ -61,6 +62,13 @@ final class Demand {
       }
     }
     return null;
+  }
+
+  private static int hash(Extent place) {
+    long mixed =
+        Splits.place(place.west(), place.south()) * 0x9E3779B97F4A7C15L
+            + Splits.place(place.east(), place.north());
+    return (int) (((mixed ^ (mixed >>> 29)) * 0xD1342543DE82EF95L) >>> 32);
   }
 
   void want(long millis) {

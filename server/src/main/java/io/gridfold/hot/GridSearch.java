@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.Turn;
+import io.gridfold.region.Extent;
 
 /**
  * Adds one slab's rows to a grid, or to a box with a range of values, which is a grid of one
@@ -24,7 +25,7 @@ final class GridSearch {
   private final int[] times = new int[BUCKETS_AT_ONCE];
 
   /** For each of a cell's leaves, its bounds, and the bucket of the square that holds it. */
-  private final Place[] leafBounds = new Place[Slab.CELL_LEAVES];
+  private final Extent[] leafBounds = new Extent[Slab.CELL_LEAVES];
 
   private final int[] leafBuckets = new int[Slab.CELL_LEAVES];
   private int spans;
@@ -89,10 +90,10 @@ final class GridSearch {
   }
 
   /** The first span's bucket for the square that holds all of some bounds, or -1. */
-  private static int bucketAround(HotQuestion question, Place bounds) {
+  private static int bucketAround(HotQuestion question, Extent bounds) {
     int column = question.lons.guess(bounds.west());
     int row = question.lats.guess(bounds.south());
-    return question.place.crosses(bounds) == 0
+    return question.place.contains(bounds)
             && bounds.east() < question.lons.edge(column + 1)
             && bounds.north() < question.lats.edge(row + 1)
         ? FIRST_BUCKET + SquareScans.bucket(question, column, row)
@@ -120,7 +121,7 @@ final class GridSearch {
     }
   }
 
-  private void addWhole(Slab.View view, int cell, int span, Place place, int bucket) {
+  private void addWhole(Slab.View view, int cell, int span, Extent place, int bucket) {
     scratch.scans.run();
     scratch.met.clear();
     scratch.met.addWhole(cell);

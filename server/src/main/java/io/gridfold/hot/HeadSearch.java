@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -158,7 +159,7 @@ final class HeadSearch {
   /** An edge that does not cross a part compares a column that is at hand with no limits. */
   private void scan(Head.View head, int firstScan, int endScan, HotQuestion question) {
     Columns rows = head.columns();
-    Place place = question.place;
+    Extent place = question.place;
     int span = spans[firstScan];
     LongVector sums = LongVector.zero(LONGS);
     LongVector highs = sums;

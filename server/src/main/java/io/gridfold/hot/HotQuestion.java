@@ -5,13 +5,14 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
 import java.util.Objects;
 
 /**
  * Buckets cut down to a box, and their totals. A span has a square for each. One thread uses it.
  */
 final class HotQuestion {
-  final Place place;
+  final Extent place;
   final Axis lons;
   final Axis lats;
   final Axis times;
@@ -28,15 +29,15 @@ final class HotQuestion {
     Selection values = Objects.requireNonNullElse(buckets.selection(), Selection.ALL);
     minE6 = values.minE6();
     maxE6 = values.maxE6();
-    place = Place.of(box);
+    place = box.extent();
     lons = Axis.of(buckets.lonEdgesE7(), box.lonFromE7(), box.lonUntilE7());
     lats = Axis.of(buckets.latEdgesE7(), box.latFromE7(), box.latUntilE7());
     times = new Axis(buckets.timeEdgesMillis(), box.fromMillis(), box.untilMillis());
   }
 
   /** One place over all of time, with totals of its own. */
-  HotQuestion(Place place) {
-    this(place.box(), Buckets.of(place.box()), new Totals(1));
+  HotQuestion(Extent place) {
+    this(Box.of(place), Buckets.of(Box.of(place)), new Totals(1));
   }
 
   /** The first span that ends after a time, or one past the last. */
@@ -77,7 +78,7 @@ final class HotQuestion {
   }
 
   /** The square that holds all of some bounds, or -1. */
-  int squareAround(Place bounds) {
+  int squareAround(Extent bounds) {
     int square = squareOf(bounds.west(), bounds.south());
     return square == squareOf(bounds.east(), bounds.north()) ? square : -1;
   }

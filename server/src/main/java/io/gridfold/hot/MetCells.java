@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+import io.gridfold.region.Extent;
+
 /**
  * The cells of a slab that a place meets: runs of whole ones, and those that its edge crosses. If
  * they are needed, the latter get a mask of leaves for each way that those lie. One thread uses it
@@ -29,7 +31,7 @@ final class MetCells {
   private final int[] found = new int[2 * MOST];
   private final Bounds.Masks masks = new Bounds.Masks();
 
-  void find(Slab slab, Place place) {
+  void find(Slab slab, Extent place) {
     clear();
     int count = slab.cellBounds.find(place, found, masks);
     for (int i = 0; i < count; i++) {
@@ -55,7 +57,7 @@ final class MetCells {
     runUntil[runs - 1] = whole + 1;
   }
 
-  void findLeaves(Slab slab, Place place) {
+  void findLeaves(Slab slab, Extent place) {
     if (hasLeaves) {
       return;
     }

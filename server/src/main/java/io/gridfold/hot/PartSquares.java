@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.cell.Axis;
+import io.gridfold.region.Extent;
 import java.util.Arrays;
 
 /**
@@ -23,13 +24,13 @@ final class PartSquares {
    * Adds rows that all count, and lie within some bounds and one span. Returns false if it has not,
    * since they meet too many squares or stick out of the grid.
    */
-  boolean add(Columns rows, int start, int end, Place bounds, int span, HotQuestion question) {
+  boolean add(Columns rows, int start, int end, Extent bounds, int span, HotQuestion question) {
     int firstColumn = question.lons.guess(bounds.west());
     int firstRow = question.lats.guess(bounds.south());
     int width = question.lons.guess(bounds.east()) - firstColumn + 1;
     int height = question.lats.guess(bounds.north()) - firstRow + 1;
     if ((long) width * height > Math.min(MOST_SQUARES, (end - start) / 2)
-        || question.place.crosses(bounds) != 0
+        || !question.place.contains(bounds)
         || (long) bounds.east() - bounds.west() > Integer.MAX_VALUE) {
       return false;
     }

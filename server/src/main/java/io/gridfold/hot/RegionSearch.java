@@ -30,7 +30,7 @@ final class RegionSearch {
   /**
    * For each of a cell's leaves, its bounds, and the regions that cover it and that may cross it.
    */
-  private final Place[] leafBounds = new Place[Slab.CELL_LEAVES];
+  private final Extent[] leafBounds = new Extent[Slab.CELL_LEAVES];
 
   private final long[] leafCovering = new long[Slab.CELL_LEAVES];
   private final long[] leafCrossing = new long[Slab.CELL_LEAVES];
@@ -86,11 +86,11 @@ final class RegionSearch {
   }
 
   /** Bounds that stick out of the question's box are never covered. */
-  private void classify(Place bounds, HotQuestion question, List<Region> regions, long asked) {
+  private void classify(Extent bounds, HotQuestion question, List<Region> regions, long asked) {
     covering = 0;
     crossing = 0;
-    Extent extent = bounds.extent();
-    boolean inBox = question.place.crosses(bounds) == 0;
+    Extent extent = bounds;
+    boolean inBox = question.place.contains(bounds);
     for (long rest = asked; rest != 0; rest &= rest - 1) {
       Overlap overlap = regions.get(Long.numberOfTrailingZeros(rest)).overlap(extent);
       if (overlap == Overlap.ALL && inBox) {
@@ -217,11 +217,11 @@ final class RegionSearch {
       Slab slab, int leaf, int firstSpan, int spans, Sought sought, List<Region> regions) {
     HotQuestion question = sought.question();
     int i = leaf % Slab.CELL_LEAVES;
-    Extent within = leafBounds[i].extent().intersect(question.place.extent());
+    Extent within = leafBounds[i].intersect(question.place);
     for (int from = ranks[0][i], until; from < ranks[spans][i]; from = until) {
       Turn.giveWay();
       until = edge.open(slab, leaf, from, ranks[spans][i], scratch.lines);
-      if (question.place.crosses(leafBounds[i]) != 0) {
+      if (!question.place.contains(leafBounds[i])) {
         edge.keepWithin(within);
       }
       if (sought.isNarrowed()) {
@@ -253,7 +253,7 @@ final class RegionSearch {
       if (parts[at + Head.COUNT] == 0) {
         continue;
       }
-      Place bounds = head.bounds().of(found[i] >> 2);
+      Extent bounds = head.bounds().of(found[i] >> 2);
       classify(bounds, question, regions, all(regions));
       int span = question.times.interval(parts[at + Head.FIRST_MILLIS]);
       if (span != question.times.interval(parts[at + Head.LAST_MILLIS])
@@ -282,12 +282,12 @@ final class RegionSearch {
   }
 
   private void addRows(
-      Columns rows, int start, int end, Place bounds, HotQuestion question, List<Region> regions) {
+      Columns rows, int start, int end, Extent bounds, HotQuestion question, List<Region> regions) {
     for (int from = start, until; from < end; from = until) {
       until = edge.open(rows, from, end);
       for (long rest = crossing; rest != 0; rest &= rest - 1) {
         int region = Long.numberOfTrailingZeros(rest);
-        edge.test(regions.get(region), bounds.extent());
+        edge.test(regions.get(region), bounds);
         for (int row = from; row < until; row++) {
           if (edge.isHeld(row)) {
             question.add(region, rows.lons[row], rows.lats[row], rows.times[row], rows.values[row]);

@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.Turn;
+import io.gridfold.region.Extent;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
@@ -60,7 +61,7 @@ final class RowScans {
   }
 
   /** Scans a leaf's rows of a range of ranks, on the axes along which it sticks out of a place. */
-  void leaf(Stripes stripes, int leaf, int from, int until, Place place, int axes, int bucket) {
+  void leaf(Stripes stripes, int leaf, int from, int until, Extent place, int axes, int bucket) {
     long at = stripes.columns(leaf);
     long numbers = stripes.numbers(leaf, at);
     noFilters(numbers);

@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +28,14 @@ final class SavedBox {
   private final long southWest;
   private final long northEast;
 
-  SavedBox(Place place, int slot, long serial) {
+  SavedBox(Extent place, int slot, long serial) {
     this.slot = slot;
     this.serial = serial;
     southWest = Splits.place(place.west(), place.south());
     northEast = Splits.place(place.east(), place.north());
   }
 
-  boolean is(Place place) {
+  boolean is(Extent place) {
     return southWest == Splits.place(place.west(), place.south())
         && northEast == Splits.place(place.east(), place.north());
   }

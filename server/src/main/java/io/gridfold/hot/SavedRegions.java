@@ -48,9 +48,7 @@ final class SavedRegions {
     long from = question.times.edge(0);
     long until = question.times.edge(1);
     Box middle =
-        question
-            .place
-            .box()
+        Box.of(question.place)
             .during(
                 slab.fromMillis + (long) Math.ceilDiv(view.offset(from), groupMillis) * groupMillis,
                 slab.fromMillis + (view.offset(until) & -groupMillis));

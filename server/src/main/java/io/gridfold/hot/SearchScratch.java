@@ -1,5 +1,7 @@
 package io.gridfold.hot;
 
+import io.gridfold.region.Extent;
+
 /** A thread's searchers, and what they share. A search may be abandoned at any point. */
 final class SearchScratch {
   private static final ThreadLocal<SearchScratch> OWN = ThreadLocal.withInitial(SearchScratch::new);
@@ -36,7 +38,7 @@ final class SearchScratch {
   }
 
   /** Adds the rows of the met cells in each interval to its bucket. */
-  void search(Slab.View view, Place place) {
+  void search(Slab.View view, Extent place) {
     scans.begin(view.slab().code);
     if (met.crossed > 0) {
       crossed.add(view.slab(), place);

@@ -7,6 +7,7 @@ import static io.gridfold.hot.RowScans.SHORTS;
 
 import io.gridfold.cell.Axis;
 import io.gridfold.env.Turn;
+import io.gridfold.region.Extent;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
@@ -83,7 +84,7 @@ final class SquareScans {
   }
 
   /** Scans a range of the ranks of a leaf, whose rows lie within some bounds. */
-  void add(Sought sought, int leaf, Place bounds, int from, int until, int firstBucket) {
+  void add(Sought sought, int leaf, Extent bounds, int from, int until, int firstBucket) {
     if (from >= until) {
       return;
     }

@@ -1,6 +1,7 @@
 package io.gridfold.reading;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.gridfold.region.Extent;
 
 /** A region of place and time. Every range includes its start and excludes its end. */
 public record Box(
@@ -16,6 +17,16 @@ public record Box(
   /** Holds every possible reading. */
   public static final Box ALL =
       new Box(-1_800_000_000, 1_800_000_001, -900_000_000, 900_000_001, 0, FOREVER);
+
+  /** A place over all of time. */
+  public static Box of(Extent place) {
+    return new Box(place.west(), place.east() + 1, place.south(), place.north() + 1, 0, FOREVER);
+  }
+
+  /** Its place. It must not be empty. */
+  public Extent extent() {
+    return new Extent(lonFromE7, latFromE7, lonUntilE7 - 1, latUntilE7 - 1);
+  }
 
   public boolean isEmpty() {
     return lonFromE7 >= lonUntilE7 || latFromE7 >= latUntilE7 || fromMillis >= untilMillis;

@@ -32,6 +32,15 @@ public record Extent(int west, int south, int east, int north) {
     return new Extent(lonE7, latE7, lonE7, latE7);
   }
 
+  public boolean contains(int lonE7, int latE7) {
+    return lonE7 >= west && lonE7 <= east && latE7 >= south && latE7 <= north;
+  }
+
+  /** Whether no side of another reaches beyond this. */
+  public boolean contains(Extent other) {
+    return other.west >= west && other.east <= east && other.south >= south && other.north <= north;
+  }
+
   public boolean overlaps(Extent other) {
     return west <= other.east && other.west <= east && south <= other.north && other.south <= north;
   }

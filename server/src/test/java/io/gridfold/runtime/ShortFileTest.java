@@ -34,8 +34,7 @@ class ShortFileTest {
     Env env =
         new ScratchEnv(ScratchEnvTest.poolsOnly(Executors.newSingleThreadExecutor()), dir).env();
     // A hot index would answer without the file.
-    TileStore store =
-        Stores.of(env, StoreSettings.standard(256 << 20, 0)).create("tile", _ -> {});
+    TileStore store = Stores.of(env, StoreSettings.standard(256 << 20, 0)).create("tile", _ -> {});
     store.add(1, List.of(rows(20_000)));
     store.checkpoint().join();
     List<Rows> repeats = List.of(rows(10));
