@@ -70,7 +70,7 @@ public final class Availability {
       case Write _ -> "writes " + node;
       case Read read ->
           switch (read.query().kind()) {
-            case AGGREGATE, SERIES, GRID -> "queries " + node;
+            case AGGREGATE, SERIES, GRID, PIECE -> "queries " + node;
             case BACKUP -> "restored";
             default -> read.query().kind().name().toLowerCase(Locale.ROOT);
           };

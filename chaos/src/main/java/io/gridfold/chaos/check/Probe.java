@@ -5,6 +5,7 @@ import io.gridfold.chaos.history.Event.Read;
 import io.gridfold.chaos.history.Narrowing;
 import io.gridfold.chaos.history.Part;
 import io.gridfold.chaos.history.Part.Summary;
+import io.gridfold.chaos.history.Piece;
 import io.gridfold.chaos.history.Query;
 import io.gridfold.chaos.history.Tally;
 import java.util.ArrayList;
@@ -18,14 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 record Probe(
     Box box, @Nullable Narrowing narrowing, long fromMs, long toMs, Summary got, Tally settled) {
-  /** One probe for each window, or for each cell of a grid, the empty ones too. */
+  /** One probe for each window, patch of a piece, or each cell of a grid, the empty ones too. */
   static List<Probe> of(Read read, long horizonMs) {
     Query query = read.query();
     if (query.kind() != Query.Kind.GRID) {
+      List<Box> patches =
+          query.piece() instanceof Piece piece
+              ? Piece.patches(read.call().cut()).stream().map(piece::box).toList()
+              : List.of();
       return read.parts().stream()
           .map(part ->
               new Probe(
-                  query.box(),
+                  patches.isEmpty() ? query.box() : patches.get(part.cell()),
                   query.narrowing(),
                   Math.max(part.fromMs(), horizonMs),
                   part.toMs(),

@@ -4,6 +4,7 @@ import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Event.Read;
 import io.gridfold.chaos.history.Event.Write;
 import io.gridfold.chaos.history.Part;
+import io.gridfold.chaos.history.Piece;
 import io.gridfold.chaos.history.Promise;
 import io.gridfold.chaos.history.Query;
 import java.util.ArrayList;
@@ -69,6 +70,9 @@ final class ReplyCheck {
           && parts.stream()
               .allMatch(
                   part -> part.summary().count() > 0 && part.cell() < query.cols() * query.rows());
+    }
+    if (query.kind() == Query.Kind.PIECE) {
+      return parts.size() == Piece.patches(read.call().cut()).size();
     }
     if (parts.isEmpty()) {
       return false;

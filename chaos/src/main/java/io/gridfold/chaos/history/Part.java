@@ -5,7 +5,7 @@ import java.math.BigInteger;
 /**
  * One window, one cell of a grid, or the digest of an export.
  *
- * @param cell {@code row * cols + col} in a grid, else 0
+ * @param cell {@code row * cols + col} in a grid, the number of a piece's patch, or else 0
  */
 public record Part(long fromMs, long toMs, int cell, Summary summary) {
   /**
@@ -15,5 +15,17 @@ public record Part(long fromMs, long toMs, int cell, Summary summary) {
    */
   public record Summary(long count, BigInteger sumE6, long minE6, long maxE6, long fingerprint) {
     public static final Summary EMPTY = new Summary(0, BigInteger.ZERO, 0, 0, 0);
+
+    Summary plus(Summary other) {
+      if (count == 0 || other.count == 0) {
+        return count == 0 ? other : this;
+      }
+      return new Summary(
+          count + other.count,
+          sumE6.add(other.sumE6),
+          Math.min(minE6, other.minE6),
+          Math.max(maxE6, other.maxE6),
+          fingerprint + other.fingerprint);
+    }
   }
 }

@@ -45,7 +45,7 @@ final class Narrowings {
     return queries;
   }
 
-  private static Narrowing values(
+  static Narrowing values(
       @Nullable Outline outline, boolean awkward, boolean filtered, SplittableRandom random) {
     if (!filtered || random.nextBoolean()) {
       return new Narrowing(outline, filtered ? MOVING_E6 : -BEYOND_E6, BEYOND_E6);

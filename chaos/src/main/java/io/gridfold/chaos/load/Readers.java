@@ -95,7 +95,7 @@ record Readers(Api api, History history) {
         .collect(joining(between));
   }
 
-  private static String values(Narrowing narrowing) {
+  static String values(Narrowing narrowing) {
     return "min_value="
         + decimal(narrowing.minE6(), 6)
         + "&max_value="

@@ -40,7 +40,7 @@ final class Replies {
     return Instant.parse(rfc3339).toEpochMilli();
   }
 
-  private static Summary summary(JsonNode part) {
+  static Summary summary(JsonNode part) {
     long count = part.required("count").longValue();
     BigDecimal sum = part.required("sum").decimalValue();
     JsonNode avg = part.required("avg");
@@ -64,7 +64,7 @@ final class Replies {
     return value.movePointRight(6).toBigIntegerExact();
   }
 
-  private static void require(boolean condition, JsonNode part) {
+  static void require(boolean condition, Object part) {
     if (!condition) {
       throw new IllegalArgumentException("inconsistent: " + part);
     }

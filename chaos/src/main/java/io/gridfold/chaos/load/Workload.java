@@ -47,6 +47,7 @@ public final class Workload {
   private final Metrics metrics;
   private final Backups backups;
   private final Questions questions;
+  private final HeatMaps heatMaps;
   private final SplittableRandom seeds;
   private final ExecutorService tasks = Executors.newVirtualThreadPerTaskExecutor();
   private final Phaser running = new Phaser(1);
@@ -65,6 +66,7 @@ public final class Workload {
     metrics = new Metrics(api, history);
     this.backups = backups;
     questions = new Questions(fleet, seed);
+    heatMaps = new HeatMaps(api, history, fleet);
     tour = new Tour(fleet, seed, 0, 0);
     seeds = new SplittableRandom(~seed);
   }
@@ -120,6 +122,8 @@ public final class Workload {
     if (rates.backupSeconds() > 0) {
       onAnyNode("backup", 1.0 / rates.backupSeconds(), 1, (node, _) -> backups.take(node));
     }
+    onAnyNode(
+        "frame", 8, 16, (node, random) -> heatMaps.ask(node, view(random), random.nextInt(4) > 0));
   }
 
   /** Waits for every request to end. */
@@ -192,6 +196,21 @@ public final class Workload {
     } else {
       readers.ask(node, Narrowings.one(query, awkward, random));
     }
+  }
+
+  /** Mostly one of a few views, which the nodes therefore keep up to date, and else a new one. */
+  private HeatMaps.View view(SplittableRandom random) {
+    int kind = random.nextInt(7);
+    SplittableRandom own =
+        random.nextInt(8) == 0 ? random : new SplittableRandom(history.start().seed() + kind);
+    return switch (kind) {
+      case 0 -> heatMaps.draw(TRAFFIC, false, 600_000, own);
+      case 1, 2 -> heatMaps.draw(TRAFFIC, false, 30_000, own);
+      case 3 -> heatMaps.draw(TRAFFIC, false, 0, own);
+      case 4 -> heatMaps.draw(AWKWARD, true, own.nextInt(2) * 60_000L, own);
+      case 5 -> heatMaps.draw(RETAINED, false, own.nextInt(2) * 60_000L, own);
+      default -> heatMaps.draw(doomed(), true, 0, own);
+    };
   }
 
   private void askEveryNode(SplittableRandom random) {
