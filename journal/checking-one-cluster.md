@@ -52,7 +52,7 @@ So `wipe-running` also demands that the node counts the damage.
 Two clusters took 400,000 readings and 2,000 queries a second for 480 s, each from a client machine of 8 cores. One
 dataset's retention changed every few seconds throughout. There was no TLS and no backup. A node owed service except from
 its own fault until its `/readyz` gave 200; a draining node owed it too. All checks that were tried were kept.
-[Guarantees](../docs/guarantees.md#on-separate-machines) has the totals.
+[Single runs](single-runs.md#chaos-on-separate-machines) has the totals.
 
 **Seed 440017: three founders on one machine, and three other machines, with `give-up=20s`.**
 
@@ -185,7 +185,7 @@ The table has what clients of the healthy nodes saw. Latencies are of requests t
 The client held back 44,120 more queries. The slow node itself refused one query and no write, and took about half a second for each. No node went a second without
 acknowledging a write, and no healthy node blamed a disk. With the full disk, the refusals began when the crowd came.
 
-These records also bear on the [rules for overload](../docs/architecture.md#overload), which no check in `chaos` judges.
+These records also bear on the [rules for overload](../docs/contributing/load.md), which no check in `chaos` judges.
 
 | rule | seen |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Reviewing the layout
 
 The way of one reading and of one query was read from end to end, as were the leader's policies.
-Both go one way, through the packages in the order that [the architecture](../docs/architecture.md)
+Both go one way, through the packages in the order that [the architecture](../docs/contributing/architecture.md)
 gives. The faults were inside the packages. A seed fixes every message, so the totals that
 `gridfold sim --seeds 1..200` prints served as a fingerprint: they were the same before and after
 the splits.

@@ -23,5 +23,5 @@ or measured.
 
 A chunk touches nearly every live tile, so each is sliced and sent a second time. The buffer cannot
 be trimmed past its slowest tile, so it needs bounds of its own, in bytes and in cuts: see
-[faults found by reading](faults-found-by-reading.md). The [simulation's drills](../docs/simulation.md#drills)
+[faults found by reading](faults-found-by-reading.md). The [simulation's drills](../docs/contributing/simulation.md#drills)
 stop the merge workers for 30 s under the full feed, and no query is refused.

@@ -1,7 +1,7 @@
 # Tokens for customers
 
 In 0.3.1 a token had only rights. One city's token read every other city, a flood had no name, and a deleted dataset left no line in
-any log. A token now has a name, datasets, an area and a rate; [the manual](../docs/operations.md#customers) has the rules.
+any log. A token now has a name, datasets, an area and a rate; [the manual](../docs/security.md#customers) has the rules.
 
 ## Where the check stands
 

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The totals of a {@link Piece}'s cells, in about 8 bytes for each that is not empty. Replicas keep
- * this form and clients get it, so docs/api.md describes it. Immutable.
+ * this form and clients get it, so docs/contributing/storage.md describes it. Immutable.
  */
 public final class PieceCells {
   /** Its words are a share's result: the work, the counts of cells and of bytes, and the bytes. */
