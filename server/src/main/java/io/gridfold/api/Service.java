@@ -95,10 +95,6 @@ public interface Service extends Changes {
   /** Opens the selected readings in some disjoint boxes, at a fresh cut, for one region at most. */
   CompletableFuture<Export> export(String dataset, List<Box> boxes, Selection selection);
 
-  default CompletableFuture<Export> export(String dataset, List<Box> boxes) {
-    return export(dataset, boxes, Selection.ALL);
-  }
-
   /** Opens every reading of every dataset, at one fresh cut. */
   CompletableFuture<Export> exportAll();
 

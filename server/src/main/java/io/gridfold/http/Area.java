@@ -1,6 +1,9 @@
 package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
+import static io.gridfold.region.Extent.HALF_TURN;
+import static io.gridfold.region.Extent.POLE;
+import static io.gridfold.region.Extent.TURN;
 
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Decimals;
@@ -25,13 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
     implements Permit.Place {
-  static final long HALF_TURN_E7 = Extent.HALF_TURN;
-  static final long TURN_E7 = Extent.TURN;
-  private static final int POLE_E7 = Extent.POLE;
   private static final long SWAPPED_BELOW_E7 = 300_000_000;
   private static final String ORDER = "west,south,east,north";
 
-  static final Area EVERYWHERE = new Area(-HALF_TURN_E7, -POLE_E7, HALF_TURN_E7, POLE_E7, false);
+  static final Area EVERYWHERE = new Area(-HALF_TURN, -POLE, HALF_TURN, POLE, false);
 
   static Area parse(@Nullable String bbox) {
     if (bbox == null) {
@@ -58,24 +58,28 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
     return of(west, south, east, north);
   }
 
+  static Area of(Extent place) {
+    return new Area(place.west(), place.south(), place.east(), place.north(), false);
+  }
+
   /** Takes longitudes of any size. */
   static Area of(long west, int south, long east, int north) {
     long start = wrap(west);
-    if (east - west >= TURN_E7) {
+    if (east - west >= TURN) {
       return new Area(start, south, start + east - west, north, true);
     }
     boolean crosses = start > wrap(east);
-    return new Area(start, south, wrap(east) + (crosses ? TURN_E7 : 0), north, crosses);
+    return new Area(start, south, wrap(east) + (crosses ? TURN : 0), north, crosses);
   }
 
   /** Moves by as few turns as it takes, so that 180 and -180 both stay as they are. */
   private static long wrap(long lonE7) {
-    return lonE7 - Extent.turns(lonE7) * TURN_E7;
+    return lonE7 - Extent.turns(lonE7) * TURN;
   }
 
   private static int latitude(String text) {
     long latE7 = degrees(text);
-    if (Math.abs(latE7) > POLE_E7) {
+    if (Math.abs(latE7) > POLE) {
       throw HttpError.badRequest(
           "bbox has the latitude "
               + quote(text)
@@ -95,9 +99,7 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
 
   /** West, south, east and north, in degrees. */
   List<String> edges() {
-    return LongStream.of(westE7, southE7, eastE7, northE7)
-        .mapToObj(edge -> Decimals.format(edge, Decimals.DEGREE_SCALE))
-        .toList();
+    return LongStream.of(westE7, southE7, eastE7, northE7).mapToObj(Decimals::degrees).toList();
   }
 
   @Override
@@ -110,8 +112,7 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
   }
 
   boolean holds(Box box) {
-    return holds(
-        box.lonFromE7(), box.latFromE7(), box.lonUntilE7() - 1, box.latUntilE7() - 1, false);
+    return holds(of(box.extent()));
   }
 
   boolean holds(Rows rows) {
@@ -128,7 +129,7 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
   boolean holds(Region region) {
     Extent box = region.bounds();
     // Those bounds have all longitudes if the region has a part on each side of the antimeridian.
-    return holds(box.west(), box.south(), box.east(), box.north(), false)
+    return holds(of(box))
         || region.strokes().stream()
             .filter(stroke -> stroke.kind() != Stroke.Kind.HOLE)
             .map(Stroke::reach)
@@ -139,9 +140,9 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
     if (south < southE7 || north > northE7 || (across && !crosses)) {
       return false;
     }
-    return eastE7 - westE7 >= TURN_E7
+    return eastE7 - westE7 >= TURN
         || (west >= westE7 && east <= eastE7)
-        || (crosses && east + TURN_E7 <= eastE7);
+        || (crosses && east + TURN <= eastE7);
   }
 
   /** The area as boxes of the store. */
@@ -152,14 +153,14 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
   /** One cell of {@link #divide}, up to its eastern and northern lines. */
   Area cell(int column, int columns, int row, int rows) {
     long west = lonEdge(column, columns);
-    long east = Math.min(lonEdge(column + 1, columns), Math.min(eastE7, westE7 + TURN_E7));
-    long shift = west >= HALF_TURN_E7 && east > HALF_TURN_E7 ? TURN_E7 : 0;
+    long east = Math.min(lonEdge(column + 1, columns), Math.min(eastE7, westE7 + TURN));
+    long shift = west >= HALF_TURN && east > HALF_TURN ? TURN : 0;
     return new Area(
         west - shift,
         (int) edge(southE7, northE7, row, rows),
         east - shift,
         (int) Math.min(edge(southE7, northE7, row + 1, rows), northE7),
-        east - shift > HALF_TURN_E7);
+        east - shift > HALF_TURN);
   }
 
   /** The area as one bucket for each span of time. */
@@ -175,15 +176,14 @@ record Area(long westE7, int southE7, long eastE7, int northE7, boolean crosses)
     int[] latEdges = new int[rows + 1];
     Arrays.setAll(latEdges, row -> (int) edge(southE7, northE7, row, rows));
     int[] lonEdges = new int[columns + 1];
-    Arrays.setAll(lonEdges, column -> (int) Math.min(lonEdge(column, columns), HALF_TURN_E7 + 1));
+    Arrays.setAll(lonEdges, column -> (int) Math.min(lonEdge(column, columns), HALF_TURN + 1));
     var near = new Buckets(lonEdges, latEdges, timeEdgesMillis);
-    if (!crosses || westE7 == -HALF_TURN_E7) {
+    if (!crosses || westE7 == -HALF_TURN) {
       return List.of(near);
     }
     int[] farEdges = new int[columns + 1];
     Arrays.setAll(
-        farEdges,
-        column -> (int) Math.clamp(lonEdge(column, columns) - TURN_E7, -HALF_TURN_E7, westE7));
+        farEdges, column -> (int) Math.clamp(lonEdge(column, columns) - TURN, -HALF_TURN, westE7));
     return List.of(near, new Buckets(farEdges, latEdges, timeEdgesMillis));
   }
 

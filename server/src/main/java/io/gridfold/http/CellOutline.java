@@ -1,6 +1,7 @@
 package io.gridfold.http;
 
 import io.gridfold.input.Decimals;
+import io.gridfold.region.Extent;
 import tools.jackson.core.JsonGenerator;
 
 /** Prints a grid's cell as a GeoJSON geometry, cut in two at the antimeridian as RFC 7946 asks. */
@@ -13,8 +14,8 @@ final class CellOutline {
     out.writeName("coordinates");
     if (cell.crosses()) {
       out.writeStartArray();
-      polygon(out, cell, cell.westE7(), Area.HALF_TURN_E7);
-      polygon(out, cell, -Area.HALF_TURN_E7, cell.eastE7() - Area.TURN_E7);
+      polygon(out, cell, cell.westE7(), Extent.HALF_TURN);
+      polygon(out, cell, -Extent.HALF_TURN, cell.eastE7() - Extent.TURN);
       out.writeEndArray();
     } else {
       polygon(out, cell, cell.westE7(), cell.eastE7());
@@ -23,10 +24,10 @@ final class CellOutline {
   }
 
   private static void polygon(JsonGenerator out, Area cell, long westE7, long eastE7) {
-    String west = "[" + Decimals.format(westE7, Decimals.DEGREE_SCALE) + ",";
-    String east = "[" + Decimals.format(eastE7, Decimals.DEGREE_SCALE) + ",";
-    String south = Decimals.format(cell.southE7(), Decimals.DEGREE_SCALE) + "]";
-    String north = Decimals.format(cell.northE7(), Decimals.DEGREE_SCALE) + "]";
+    String west = "[" + Decimals.degrees(westE7) + ",";
+    String east = "[" + Decimals.degrees(eastE7) + ",";
+    String south = Decimals.degrees(cell.southE7()) + "]";
+    String north = Decimals.degrees(cell.northE7()) + "]";
     out.writeRawValue(
         "[[" + west + south + "," + east + south + "," + east + north + "," + west + north + ","
             + west + south + "]]");

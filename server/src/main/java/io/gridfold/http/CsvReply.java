@@ -48,9 +48,9 @@ final class CsvReply {
     }
     BigInteger sumE6 = totals.sumE6(window);
     text.append(count).append(',');
-    text.append(Decimals.format(sumE6, Decimals.VALUE_SCALE)).append(',');
+    text.append(Decimals.value(sumE6)).append(',');
     text.append(BigDecimal.valueOf(Figures.average(sumE6, count)).toPlainString()).append(',');
-    text.append(Decimals.format(totals.minE6(window), Decimals.VALUE_SCALE)).append(',');
-    text.append(Decimals.format(totals.maxE6(window), Decimals.VALUE_SCALE)).append('\n');
+    text.append(Decimals.value(totals.minE6(window))).append(',');
+    text.append(Decimals.value(totals.maxE6(window))).append('\n');
   }
 }

@@ -373,19 +373,13 @@ final class Exchange {
     } else if (changesNothing()) {
       awaited.cancel(false);
     }
-    runCleanUp();
+    if (cleanUp != null) {
+      cleanUp.run();
+    }
   }
 
   private boolean changesNothing() {
     return request.method().equals(HttpMethod.GET) || right == Right.READ;
-  }
-
-  private void runCleanUp() {
-    Runnable action = cleanUp;
-    cleanUp = null;
-    if (action != null) {
-      action.run();
-    }
   }
 
   void closeAfterReply() {

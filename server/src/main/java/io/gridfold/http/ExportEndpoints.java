@@ -2,7 +2,6 @@ package io.gridfold.http;
 
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
-import io.gridfold.input.Backup;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.input.CsvExport;
 import io.gridfold.input.CsvStream;
@@ -55,14 +54,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
         "a backup",
         service::exportAll,
         catalog -> {
-          var writer =
-              new BackupWriter(
-                  new Backup.Catalog(
-                      catalog.cut(),
-                      catalog.datasets().stream()
-                          .map(d ->
-                              new Backup.Dataset(d.name(), d.retentionMillis(), d.horizonMillis()))
-                          .toList()));
+          var writer = new BackupWriter(catalog);
           return new Form(
               "application/octet-stream",
               writer.start(),

@@ -41,10 +41,10 @@ final class Figures {
       return;
     }
     BigInteger sumE6 = totals.sumE6(bucket);
-    out.writeName("sum").writeNumber(Decimals.format(sumE6, Decimals.VALUE_SCALE));
+    out.writeName("sum").writeNumber(Decimals.value(sumE6));
     out.writeNumberProperty("avg", average(sumE6, count));
-    out.writeName("min").writeNumber(Decimals.format(totals.minE6(bucket), Decimals.VALUE_SCALE));
-    out.writeName("max").writeNumber(Decimals.format(totals.maxE6(bucket), Decimals.VALUE_SCALE));
+    out.writeName("min").writeNumber(Decimals.value(totals.minE6(bucket)));
+    out.writeName("max").writeNumber(Decimals.value(totals.maxE6(bucket)));
   }
 
   /** The double nearest to the exact average. */

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.region.Extent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -76,7 +77,7 @@ record Grant(@Nullable String name, @Nullable Set<String> datasets, @Nullable Ar
     require(
         (-180 <= west && west <= east && east <= 180)
             || (area.crosses()
-                && area.eastE7() - area.westE7() <= Area.HALF_TURN_E7
+                && area.eastE7() - area.westE7() <= Extent.HALF_TURN
                 && Math.max(Math.abs(west), Math.abs(east)) < 360),
         form);
     return area;

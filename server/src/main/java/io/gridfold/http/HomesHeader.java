@@ -1,7 +1,6 @@
 package io.gridfold.http;
 
 import io.gridfold.api.Service;
-import io.gridfold.input.Decimals;
 import io.gridfold.reading.Box;
 import java.util.StringJoiner;
 
@@ -9,7 +8,6 @@ import java.util.StringJoiner;
 final class HomesHeader {
   private static final String NAME = "Gridfold-Homes";
   private static final int MOST_CHARS = 2_000;
-  private static final int DEGREE_SCALE = 7;
 
   private HomesHeader() {}
 
@@ -33,16 +31,8 @@ final class HomesHeader {
   }
 
   private static String print(Service.Home home) {
-    Box place = home.place();
-    var text =
-        new StringJoiner(" ")
-            .add(
-                String.join(
-                    ",",
-                    Decimals.format(place.lonFromE7(), DEGREE_SCALE),
-                    Decimals.format(place.latFromE7(), DEGREE_SCALE),
-                    Decimals.format(place.lonUntilE7() - 1, DEGREE_SCALE),
-                    Decimals.format(place.latUntilE7() - 1, DEGREE_SCALE)));
+
+    var text = new StringJoiner(" ").add(String.join(",", Area.of(home.place().extent()).edges()));
     home.nodes().forEach(text::add);
     return text.toString();
   }

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 
 /** The other sites whose pages may call the API, and the CORS headers that say so. Immutable. */
 public final class Origins {
-  public static final Origins NONE = new Origins(Set.of());
 
   private static final Pattern ORIGIN =
       Pattern.compile("https?://([a-z0-9_.-]+|\\[[0-9a-f:]+])(:[1-9][0-9]{0,4})?");

@@ -1,6 +1,7 @@
 package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
+import static io.gridfold.input.Decimals.degrees;
 
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.Decimals;
@@ -114,9 +115,5 @@ final class Outlines {
               + degrees(west)
               + "; to go the long way round, add a corner on the way");
     }
-  }
-
-  private static String degrees(long e7) {
-    return Decimals.format(e7, Decimals.DEGREE_SCALE);
   }
 }

@@ -11,6 +11,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.gridfold.api.Service;
 import io.gridfold.input.InputOptions;
+import io.netty.handler.codec.http.HttpMethod;
 import java.time.InstantSource;
 import java.util.List;
 
@@ -49,56 +50,18 @@ final class Routes {
           exchange.timeWith(shared.meters.piecesNanos);
           PiecesQuery.parse(parameters, clock.millis()).serve(exchange, service);
         };
+    Route.Endpoint write = (e, p) -> writes.serve(e, WriteRequest.of(e, p));
     return List.of(
-        new Route(
-                POST,
-                DATASET + "/readings",
-                WRITE,
-                InputOptions.PARAMETERS,
-                (e, p) -> writes.serve(e, WriteRequest.of(e, p)))
-            .about(Parameters::name)
-            .readingBody(),
-        new Route(
-                POST,
-                InfluxWrites.V1_PATH,
-                WRITE,
-                InfluxWrites.V1_PARAMETERS,
-                (e, p) -> writes.serve(e, InfluxWrites.request(p, "db")))
-            .about(p -> p.require("db"))
-            .readingBody(),
-        new Route(
-                POST,
-                InfluxWrites.V2_PATH,
-                WRITE,
-                InfluxWrites.V2_PARAMETERS,
-                (e, p) -> writes.serve(e, InfluxWrites.request(p, "bucket")))
-            .about(p -> p.require("bucket"))
-            .readingBody(),
-        new Route(GET, DATASET + "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate)
-            .about(Parameters::name),
-        new Route(
-                POST,
-                DATASET + "/aggregate",
-                READ,
-                Scope.withoutPlaces(AggregateQuery.PARAMETERS),
-                regions)
-            .about(Parameters::name)
-            .readingBody(),
-        new Route(GET, DATASET + "/grid", READ, GridQuery.PARAMETERS, grid).about(Parameters::name),
-        new Route(GET, DATASET + "/pieces", READ, PiecesQuery.PARAMETERS, pieces)
-            .about(Parameters::name),
-        new Route(GET, DATASET + "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve)
-            .about(Parameters::name),
-        new Route(
-                POST,
-                DATASET + "/watch",
-                READ,
-                Scope.withoutPlaces(WatchEndpoint.PARAMETERS),
-                watches::serveBody)
-            .about(Parameters::name)
-            .readingBody(),
-        new Route(GET, DATASET + "/readings", EXPORT, ExportEndpoints.PARAMETERS, exports::readings)
-            .about(Parameters::name),
+        onDataset(POST, "/readings", WRITE, InputOptions.PARAMETERS, write).readingBody(),
+        influx(InfluxWrites.V1_PATH, "db", InfluxWrites.V1_PARAMETERS, writes),
+        influx(InfluxWrites.V2_PATH, "bucket", InfluxWrites.V2_PARAMETERS, writes),
+        onDataset(GET, "/aggregate", READ, AggregateQuery.PARAMETERS, aggregate),
+        onRegions("/aggregate", AggregateQuery.PARAMETERS, regions),
+        onDataset(GET, "/grid", READ, GridQuery.PARAMETERS, grid),
+        onDataset(GET, "/pieces", READ, PiecesQuery.PARAMETERS, pieces),
+        onDataset(GET, "/watch", READ, WatchEndpoint.PARAMETERS, watches::serve),
+        onRegions("/watch", WatchEndpoint.PARAMETERS, watches::serveBody),
+        onDataset(GET, "/readings", EXPORT, ExportEndpoints.PARAMETERS, exports::readings),
         new Route(GET, "/v1/datasets", READ, NONE, (e, _) -> status.datasets(e)).forNarrowedToo(),
         new Route(GET, "/v1/token", READ, NONE, (e, _) -> TokenEndpoints.describe(e))
             .forNarrowedToo(),
@@ -127,5 +90,32 @@ final class Routes {
         new Route(GET, "/page/{name}", null, null, (e, p) -> page.serve(e, p.name())),
         new Route(GET, "/v1/page-settings", READ, NONE, (e, _) -> page.settings(e))
             .forNarrowedToo());
+  }
+
+  private static Route onDataset(
+      HttpMethod method,
+      String leaf,
+      Right right,
+      List<String> parameters,
+      Route.Endpoint endpoint) {
+    return new Route(method, DATASET + leaf, right, parameters, endpoint).about(Parameters::name);
+  }
+
+  /** The POST of a query, whose places are in its body. */
+  private static Route onRegions(String leaf, List<String> parameters, Route.Endpoint endpoint) {
+    return onDataset(POST, leaf, READ, Scope.withoutPlaces(parameters), endpoint).readingBody();
+  }
+
+  /** InfluxDB's clients name the dataset in a parameter. */
+  private static Route influx(
+      String path, String dataset, List<String> parameters, WriteEndpoint writes) {
+    return new Route(
+            POST,
+            path,
+            WRITE,
+            parameters,
+            (e, p) -> writes.serve(e, InfluxWrites.request(p, dataset)))
+        .about(p -> p.require(dataset))
+        .readingBody();
   }
 }

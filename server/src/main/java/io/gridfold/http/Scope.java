@@ -6,7 +6,6 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.input.Decimals;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
-import io.gridfold.region.Extent;
 import io.gridfold.region.Region;
 import java.util.List;
 import java.util.function.Function;
@@ -51,11 +50,7 @@ record Scope(Area area, Selection selection, @Nullable Features features) implem
     }
     Region region =
         read(parameters, given.getFirst(), polygon != null ? Outlines::polygon : Outlines::circle);
-    Extent box = region.bounds();
-    return new Scope(
-        new Area(box.west(), box.south(), box.east(), box.north(), false),
-        values.in(List.of(region)),
-        null);
+    return new Scope(Area.of(region.bounds()), values.in(List.of(region)), null);
   }
 
   private static Selection values(Parameters parameters) {

@@ -5,9 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code window} and {@code step} of a series or a watch. */
 record Sliding(TimeSpan window, TimeSpan step) {
-  Sliding(long windowMillis, long stepMillis) {
-    this(new TimeSpan(windowMillis, null), new TimeSpan(stepMillis, null));
-  }
 
   /** Either one given alone sets both. Null if neither is given. */
   static @Nullable Sliding parse(Parameters parameters) {

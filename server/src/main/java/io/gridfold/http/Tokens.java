@@ -131,10 +131,6 @@ public final class Tokens {
     return sum;
   }
 
-  public boolean isEmpty() {
-    return entries.isEmpty();
-  }
-
   /** A token is looked up by this, so the time taken tells nothing of the real ones. */
   static ByteBuffer hash(String token) {
     return ByteBuffer.wrap(HASHERS.get().digest(token.getBytes(StandardCharsets.UTF_8)));

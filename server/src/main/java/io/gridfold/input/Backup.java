@@ -1,8 +1,5 @@
 package io.gridfold.input;
 
-import io.gridfold.reading.Rows;
-import java.util.List;
-
 /**
  * The backup stream's format. After {@link #MAGIC} and a version byte come frames: one catalog, any
  * number of pages, and an end. A frame is a kind byte, a big-endian 32-bit length, that many bytes,
@@ -24,20 +21,6 @@ public final class Backup {
 
   static final int MAX_PAGE_ROWS = 65_536;
   static final int MAX_FRAME_BYTES = 8 << 20;
-
-  /**
-   * A dataset.
-   *
-   * @param retentionMillis 0 keeps everything
-   * @param horizonMillis readings before this time had been dropped
-   */
-  public record Dataset(String name, long retentionMillis, long horizonMillis) {}
-
-  /** The cut that a backup holds, and its datasets. */
-  public record Catalog(long cut, List<Dataset> datasets) {}
-
-  /** Some readings of one dataset. */
-  public record Page(String dataset, Rows rows) {}
 
   private Backup() {}
 }

@@ -1,5 +1,7 @@
 package io.gridfold.input;
 
+import io.gridfold.api.Export;
+import io.gridfold.api.Service;
 import io.gridfold.reading.RowsCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +23,7 @@ public final class BackupReader {
 
   private final InputStream in;
   private final CRC32C checksum = new CRC32C();
-  private final Backup.Catalog catalog;
+  private final Service.Catalog catalog;
   private long position;
 
   public BackupReader(InputStream in) throws IOException {
@@ -50,19 +52,19 @@ public final class BackupReader {
     }
   }
 
-  public Backup.Catalog catalog() {
+  public Service.Catalog catalog() {
     return catalog;
   }
 
   /** Reads the rest. The backup is whole only if this returns. */
-  public void forEachPage(Consumer<Backup.Page> sink) throws IOException {
+  public void forEachPage(Consumer<Export.Page> sink) throws IOException {
     for (var page = next(); page.isPresent(); page = next()) {
       sink.accept(page.get());
     }
   }
 
   /** The next page, or nothing at the end of a whole backup. */
-  public Optional<Backup.Page> next() throws IOException {
+  public Optional<Export.Page> next() throws IOException {
     Frame frame = frame();
     if (frame.kind() == Backup.END && in.read() >= 0) {
       throw damaged("more follows its end");
@@ -70,7 +72,7 @@ public final class BackupReader {
     return frame.kind() == Backup.END ? Optional.empty() : Optional.of(page(frame));
   }
 
-  private Backup.Page page(Frame frame) {
+  private Export.Page page(Frame frame) {
     byte[] body = frame.body();
     int place = body.length < 4 ? -1 : ByteBuffer.wrap(body).getInt();
     if (frame.kind() != Backup.PAGE || place < 0 || place >= catalog.datasets().size()) {
@@ -78,23 +80,23 @@ public final class BackupReader {
     }
     try {
       var rows = RowsCodec.decode(Arrays.copyOfRange(body, 4, body.length));
-      return new Backup.Page(catalog.datasets().get(place).name(), rows);
+      return new Export.Page(catalog.datasets().get(place).name(), rows);
     } catch (IllegalArgumentException e) {
       throw damaged(String.valueOf(e.getMessage()));
     }
   }
 
-  private static Backup.Catalog readCatalog(ByteBuffer body) {
+  private static Service.Catalog readCatalog(ByteBuffer body) {
     long cut = body.getLong();
-    var datasets = new ArrayList<Backup.Dataset>();
+    var datasets = new ArrayList<Service.DatasetInfo>();
     for (int left = body.getInt(); left > 0; left--) {
       byte[] name = new byte[Byte.toUnsignedInt(body.get())];
       body.get(name);
       datasets.add(
-          new Backup.Dataset(
+          new Service.DatasetInfo(
               new String(name, StandardCharsets.UTF_8), body.getLong(), body.getLong()));
     }
-    return new Backup.Catalog(cut, List.copyOf(datasets));
+    return new Service.Catalog(cut, List.copyOf(datasets));
   }
 
   private Frame frame() throws IOException {

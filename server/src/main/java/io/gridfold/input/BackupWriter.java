@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.api.Service;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
@@ -14,19 +15,19 @@ import java.util.zip.CRC32C;
  * #end} give, in the order of the calls. One thread uses it at a time.
  */
 public final class BackupWriter {
-  private final Backup.Catalog catalog;
+  private final Service.Catalog catalog;
   private final List<String> names;
   private final CRC32C checksum = new CRC32C();
 
-  public BackupWriter(Backup.Catalog catalog) {
+  public BackupWriter(Service.Catalog catalog) {
     this.catalog = catalog;
-    names = catalog.datasets().stream().map(Backup.Dataset::name).toList();
+    names = catalog.datasets().stream().map(Service.DatasetInfo::name).toList();
   }
 
   public byte[] start() {
     var body = ByteBuffer.allocate(12 + names.size() * (17 + 255));
     body.putLong(catalog.cut()).putInt(names.size());
-    for (Backup.Dataset dataset : catalog.datasets()) {
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
       byte[] name = dataset.name().getBytes(StandardCharsets.UTF_8);
       body.put((byte) name.length).put(name);
       body.putLong(dataset.retentionMillis()).putLong(dataset.horizonMillis());

@@ -58,17 +58,25 @@ public final class Decimals {
     return TENS[power];
   }
 
+  public static String degrees(long e7) {
+    return format(e7, DEGREE_SCALE);
+  }
+
+  public static String value(long e6) {
+    return format(e6, VALUE_SCALE);
+  }
+
+  public static String value(BigInteger e6) {
+    return e6.bitLength() < Long.SIZE
+        ? value(e6.longValue())
+        : new BigDecimal(e6, VALUE_SCALE).stripTrailingZeros().toPlainString();
+  }
+
   /** A plain decimal with no exponent and no trailing zeros. The scale is 1 to 18. */
-  public static String format(long scaled, int scale) {
+  static String format(long scaled, int scale) {
     var text = new AsciiBuffer(MAX_CHARS);
     write(text, scaled, scale);
     return text.toString();
-  }
-
-  public static String format(BigInteger scaled, int scale) {
-    return scaled.bitLength() < Long.SIZE
-        ? format(scaled.longValue(), scale)
-        : new BigDecimal(scaled, scale).stripTrailingZeros().toPlainString();
   }
 
   static void write(AsciiBuffer out, long scaled, int scale) {

@@ -118,7 +118,7 @@ final class NumberReader {
           "value is ambiguous, as its '"
               + doubtfulMark
               + "' may group thousands: it is "
-              + Decimals.format(doubtfulE6, Decimals.VALUE_SCALE)
+              + Decimals.value(doubtfulE6)
               + " or "
               + doubtfulE6 / 1000
               + "; name the decimal mark with decimal=point or decimal=comma");

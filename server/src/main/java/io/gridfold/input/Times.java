@@ -47,12 +47,7 @@ public final class Times {
 
   private Times() {}
 
-  /** Reads a time that has a zone, or throws {@link BadInputException}. */
-  public static long parse(String text) {
-    return parse(text, null);
-  }
-
-  /** Reads a time, which is in the given zone if it names none. */
+  /** Reads a time, in the given zone if it names none, or throws {@link BadInputException}. */
   public static long parse(String text, @Nullable ZoneId zone) {
     long millis = scan(text.toCharArray(), 0, text.length(), zone);
     if (millis == NOT_A_TIME || millis == NO_ZONE) {

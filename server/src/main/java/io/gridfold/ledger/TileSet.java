@@ -61,12 +61,4 @@ public record TileSet(@JsonProperty("runs") int[] runs) {
     }
     any.stream().forEach(id -> action.accept(least + id));
   }
-
-  public void forEach(IntConsumer action) {
-    for (int i = 0; i < runs.length; i += 2) {
-      for (int id = runs[i]; id < runs[i + 1]; id++) {
-        action.accept(id);
-      }
-    }
-  }
 }

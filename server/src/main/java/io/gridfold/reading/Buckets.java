@@ -1,6 +1,5 @@
 package io.gridfold.reading;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,7 @@ public record Buckets(
     int[] lonEdgesE7,
     int[] latEdgesE7,
     long[] timeEdgesMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection selection,
+    @Nullable Selection selection,
     Piece.@Nullable Asked asked) {
   public Buckets {
     if (lonEdgesE7.length < 2 || latEdgesE7.length < 2 || timeEdgesMillis.length < 2) {

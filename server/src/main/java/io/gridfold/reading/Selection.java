@@ -59,7 +59,6 @@ public record Selection(List<Region> regions, long minE6, long maxE6) {
 
   /** A box around all the regions, of which there is one at least, for all time. */
   public Box bounds() {
-    Extent all = regions.stream().map(Region::bounds).reduce(Extent::union).orElseThrow();
-    return new Box(all.west(), all.east() + 1, all.south(), all.north() + 1, 0, Box.FOREVER);
+    return Box.of(regions.stream().map(Region::bounds).reduce(Extent::union).orElseThrow());
   }
 }

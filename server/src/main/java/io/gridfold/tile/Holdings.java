@@ -5,7 +5,6 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node holds of the tiles that the map at some cut gives it.
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record Holdings(
     long durableThrough,
     long servingThrough,
-    @Nullable List<Integer> newcomers,
+    List<Integer> newcomers,
     List<Integer> lacking,
     List<Integer> behind,
     List<Integer> verified,
@@ -48,7 +47,7 @@ public record Holdings(
    * only the newcomers.
    */
   public long durableThrough(int tile) {
-    return newcomers == null || newcomers.contains(tile) ? durableThrough : servingThrough;
+    return newcomers.contains(tile) ? durableThrough : servingThrough;
   }
 
   public static Holdings of(Context context, Tiles tiles) {

@@ -1,6 +1,5 @@
 package io.gridfold.tile;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
 import io.gridfold.peer.Reply;
@@ -19,12 +18,7 @@ public sealed interface TileMessage extends Message {
    * @param part which of the read's buckets it fills
    * @param scanned which readings a scan gives, if not all
    */
-  record Share(
-      int number,
-      int tile,
-      Box clip,
-      int part,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection scanned) {
+  record Share(int number, int tile, Box clip, int part, @Nullable Selection scanned) {
     public Share(int number, int tile, Box clip, int part) {
       this(number, tile, clip, part, null);
     }

@@ -52,7 +52,10 @@ class QuestionPropertyTest {
         start += step) {
       expected.add(new TimeRange(start, Math.min(start + window, to)));
     }
-    Windows windows = Windows.series(new TimeRange(from, to), new Sliding(window, step));
+    Windows windows =
+        Windows.series(
+            new TimeRange(from, to),
+            new Sliding(new TimeSpan(window, null), new TimeSpan(step, null)));
     assertEquals(expected, windows.ranges());
 
     long[] edges = windows.edges();

@@ -87,7 +87,7 @@ final class TestNode implements AutoCloseable {
   }
 
   TestNode(Tokens tokens, HttpLimits limits, long memoryBytes, InstantSource clock) {
-    this(tokens, Origins.NONE, limits, memoryBytes, clock);
+    this(tokens, Origins.of(List.of()), limits, memoryBytes, clock);
   }
 
   TestNode(
@@ -102,7 +102,8 @@ final class TestNode implements AutoCloseable {
   }
 
   static HttpSettings settings(EventLoopGroup loops, Tokens tokens, long memoryBytes) {
-    return settings(loops, tokens, Origins.NONE, memoryBytes, Meters.NONE, new ArrayList<>());
+    return settings(
+        loops, tokens, Origins.of(List.of()), memoryBytes, Meters.NONE, new ArrayList<>());
   }
 
   private static HttpSettings settings(

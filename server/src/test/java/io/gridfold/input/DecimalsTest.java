@@ -32,7 +32,7 @@ class DecimalsTest {
   void formatsAsBigDecimalDoes(@ForAll long scaled, @ForAll @IntRange(max = 70) int shift) {
     BigInteger wide = BigInteger.valueOf(scaled).shiftLeft(shift);
     assertEquals(
-        new BigDecimal(wide, 6).stripTrailingZeros().toPlainString(), Decimals.format(wide, 6));
+        new BigDecimal(wide, 6).stripTrailingZeros().toPlainString(), Decimals.value(wide));
   }
 
   @Example

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Service;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
@@ -28,9 +29,11 @@ import net.jqwik.api.constraints.IntRange;
 /** What is written comes back unchanged, and what is damaged is refused and crashes nothing. */
 class RoundTripTest {
   private static final Rows ONE = new RowsBuilder(1).add("=a", 5, -1, 2, 1_234_000).build();
-  private static final Backup.Catalog CATALOG =
-      new Backup.Catalog(
-          42, List.of(new Backup.Dataset("empty", 0, 0), new Backup.Dataset("speed", 9000, 77)));
+  private static final Service.Catalog CATALOG =
+      new Service.Catalog(
+          42,
+          List.of(
+              new Service.DatasetInfo("empty", 0, 0), new Service.DatasetInfo("speed", 9000, 77)));
 
   @Property(tries = 2000)
   void exportThenWriteIsTheIdentity(@ForAll("rows") Rows rows) {

@@ -23,7 +23,7 @@ class TimesTest {
       @ForAll @IntRange(min = -1080, max = 1080) int offsetMinutes) {
     Instant time = Instant.ofEpochSecond(seconds, nanos);
     String text = time.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes)).toString();
-    assertEquals(time.toEpochMilli(), Times.parse(text));
+    assertEquals(time.toEpochMilli(), Times.parse(text, null));
     assertEquals(
         DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX")
             .format(time.atOffset(ZoneOffset.UTC)),

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Selection;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Rig;
@@ -115,7 +116,9 @@ class SlowExportsTest {
   }
 
   private Export open() {
-    return await(() -> node.service().orElseThrow().export("speed", List.of(Box.ALL))).join();
+    return await(
+            () -> node.service().orElseThrow().export("speed", List.of(Box.ALL), Selection.ALL))
+        .join();
   }
 
   private long count(Export export) {

@@ -1,8 +1,8 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Service;
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
-import io.gridfold.input.Backup;
 import io.gridfold.input.BackupReader;
 import io.gridfold.input.BadInputException;
 import java.io.BufferedInputStream;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "backup", description = "Save every dataset at one cut, while the cluster runs.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class BackupCommand implements Callable<Integer> {
-  private static final Backup.Catalog NOTHING = new Backup.Catalog(0, List.of());
+  private static final Service.Catalog NOTHING = new Service.Catalog(0, List.of());
 
   @Parameters(
       paramLabel = "FILE",
@@ -49,14 +49,14 @@ public final class BackupCommand implements Callable<Integer> {
           "a backup is no .%s file. Name it NAME.backup or NAME.backup.gz, or use 'gridfold export'"
               .formatted(type.suffix()));
     }
-    Backup.Catalog held = !overwrite && Saver.wouldReplace(file) ? catalogInFile() : NOTHING;
+    Service.Catalog held = !overwrite && Saver.wouldReplace(file) ? catalogInFile() : NOTHING;
     Gridfold client = cluster.connect();
     Saver.save(() -> client.download("/v1/backup"), file, (in, out) -> copy(in, out, held));
     Progress.say("Backed up " + summary + ".");
     return 0;
   }
 
-  private Backup.Catalog catalogInFile() throws IOException {
+  private Service.Catalog catalogInFile() throws IOException {
     try (var old = new Sources(List.of(file)).open(file)) {
       return new BackupReader(old).catalog();
     } catch (BadInputException e) {
@@ -67,7 +67,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** After a loss, a nightly job would otherwise write an empty cluster over the only copy. */
-  private void requireSuccessor(Backup.Catalog held, Backup.Catalog catalog) throws IOException {
+  private void requireSuccessor(Service.Catalog held, Service.Catalog catalog) throws IOException {
     var lost = new TreeSet<>(names(held));
     lost.removeAll(names(catalog));
     if (!lost.isEmpty()) {
@@ -82,11 +82,11 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static Set<String> names(Backup.Catalog catalog) {
-    return Set.copyOf(catalog.datasets().stream().map(Backup.Dataset::name).toList());
+  private static Set<String> names(Service.Catalog catalog) {
+    return Set.copyOf(catalog.datasets().stream().map(Service.DatasetInfo::name).toList());
   }
 
-  private void copy(Download in, OutputStream out, Backup.Catalog held) throws IOException {
+  private void copy(Download in, OutputStream out, Service.Catalog held) throws IOException {
     var rows = new AtomicLong();
     try (var progress = new Progress(rows::get, () -> Double.NaN)) {
       var reader = new BackupReader(new BufferedInputStream(new Tee(in, out)));

@@ -151,8 +151,8 @@ public final class ExportCommand implements Callable<Integer> {
     return List.of(
         rows.sensor(row),
         Times.format(rows.timeMillis()[row]),
-        Decimals.format(rows.latE7()[row], Decimals.DEGREE_SCALE),
-        Decimals.format(rows.lonE7()[row], Decimals.DEGREE_SCALE),
-        Decimals.format(rows.valueE6()[row], Decimals.VALUE_SCALE));
+        Decimals.degrees(rows.latE7()[row]),
+        Decimals.degrees(rows.lonE7()[row]),
+        Decimals.value(rows.valueE6()[row]));
   }
 }

@@ -1,9 +1,9 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.api.Service;
 import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.Query;
-import io.gridfold.input.Backup;
 import io.gridfold.input.BackupReader;
 import io.gridfold.input.BadInputException;
 import java.io.IOException;
@@ -92,7 +92,7 @@ public final class RestoreCommand implements Callable<Integer> {
     try (var progress = new Progress(rows::get, source::shareRead);
         var in = source.open(file)) {
       var reader = new BackupReader(in);
-      Backup.Catalog catalog = reader.catalog();
+      Service.Catalog catalog = reader.catalog();
       var plan =
           new RestorePlan(catalog, existing, merge, !noRetention, System.currentTimeMillis());
       reader.forEachPage(page -> {
@@ -108,8 +108,7 @@ public final class RestoreCommand implements Callable<Integer> {
       plan.notes().forEach(Progress::say);
       return plan;
     } catch (BadInputException | IOException e) {
-      String why = e.getMessage() == null ? "the gzip data ends early" : e.getMessage();
-      throw new IOException(file + ": " + why + ". Nothing was restored.", e);
+      throw new IOException(file + ": " + e.getMessage() + ". Nothing was restored.", e);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.gridfold.cli.data;
 
-import io.gridfold.input.Backup;
+import io.gridfold.api.Export;
+import io.gridfold.api.Service;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ final class RestorePlan {
   private final long nowMillis;
 
   RestorePlan(
-      Backup.Catalog catalog,
+      Service.Catalog catalog,
       Map<String, Retention> existing,
       boolean merges,
       boolean setsRetention,
@@ -43,7 +44,7 @@ final class RestorePlan {
     notice = "/v1/restores?cut=" + catalog.cut() + "&datasets=" + catalog.datasets().size();
     this.merges = merges;
     this.nowMillis = nowMillis;
-    for (Backup.Dataset dataset : catalog.datasets()) {
+    for (Service.DatasetInfo dataset : catalog.datasets()) {
       var saved = new Retention(dataset.retentionMillis());
       Retention retention =
           existing.getOrDefault(dataset.name(), setsRetention ? saved : Retention.FOREVER);
@@ -53,7 +54,7 @@ final class RestorePlan {
     requireMergeFor(existing.keySet());
   }
 
-  void count(Backup.Page page) {
+  void count(Export.Page page) {
     Target target = Objects.requireNonNull(targets.get(page.dataset()));
     target.rows += page.rows().size();
     if (!target.retention.isForever()) {

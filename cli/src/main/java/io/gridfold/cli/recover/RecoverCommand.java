@@ -5,7 +5,6 @@ import io.gridfold.cli.admin.Confirmation;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
-import io.gridfold.input.Backup;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.node.Salvage;
 import io.gridfold.runtime.FileDisk;
@@ -115,13 +114,7 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private void write(Salvage salvage) {
-    Service.Catalog catalog = salvage.catalog();
-    var datasets =
-        catalog.datasets().stream()
-            .map(info ->
-                new Backup.Dataset(info.name(), info.retentionMillis(), info.horizonMillis()))
-            .toList();
-    var writer = new BackupWriter(new Backup.Catalog(catalog.cut(), datasets));
+    var writer = new BackupWriter(salvage.catalog());
     var target = new FileDisk(output.toAbsolutePath().resolveSibling(""));
     String name = String.valueOf(output.getFileName());
     try (var out = new AtomicFile(target, name, name + ".part")) {

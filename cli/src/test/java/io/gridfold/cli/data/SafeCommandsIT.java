@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Service;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.Gridfold.Result;
 import io.gridfold.cli.fixture.TestCluster;
-import io.gridfold.input.Backup;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
@@ -138,8 +138,8 @@ class SafeCommandsIT {
 
   @Test
   void anOldBackupsOwnRetentionIsAnnouncedAndCanBeLeftOut() throws Exception {
-    var dataset = new Backup.Dataset("aged", Duration.ofDays(7).toMillis(), 0);
-    var writer = new BackupWriter(new Backup.Catalog(9, List.of(dataset)));
+    var dataset = new Service.DatasetInfo("aged", Duration.ofDays(7).toMillis(), 0);
+    var writer = new BackupWriter(new Service.Catalog(9, List.of(dataset)));
     var rows =
         Input.parse(
             InputFormat.CSV,
@@ -195,7 +195,7 @@ class SafeCommandsIT {
     byte[] good = Files.readAllBytes(file);
     assertSays(1, run(other, "", "backup", file), "nightly", "--overwrite");
     assertArrayEquals(good, Files.readAllBytes(file));
-    var older = new Backup.Catalog(1L << 40, List.of(new Backup.Dataset("nightly", 0, 0)));
+    var older = new Service.Catalog(1L << 40, List.of(new Service.DatasetInfo("nightly", 0, 0)));
     Files.write(file, new BackupWriter(older).start());
     assertSays(1, run(live, "", "backup", file), "another cluster's");
     run(live, "", "backup", "--overwrite", file).succeeded();

@@ -124,10 +124,6 @@ public final class Client {
     return cells;
   }
 
-  public void export(Member node, Dataset dataset, List<Box> boxes, Outcome outcome) {
-    export(node, dataset, boxes, Selection.ALL, outcome);
-  }
-
   void export(Member node, Dataset dataset, List<Box> boxes, Selection selection, Outcome outcome) {
     var request = request("export", dataset, node, outcome);
     request.send(

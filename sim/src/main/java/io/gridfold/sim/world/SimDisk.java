@@ -27,7 +27,6 @@ public final class SimDisk {
   private final String host;
   private long capacityBytes = ROOMY_BYTES;
   private boolean failsNextSync;
-  private long failedSyncs;
   private long harms;
   private @Nullable Consumer<String> onStop;
   private @Nullable Consumer<byte[]> onSync;
@@ -144,10 +143,6 @@ public final class SimDisk {
     failsNextSync = fails;
   }
 
-  public long failedSyncs() {
-    return failedSyncs;
-  }
-
   /** The files that have been mapped. */
   public List<String> mappedPaths() {
     return names.visible.entrySet().stream()
@@ -168,7 +163,7 @@ public final class SimDisk {
     if (failsNextSync) {
       world.trace(() -> "FAILED SYNC on " + host);
       failsNextSync = false;
-      failedSyncs++;
+
       file.tear(world.random());
       throw new UncheckedIOException(new FailedSync());
     }
