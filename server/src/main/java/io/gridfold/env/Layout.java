@@ -54,11 +54,13 @@ final class Layout {
       };
 
   private final boolean nullable;
-  private final BiConsumer<Object, Pieces> writer;
+  private final BiConsumer<Object, BufferList> writer;
   private final Function<ByteBuffer, Object> reader;
 
   private Layout(
-      boolean nullable, BiConsumer<Object, Pieces> writer, Function<ByteBuffer, Object> reader) {
+      boolean nullable,
+      BiConsumer<Object, BufferList> writer,
+      Function<ByteBuffer, Object> reader) {
     this.nullable = nullable;
     this.writer = writer;
     this.reader = reader;
@@ -73,7 +75,7 @@ final class Layout {
         : embedded(type);
   }
 
-  void write(@Nullable Object value, Pieces out) {
+  void write(@Nullable Object value, BufferList out) {
     if (nullable) {
       putFlag(value != null, out);
     }
@@ -87,7 +89,7 @@ final class Layout {
   }
 
   private static Map.Entry<Class<?>, Layout> plain(
-      Class<?> type, BiConsumer<Object, Pieces> writer, Function<ByteBuffer, Object> reader) {
+      Class<?> type, BiConsumer<Object, BufferList> writer, Function<ByteBuffer, Object> reader) {
     return Map.entry(type, new Layout(false, writer, reader));
   }
 
@@ -175,23 +177,23 @@ final class Layout {
         in -> CBOR.read(getBytes(in), 0, type));
   }
 
-  private static void putFlag(boolean flag, Pieces out) {
+  private static void putFlag(boolean flag, BufferList out) {
     out.room(1).put((byte) (flag ? 1 : 0));
   }
 
-  private static void putBytes(byte[] bytes, Pieces out) {
+  private static void putBytes(byte[] bytes, BufferList out) {
     out.room(4).putInt(bytes.length);
     out.add(bytes);
   }
 
-  private static void putInts(int[] values, Pieces out) {
+  private static void putInts(int[] values, BufferList out) {
     ByteBuffer buffer = out.room(4 + 4 * values.length).putInt(values.length);
     for (int value : values) {
       buffer.putInt(value);
     }
   }
 
-  private static void putLongs(long[] values, Pieces out) {
+  private static void putLongs(long[] values, BufferList out) {
     ByteBuffer buffer = out.room(4 + 8 * values.length).putInt(values.length);
     for (long value : values) {
       buffer.putLong(value);

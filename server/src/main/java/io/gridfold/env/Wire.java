@@ -11,17 +11,17 @@ public final class Wire {
   private Wire() {}
 
   public static byte[] encode(Object value) {
-    List<ByteBuffer> pieces = encodeInPieces(value);
-    var whole = ByteBuffer.allocate(pieces.stream().mapToInt(ByteBuffer::remaining).sum());
-    pieces.forEach(whole::put);
+    List<ByteBuffer> buffers = encodeInPieces(value);
+    var whole = ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+    buffers.forEach(whole::put);
     return whole.array();
   }
 
   /** The same bytes as {@link #encode} gives, in buffers that share the value's long arrays. */
   public static List<ByteBuffer> encodeInPieces(Object value) {
-    var pieces = new Pieces();
-    Layout.of(value.getClass()).write(value, pieces);
-    return pieces.finish();
+    var buffers = new BufferList();
+    Layout.of(value.getClass()).write(value, buffers);
+    return buffers.finish();
   }
 
   /** Throws a runtime exception unless the bytes are exactly one such value. */

@@ -64,7 +64,7 @@ final class AggregateQuery {
           if (format == AggregateFormat.CSV) {
             exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
           }
-          Printed.reply(exchange, format.type, textBytes() + echoedBytes(), () -> print(answer));
+          AnswerBody.reply(exchange, format.type, textBytes() + echoedBytes(), () -> print(answer));
         });
   }
 

@@ -62,7 +62,7 @@ record GridQuery(
           }
           long textBytes = filled * (geoJson ? 320 : 110);
           exchange.lease.grow(2 * textBytes);
-          Printed.reply(
+          AnswerBody.reply(
               exchange,
               geoJson ? "application/geo+json" : Json.TYPE,
               textBytes,

@@ -30,7 +30,7 @@ public final class HttpServer implements AutoCloseable {
   private final Shared shared;
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Service service;
-  private final Gate gate;
+  private final Authenticator authenticator;
   private final Channel listener;
   private final Future<?> summaries;
   private volatile @Nullable SslContext tls;
@@ -46,10 +46,10 @@ public final class HttpServer implements AutoCloseable {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings, settings.meters(), limits, service);
     tls = settings.tls();
-    gate = new Gate(settings.tokens(), settings.origins(), address, shared.audit);
+    authenticator = new Authenticator(settings.tokens(), settings.origins(), address, shared.audit);
     this.service = service;
     service.onTokens(settings.tokens().digest());
-    var router = new Router(gate, Routes.of(settings, service, shared, clock));
+    var router = new Router(authenticator, Routes.of(settings, service, shared, clock));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(settings.loops())
@@ -96,7 +96,7 @@ public final class HttpServer implements AutoCloseable {
 
   /** Replaces the tokens, and ends the requests and streams that the new ones do not allow. */
   public void use(Tokens tokens) {
-    gate.use(tokens);
+    authenticator.use(tokens);
     service.onTokens(tokens.digest());
     tellClients(Connection.Event.TOKENS_CHANGED);
   }

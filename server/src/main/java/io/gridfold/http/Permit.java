@@ -48,9 +48,9 @@ final class Permit {
   }
 
   /** Throws unless the request's token may use the route. */
-  void open(Route chosen, Gate gate) {
+  void open(Route chosen, Authenticator authenticator) {
     route = chosen;
-    renew(gate);
+    renew(authenticator);
   }
 
   /**
@@ -94,9 +94,9 @@ final class Permit {
   }
 
   /** Throws unless all that the request has claimed is allowed by the tokens that count now. */
-  void renew(Gate gate) {
+  void renew(Authenticator authenticator) {
     if (route != null && route.right() != null) {
-      account = gate.identify(exchange);
+      account = authenticator.identify(exchange);
       check();
     }
   }
@@ -156,7 +156,7 @@ final class Permit {
       charge();
       chargeParts();
     } catch (HttpError refusal) {
-      account.usage().refused(meter, refusal.code, Client.of(exchange));
+      account.usage().refused(meter, refusal.code, ClientAddress.of(exchange));
       throw refusal;
     }
   }
@@ -217,13 +217,13 @@ final class Permit {
     Usage.Meter meter = usage.meter(dataset, datasetExists);
     meter.requests().accept(1);
     if (refusal != null) {
-      usage.refused(meter, refusal, Client.of(exchange));
+      usage.refused(meter, refusal, ClientAddress.of(exchange));
     }
     if (place != null && exchange.right == Right.READ) {
       long tookNanos = exchange.waitedNanos();
       if (Math.max(tookNanos, searchNanos) >= Usage.SLOW_NANOS) {
         usage.logSparingly(
-            Client.of(exchange),
+            ClientAddress.of(exchange),
             "made a slow query: %s took_ms=%d search_ms=%d parts=%d outcome=%s"
                 .formatted(
                     Usage.describe(exchange.request),
@@ -239,7 +239,7 @@ final class Permit {
   /** Logs what the request did, after its token's name and its client's address. */
   Consumer<String> log() {
     Usage usage = account.usage();
-    Client client = Client.of(exchange);
+    ClientAddress client = ClientAddress.of(exchange);
     return deed -> usage.log(client, deed);
   }
 

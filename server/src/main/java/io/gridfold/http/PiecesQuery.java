@@ -149,7 +149,7 @@ record PiecesQuery(
                         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, bytes));
           } else {
             exchange.lease.grow(2 * cells * JSON_BYTES_A_CELL);
-            Printed.reply(exchange, Json.TYPE, cells * JSON_BYTES_A_CELL, () -> print(answer));
+            AnswerBody.reply(exchange, Json.TYPE, cells * JSON_BYTES_A_CELL, () -> print(answer));
           }
         });
   }

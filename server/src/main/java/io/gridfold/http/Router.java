@@ -16,17 +16,17 @@ final class Router {
   private static final List<String> NAMED_PREFIXES =
       List.of("/v1/datasets/", "/v1/nodes/", "/page/");
 
-  private final Gate gate;
+  private final Authenticator authenticator;
   private final Map<String, List<Route>> routesByPath;
 
-  Router(Gate gate, List<Route> routes) {
-    this.gate = gate;
+  Router(Authenticator authenticator, List<Route> routes) {
+    this.authenticator = authenticator;
     routesByPath = routes.stream().collect(Collectors.groupingBy(Route::path));
   }
 
   void route(Exchange exchange) {
     HttpRequest request = exchange.request;
-    if (gate.origins.answersPreflight(exchange)) {
+    if (authenticator.origins.answersPreflight(exchange)) {
       return;
     }
     if (request.headers().contains(HttpHeaderNames.EXPECT)
@@ -53,7 +53,7 @@ final class Router {
     }
     Route route = choose(routes, exchange);
     exchange.right = route.right();
-    exchange.permit.open(route, gate);
+    exchange.permit.open(route, authenticator);
     Parameters parameters = Parameters.of(name, uri, route.parameters());
     if (!exchange.permit.admit(parameters)) {
       return;
@@ -67,7 +67,7 @@ final class Router {
 
   /** Throws unless the request may go on, by the tokens that count now. */
   void checkRight(Exchange exchange) {
-    exchange.permit.renew(gate);
+    exchange.permit.renew(authenticator);
   }
 
   private static Route choose(List<Route> routes, Exchange exchange) {

@@ -28,7 +28,7 @@ final class Routes {
     var watches = new WatchEndpoint(service, shared, clock);
     var exports = new ExportEndpoints(service, clock);
     var status = new StatusEndpoints(service, shared, settings.metricsText());
-    var page = new Page(settings.baseMapUrl());
+    var files = new StaticFiles(settings.baseMapUrl());
     var admin = new AdminEndpoints(service);
     Route.Endpoint aggregate =
         (exchange, parameters) -> {
@@ -85,10 +85,10 @@ final class Routes {
         new Route(GET, "/metrics", READ, null, (e, _) -> status.metrics(e)),
         new Route(GET, "/healthz", null, null, (e, _) -> status.healthz(e)),
         new Route(GET, "/readyz", null, null, (e, _) -> status.readyz(e)),
-        new Route(GET, "/openapi.json", null, null, (e, _) -> page.serve(e, "openapi.json")),
-        new Route(GET, "/", null, null, (e, _) -> page.serve(e, "index.html")),
-        new Route(GET, "/page/{name}", null, null, (e, p) -> page.serve(e, p.name())),
-        new Route(GET, "/v1/page-settings", READ, NONE, (e, _) -> page.settings(e))
+        new Route(GET, "/openapi.json", null, null, (e, _) -> files.serve(e, "openapi.json")),
+        new Route(GET, "/", null, null, (e, _) -> files.serve(e, "index.html")),
+        new Route(GET, "/page/{name}", null, null, (e, p) -> files.serve(e, p.name())),
+        new Route(GET, "/v1/page-settings", READ, NONE, (e, _) -> files.settings(e))
             .forNarrowedToo());
   }
 

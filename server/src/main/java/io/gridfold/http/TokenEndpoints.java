@@ -33,7 +33,7 @@ final class TokenEndpoints {
             + number(parameters, "cut")
             + " datasets="
             + number(parameters, "datasets");
-    exchange.permit.account().usage().logSparingly(Client.of(exchange), deed, 0);
+    exchange.permit.account().usage().logSparingly(ClientAddress.of(exchange), deed, 0);
     exchange.replyJson(Json.object(_ -> {}));
   }
 

@@ -29,7 +29,7 @@ final class Usage {
   private final Map<String, Meter> meters = new ConcurrentHashMap<>();
   private final Map<HttpError.Code, AtomicLong> refusals = new ConcurrentSkipListMap<>();
   private final AtomicBoolean beingRefused = new AtomicBoolean();
-  private volatile Client lastRefused = new Client(null, null);
+  private volatile ClientAddress lastRefused = new ClientAddress(null, null);
 
   // This period's calls of logSparingly, which the lock guards.
   private long sparing;
@@ -53,7 +53,7 @@ final class Usage {
   }
 
   /** The first refusal after a quiet period is logged at once. */
-  void refused(Meter meter, HttpError.Code code, Client client) {
+  void refused(Meter meter, HttpError.Code code, ClientAddress client) {
     audit.refusals.of(name, meter.dataset(), code.word()).accept(1);
     lastRefused = client;
     refusals.computeIfAbsent(code, _ -> new AtomicLong()).incrementAndGet();
@@ -62,16 +62,16 @@ final class Usage {
     }
   }
 
-  void log(Client client, String deed) {
+  void log(ClientAddress client, String deed) {
     audit.log.accept(line(client, deed));
   }
 
-  private String line(Client client, String deed) {
+  private String line(ClientAddress client, String deed) {
     return "token=" + name + " " + client + " " + deed;
   }
 
   /** Logs a period's first few lines at once, and the costliest of the others at its end. */
-  synchronized void logSparingly(Client client, String deed, long cost) {
+  synchronized void logSparingly(ClientAddress client, String deed, long cost) {
     if (++sparing <= SPARING_LINES) {
       log(client, deed);
     } else if (cost > highestCost) {

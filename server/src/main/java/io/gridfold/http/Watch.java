@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from sending an event.
 final class Watch {
   /** What equal watches have in common. */
-  record Key(EventLoop loop, Account account, String dataset, Scope scope, Sliding sliding) {
+  record Key(EventLoop loop, Account account, String dataset, Scope scope, SlidingWindow sliding) {
     Key of(Features features) {
       return new Key(loop, account, dataset, scope.of(features), sliding);
     }

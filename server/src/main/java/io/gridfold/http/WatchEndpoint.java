@@ -39,7 +39,7 @@ final class WatchEndpoint {
   }
 
   private static Watch.Key key(Exchange exchange, Parameters parameters) {
-    Sliding sliding = Sliding.parse(parameters);
+    SlidingWindow sliding = SlidingWindow.parse(parameters);
     if (sliding == null) {
       throw HttpError.badRequest("a watch needs a window or a step, as in window=10m&step=5s");
     }

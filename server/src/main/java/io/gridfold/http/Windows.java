@@ -15,7 +15,7 @@ record Windows(List<TimeRange> ranges) {
 
   static Windows parse(Parameters parameters, long nowMillis) {
     TimeRange range = TimeRange.parse(parameters, nowMillis);
-    Sliding sliding = Sliding.parse(parameters);
+    SlidingWindow sliding = SlidingWindow.parse(parameters);
     if (sliding == null) {
       return new Windows(List.of(range));
     }
@@ -26,7 +26,7 @@ record Windows(List<TimeRange> ranges) {
     return series(range, sliding);
   }
 
-  static Windows series(TimeRange range, Sliding sliding) {
+  static Windows series(TimeRange range, SlidingWindow sliding) {
     var ranges = new ArrayList<TimeRange>();
     long start = range.fromMillis();
     long end = start;
@@ -42,7 +42,7 @@ record Windows(List<TimeRange> ranges) {
     return new Windows(ranges);
   }
 
-  private static HttpError tooMany(TimeRange range, Sliding sliding) {
+  private static HttpError tooMany(TimeRange range, SlidingWindow sliding) {
     long length = range.toMillis() - range.fromMillis();
     long step = sliding.stepMillis();
     long firstToReachTheEnd = Math.ceilDiv(length - sliding.window().millis(), step);

@@ -17,7 +17,7 @@ final class Corridor implements Figure {
   private static final double GRACE = 1e-6 / EARTH_METRES;
 
   private final Stroke line;
-  private final Spot[] corners;
+  private final Vector3[] corners;
 
   /** By node, for those of several legs. The children of node n are 2n and 2n + 1. */
   private final double[] strays;
@@ -34,9 +34,9 @@ final class Corridor implements Figure {
     double within = Math.min(angle, Math.PI);
     tolerance = Math.max(GRACE / 4, chord(within) - chord(within * (1 - TOLERANCE)));
     bounds = line.bounds();
-    corners = new Spot[line.corners()];
+    corners = new Vector3[line.corners()];
     for (int corner = 0; corner < corners.length; corner++) {
-      corners[corner] = Spot.at((double) line.lon(corner), (double) line.lat(corner));
+      corners[corner] = Vector3.at((double) line.lon(corner), (double) line.lat(corner));
     }
     strays = new double[2 * Integer.highestOneBit(corners.length)];
     measure(1, 0, corners.length - 1);
@@ -56,14 +56,14 @@ final class Corridor implements Figure {
     long north = line.north() + units(angle);
     long sideways = Extent.TURN;
     if (south > -Extent.POLE && north < Extent.POLE) {
-      double lat = (double) Math.max(-line.south(), line.north()) * Spot.RADIANS_A_UNIT;
+      double lat = (double) Math.max(-line.south(), line.north()) * Vector3.RADIANS_A_UNIT;
       sideways = units(StrictMath.asin(Math.min(1, StrictMath.sin(angle) / StrictMath.cos(lat))));
     }
     return new Stroke.Reach(line.west() - sideways, south, line.east() + sideways, north);
   }
 
   private static long units(double radians) {
-    return (long) (radians / Spot.RADIANS_A_UNIT) + 2;
+    return (long) (radians / Vector3.RADIANS_A_UNIT) + 2;
   }
 
   private double measure(int node, int from, int to) {
@@ -73,8 +73,8 @@ final class Corridor implements Figure {
           (double) line.lon(to), (double) line.lat(to));
     }
     int middle = (from + to) >>> 1;
-    Spot bend =
-        Spot.nearest(corners[from].minus(corners[middle]), corners[to].minus(corners[middle]));
+    Vector3 bend =
+        Vector3.nearest(corners[from].minus(corners[middle]), corners[to].minus(corners[middle]));
     strays[node] =
         bend.length()
             + Math.max(measure(2 * node, from, middle), measure(2 * node + 1, middle, to));
@@ -83,9 +83,10 @@ final class Corridor implements Figure {
 
   /** An eighth of a bound on the second derivative of a piece of a leg. */
   private static double stray(double lon1, double lat1, double lon2, double lat2) {
-    double across = Math.abs(lon2 - lon1) * Spot.RADIANS_A_UNIT;
-    double up = Math.abs(lat2 - lat1) * Spot.RADIANS_A_UNIT;
-    double fromPole = Math.PI / 2 - Math.min(Math.abs(lat1), Math.abs(lat2)) * Spot.RADIANS_A_UNIT;
+    double across = Math.abs(lon2 - lon1) * Vector3.RADIANS_A_UNIT;
+    double up = Math.abs(lat2 - lat1) * Vector3.RADIANS_A_UNIT;
+    double fromPole =
+        Math.PI / 2 - Math.min(Math.abs(lat1), Math.abs(lat2)) * Vector3.RADIANS_A_UNIT;
     double cosLat = lat1 * lat2 <= 0 ? 1 : Math.clamp(fromPole, 0, 1);
     return (up * up + 2 * up * across + cosLat * across * across) / 8;
   }
@@ -115,12 +116,12 @@ final class Corridor implements Figure {
     if (corners.length > 1) {
       return survey(Extent.of(lonE7, latE7), Vicinity.Purpose.POINT).isCovered();
     }
-    Spot point = Spot.at(lonE7, latE7);
-    Spot centre = corners[0];
+    Vector3 point = Vector3.at(lonE7, latE7);
+    Vector3 centre = corners[0];
     // Near the far side of the Earth a chord hardly grows, so the antipode is measured from.
     return (angle < 2 || angle >= Math.PI)
         ? point.minus(centre).length() <= reach
-        : point.minus(new Spot(-centre.x(), -centre.y(), -centre.z())).length()
+        : point.minus(new Vector3(-centre.x(), -centre.y(), -centre.z())).length()
             >= chord(Math.PI - angle);
   }
 
@@ -131,12 +132,12 @@ final class Corridor implements Figure {
     return near;
   }
 
-  private void visit(Vicinity near, int node, int from, Spot start, int to, Spot end) {
+  private void visit(Vicinity near, int node, int from, Vector3 start, int to, Vector3 end) {
     if (to - from <= 1) {
       visitLeg(near, from, to, 0, start, 1, end);
     } else if (near.wantsHalves(start, end, strays[node])) {
       int middle = (from + to) >>> 1;
-      Spot bend = near.local(corners[middle]);
+      Vector3 bend = near.local(corners[middle]);
       visit(near, 2 * node, from, start, middle, bend);
       visit(near, 2 * node + 1, middle, bend, to, end);
     }
@@ -144,7 +145,7 @@ final class Corridor implements Figure {
 
   /** Visits the piece between two shares of the leg from one corner to another. */
   private void visitLeg(
-      Vicinity near, int from, int to, double first, Spot start, double last, Spot end) {
+      Vicinity near, int from, int to, double first, Vector3 start, double last, Vector3 end) {
     double lon = (double) line.lon(from);
     double lat = (double) line.lat(from);
     double across = (double) line.lon(to) - lon;
@@ -153,7 +154,7 @@ final class Corridor implements Figure {
         stray(lon + first * across, lat + first * up, lon + last * across, lat + last * up);
     if (near.wantsHalves(start, end, stray < tolerance ? 0 : stray)) {
       double middle = (first + last) / 2;
-      Spot bend = near.local(Spot.at(lon + middle * across, lat + middle * up));
+      Vector3 bend = near.local(Vector3.at(lon + middle * across, lat + middle * up));
       visitLeg(near, from, to, first, start, middle, bend);
       visitLeg(near, from, to, middle, bend, last, end);
     }

@@ -65,35 +65,35 @@ final class Vicinity {
     this.cell = cell;
     this.reach = reach;
     this.purpose = purpose;
-    double lon = cell.middleLon() * Spot.RADIANS_A_UNIT;
-    double lat = cell.middleLat() * Spot.RADIANS_A_UNIT;
+    double lon = cell.middleLon() * Vector3.RADIANS_A_UNIT;
+    double lat = cell.middleLat() * Vector3.RADIANS_A_UNIT;
     boolean exact = purpose == Purpose.POINT;
     sinLon = exact ? StrictMath.sin(lon) : Math.sin(lon);
     cosLon = exact ? StrictMath.cos(lon) : Math.cos(lon);
     sinLat = exact ? StrictMath.sin(lat) : Math.sin(lat);
     cosLat = exact ? StrictMath.cos(lat) : Math.cos(lat);
-    double across = (double) cell.halfWidth() * Spot.RADIANS_A_UNIT;
-    double up = (double) cell.halfHeight() * Spot.RADIANS_A_UNIT;
+    double across = (double) cell.halfWidth() * Vector3.RADIANS_A_UNIT;
+    double up = (double) cell.halfHeight() * Vector3.RADIANS_A_UNIT;
     farX = Math.min(1, cosLat + up) * across;
     farY = up + farX * across * Math.abs(sinLat) / 2;
     farZ = (up * up + farX * across * cosLat) / 2;
     fine = purpose == Purpose.CELL ? (farX + farY) / 8 : Math.min(farX + farY, reach) / 1024;
   }
 
-  Spot local(Spot spot) {
-    double outward = spot.x() * cosLon + spot.y() * sinLon;
-    return new Spot(
-        spot.y() * cosLon - spot.x() * sinLon,
-        spot.z() * cosLat - outward * sinLat,
-        spot.z() * sinLat + outward * cosLat - 1);
+  Vector3 local(Vector3 point) {
+    double outward = point.x() * cosLon + point.y() * sinLon;
+    return new Vector3(
+        point.y() * cosLon - point.x() * sinLon,
+        point.z() * cosLat - outward * sinLat,
+        point.z() * sinLat + outward * cosLat - 1);
   }
 
   /** Takes a chord from which the line strays so far at most, or asks for its halves instead. */
-  boolean wantsHalves(Spot start, Spot end, double stray) {
+  boolean wantsHalves(Vector3 start, Vector3 end, double stray) {
     if (covered || size > (purpose == Purpose.CELL ? 0 : MOST_CHORDS)) {
       return false;
     }
-    Spot nearest = Spot.nearest(start, end);
+    Vector3 nearest = Vector3.nearest(start, end);
     double distance = nearest.length();
     if (purpose == Purpose.POINT && stray == 0) {
       covered = distance <= reach;
@@ -106,7 +106,7 @@ final class Vicinity {
     if ((distance - stray - reach - SLACK) * distance > x * farX + y * farY + z * farZ) {
       return false;
     }
-    if (new Spot(x + farX, y + farY, z + farZ).length() + stray + SLACK < reach) {
+    if (new Vector3(x + farX, y + farY, z + farZ).length() + stray + SLACK < reach) {
       covered = true;
       return false;
     }
@@ -120,7 +120,7 @@ final class Vicinity {
     return false;
   }
 
-  private void remember(Spot start, Spot way, double stray) {
+  private void remember(Vector3 start, Vector3 way, double stray) {
     int at = TERMS * size;
     if (at == chords.length) {
       chords = Arrays.copyOf(chords, 4 * at + 4 * TERMS);
@@ -147,7 +147,7 @@ final class Vicinity {
   /** Drops the masked rows that are outside, and names those that are too close to call. */
   void keep(Points points, long[] mask, long[] doubtful) {
     // A row's place comes from a series that ends with the squares.
-    double span = (double) (cell.halfWidth() + cell.halfHeight()) * Spot.RADIANS_A_UNIT;
+    double span = (double) (cell.halfWidth() + cell.halfHeight()) * Vector3.RADIANS_A_UNIT;
     double margin = doubt + span * span * span + ROUNDING * reach + 4 * SLACK;
     int surelyIn = size > MOST_CHORDS ? 0 : square(Math.max(0, reach - margin));
     int maybeIn = size > MOST_CHORDS ? Integer.MAX_VALUE : square(reach + margin);
@@ -169,7 +169,7 @@ final class Vicinity {
     int middleLat = cell.middleLat();
     float cos = (float) cosLat;
     float sin = (float) sinLat;
-    float unit = (float) Spot.RADIANS_A_UNIT;
+    float unit = (float) Vector3.RADIANS_A_UNIT;
     long inside = 0;
     long near = 0;
     for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {

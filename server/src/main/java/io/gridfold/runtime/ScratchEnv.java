@@ -36,7 +36,7 @@ public final class ScratchEnv implements AutoCloseable {
             borrow(real.heavy()),
             borrow(real.background()),
             borrow(real.io()),
-            new Echo(main),
+            new LoopbackNetwork(main),
             new FileDisk(folder, files::add),
             new SplittableRandom(),
             real.wallClock(),

@@ -87,7 +87,8 @@ class CalendarTest {
     assertEquals(
         "2025-10-26T21:30:00Z", at("2025-10-26T22:10:00Z", "now/h", ZoneId.of("Asia/Kolkata")));
 
-    var watch = Sliding.parse(new Parameters("", Map.of("window", "1d", "tz", "Europe/Berlin")));
+    var watch =
+        SlidingWindow.parse(new Parameters("", Map.of("window", "1d", "tz", "Europe/Berlin")));
     TimeRange trailing = watch.trailing(Instant.parse(lateOnTheLongDay).toEpochMilli());
     assertEquals(Duration.ofHours(25).toMillis(), trailing.toMillis() - trailing.fromMillis());
   }

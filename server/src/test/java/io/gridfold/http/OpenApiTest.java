@@ -177,7 +177,8 @@ class OpenApiTest {
     assertTrue(files.contains("page/leaflet.js"));
     files.forEach(file -> assertEquals(200, node.get("/" + file).status(), file));
     assertEquals("", node.send("HEAD", "/", "").text());
-    for (String name : List.of("Page.class", "package-info.class", "..%2Fpage.css", "other.js")) {
+    for (String name :
+        List.of("StaticFiles.class", "package-info.class", "..%2Fpage.css", "other.js")) {
       node.get("/page/" + name).refused(404, "no file");
     }
   }

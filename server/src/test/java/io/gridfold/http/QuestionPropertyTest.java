@@ -55,7 +55,7 @@ class QuestionPropertyTest {
     Windows windows =
         Windows.series(
             new TimeRange(from, to),
-            new Sliding(new TimeSpan(window, null), new TimeSpan(step, null)));
+            new SlidingWindow(new TimeSpan(window, null), new TimeSpan(step, null)));
     assertEquals(expected, windows.ranges());
 
     long[] edges = windows.edges();

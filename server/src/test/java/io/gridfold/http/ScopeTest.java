@@ -189,7 +189,8 @@ class ScopeTest {
             .about(_ -> "speed");
     var router =
         new Router(
-            new Gate(tokens(BERLIN), Origins.of(List.of()), null, shared.audit), List.of(careless));
+            new Authenticator(tokens(BERLIN), Origins.of(List.of()), null, shared.audit),
+            List.of(careless));
     var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/new");
     request.headers().set("Authorization", "Bearer city" + PAD);
     var channel = new EmbeddedChannel();

@@ -182,7 +182,7 @@ final class TestNode implements AutoCloseable {
 
   @Override
   public void close() {
-    service.gate.complete(null);
+    service.authenticator.complete(null);
     server.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
       "It cannot tell lost disks from new ones, so never put it in a start-up script."
     })
 public final class BootstrapCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofMillis(200);
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -32,7 +32,7 @@ public final class BootstrapCommand implements Callable<Integer> {
         System.out.println("Founded cluster " + id + ".");
         return 0;
       } catch (GridfoldException e) {
-        if (!e.isTransient() || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+        if (!e.isTransient() || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
           throw e;
         }
         String waiting = "Waiting: " + e.getMessage();

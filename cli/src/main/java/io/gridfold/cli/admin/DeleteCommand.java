@@ -24,15 +24,15 @@ public final class DeleteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Gridfold client = cluster.connect();
-    var doomed = Doomed.of(client, Query.of(dataset));
+    var atRisk = ReadingsAtRisk.of(client, Query.of(dataset));
     String retention =
-        doomed.retention().isForever()
+        atRisk.retention().isForever()
             ? ""
             : " Its retention of %s goes too, so a later write starts a dataset that keeps everything."
-                .formatted(doomed.retention());
+                .formatted(atRisk.retention());
     confirmation.require(
         "This deletes %s and %s in it, for good.%s"
-            .formatted(dataset, doomed.inWords(), retention));
+            .formatted(dataset, atRisk.inWords(), retention));
 
     JsonNode reply = client.request("DELETE", Query.of(dataset).datasetPath(), null);
     System.out.printf("Deleted %s at cut %s.%n", dataset, reply.get("cut"));

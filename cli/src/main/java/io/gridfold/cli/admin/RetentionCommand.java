@@ -32,11 +32,11 @@ public final class RetentionCommand implements Callable<Integer> {
     Gridfold client = cluster.connect();
     // No reading is from before 1970, and no query may end there.
     if (!retention.isForever() && retention.millis() < System.currentTimeMillis()) {
-      var doomed = Doomed.of(client, Query.of(dataset).with("to", "now-" + age));
-      if (retention.isShorterThan(doomed.retention()) && !doomed.isNone()) {
+      var atRisk = ReadingsAtRisk.of(client, Query.of(dataset).with("to", "now-" + age));
+      if (retention.isShorterThan(atRisk.retention()) && !atRisk.isNone()) {
         confirmation.require(
             "This drops %s of %s for good: all that are older than %s."
-                .formatted(doomed.inWords(), dataset, retention));
+                .formatted(atRisk.inWords(), dataset, retention));
       }
     }
     long cut = retention.applyTo(client, dataset);

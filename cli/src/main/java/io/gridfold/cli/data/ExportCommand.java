@@ -32,7 +32,7 @@ import tools.jackson.core.json.JsonFactory;
 public final class ExportCommand implements Callable<Integer> {
   private static final int PAGE_ROWS = 4096;
 
-  @Mixin private Selection selection;
+  @Mixin private SelectionOptions selection;
 
   @Option(
       names = "--format",

@@ -31,7 +31,7 @@ public final class QueryCommand implements Callable<Integer> {
   private static final JsonMapper EXACT_JSON =
       JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
-  @Mixin private Selection selection;
+  @Mixin private SelectionOptions selection;
 
   @Option(
       names = "--regions",
@@ -64,8 +64,10 @@ public final class QueryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     boolean grid = cols != null || rows != null;
-    Query query = Selection.with(Selection.with(selection.query(), "window", window), "step", step);
-    query = Selection.with(Selection.with(query, "cols", cols), "rows", rows);
+    Query query =
+        SelectionOptions.with(
+            SelectionOptions.with(selection.query(), "window", window), "step", step);
+    query = SelectionOptions.with(SelectionOptions.with(query, "cols", cols), "rows", rows);
     if (format == Format.GEOJSON) {
       if (regions == null && !grid) {
         throw new IllegalArgumentException("--format geojson needs --regions, --cols or --rows");

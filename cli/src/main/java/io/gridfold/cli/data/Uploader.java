@@ -35,13 +35,13 @@ public final class Uploader implements AutoCloseable {
   }
 
   /** Fails at once if no node answers, since a wrong URL should not be retried for minutes. */
-  public static Uploader connect(ClusterOptions options, int inFlight, Duration patience)
+  public static Uploader connect(ClusterOptions options, int inFlight, Duration retryFor)
       throws IOException {
     var noticedNanos = new AtomicLong(System.nanoTime() - NOTICE_GAP_NANOS);
     Gridfold cluster =
         options
             .builder()
-            .retryWritesFor(patience)
+            .retryWritesFor(retryFor)
             .onRetry(failure -> notice(failure, noticedNanos))
             .build();
     cluster.download("/healthz").close();

@@ -73,10 +73,10 @@ final class KafkaCommand implements Callable<Integer> {
                 : deadLetterFile);
     try (var uploader =
         Uploader.connect(cluster, Uploader.IN_FLIGHT, ChronoUnit.FOREVER.getDuration())) {
-      var badShare = new BadShare(keepGoing);
-      var sink = new RecordSink(uploader, dataset, records, deadLetters, badShare);
+      var badRatio = new BadRecordRatio(keepGoing);
+      var sink = new RecordSink(uploader, dataset, records, deadLetters, badRatio);
       var owner = new Group(dataset, uploader.cluster().clusterId());
-      new KafkaIngest(properties, owner, sink, badShare).run(topics, exitAtEnd);
+      new KafkaIngest(properties, owner, sink, badRatio).run(topics, exitAtEnd);
     }
     return 0;
   }

@@ -34,15 +34,15 @@ final class KafkaIngest {
   private final Properties properties;
   private final Group group;
   private final RecordSink sink;
-  private final BadShare badShare;
+  private final BadRecordRatio badRatio;
   private final boolean startsAtOldest;
   private volatile boolean stopping;
 
-  KafkaIngest(Properties properties, Group group, RecordSink sink, BadShare badShare) {
+  KafkaIngest(Properties properties, Group group, RecordSink sink, BadRecordRatio badRatio) {
     this.properties = properties;
     this.group = group;
     this.sink = sink;
-    this.badShare = badShare;
+    this.badRatio = badRatio;
     properties.putIfAbsent(GROUP, group.defaultName());
     startsAtOldest = properties.getProperty(RESET, "earliest").strip().equals("earliest");
     if (startsAtOldest) {
@@ -81,7 +81,7 @@ final class KafkaIngest {
       throws IOException {
     var partitions = new HashSet<TopicPartition>();
     for (String topic : topics) {
-      var found = consumer.partitionsFor(topic, Offsets.BROKER_PATIENCE);
+      var found = consumer.partitionsFor(topic, Offsets.BROKER_TIMEOUT);
       if (found.isEmpty()) {
         throw new IOException("Kafka has no topic " + topic);
       }
@@ -132,11 +132,11 @@ final class KafkaIngest {
         offsets.rewind(e);
         continue;
       }
-      if (!badShare.isNearlyAll(offsets.groupHasCommitted())) {
+      if (!badRatio.isNearlyAll(offsets.groupHasCommitted())) {
         commit(offsets);
         last &= stopping || offsets.isAllCommitted();
-      } else if (last || badShare.isSettled(idle) || sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
-        throw badShare.failure();
+      } else if (last || badRatio.isSettled(idle) || sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
+        throw badRatio.failure();
       }
       if (System.nanoTime() - reportNanos >= REPORT_NANOS) {
         sink.report();

@@ -23,7 +23,7 @@ import org.apache.kafka.common.errors.TimeoutException;
  * Where one consumer starts, what it commits, and when it is done. The consumer's thread owns it.
  */
 final class Offsets implements ConsumerRebalanceListener {
-  static final Duration BROKER_PATIENCE = Duration.ofSeconds(15);
+  static final Duration BROKER_TIMEOUT = Duration.ofSeconds(15);
 
   private final Consumer<?, ?> consumer;
   private final String name;
@@ -122,7 +122,7 @@ final class Offsets implements ConsumerRebalanceListener {
     try {
       for (TopicPartition partition : consumer.assignment()) {
         if (neverCommitted.contains(partition)) {
-          long start = consumer.position(partition, BROKER_PATIENCE);
+          long start = consumer.position(partition, BROKER_TIMEOUT);
           uncommitted.putIfAbsent(partition, new OffsetAndMetadata(start));
         }
       }
@@ -140,7 +140,7 @@ final class Offsets implements ConsumerRebalanceListener {
         marked.put(
             partition, new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), group.mark())));
     try {
-      consumer.commitSync(marked, BROKER_PATIENCE);
+      consumer.commitSync(marked, BROKER_TIMEOUT);
       neverCommitted.removeAll(marked.keySet());
       uncommitted.clear();
     } catch (CommitFailedException | RebalanceInProgressException | TimeoutException e) {

@@ -18,7 +18,7 @@ final class RecordSink {
   private final String dataset;
   private final RecordReader reader;
   private final DeadLetters deadLetters;
-  private final BadShare badShare;
+  private final BadRecordRatio badRatio;
   private long records;
   private long badRecords;
   private long recordsAtReport;
@@ -29,13 +29,13 @@ final class RecordSink {
       String dataset,
       RecordReader reader,
       DeadLetters deadLetters,
-      BadShare badShare) {
+      BadRecordRatio badRatio) {
     this.uploader = uploader;
     this.packer = new Packer(uploader);
     this.dataset = dataset;
     this.reader = reader;
     this.deadLetters = deadLetters;
-    this.badShare = badShare;
+    this.badRatio = badRatio;
   }
 
   /** Returns once the cluster has acknowledged the good rows. */
@@ -80,7 +80,7 @@ final class RecordSink {
     packer.add(dataset, parsed.rows());
     boolean mostlyBad = parsed.rejected() > parsed.rows().size();
     if (!mostlyBad && parsed.rows().size() > 0) {
-      badShare.good();
+      badRatio.good();
     }
     if (parsed.rejected() == 0) {
       return;
@@ -88,7 +88,7 @@ final class RecordSink {
     String cause = ReadOptions.withFlags(parsed.errors().getFirst().message());
     deadLetters.add(record, cause);
     if (mostlyBad) {
-      badShare.bad(cause);
+      badRatio.bad(cause);
     }
     if (++badRecords - badRecordsAtReport <= BAD_RECORDS_PER_REPORT) {
       Progress.say(

@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class LocalCluster implements AutoCloseable {
   private static final int STOP_SECONDS = 10;
-  private static final int PATIENCE_SECONDS = 15;
+  private static final int NOTICE_SECONDS = 15;
 
   /** An element of {@code nodes.json}. */
   private record Entry(int id, String url, long pid, String dir, List<String> command) {}
@@ -127,7 +127,7 @@ final class LocalCluster implements AutoCloseable {
                           "\n", lines.subList(Math.max(0, lines.size() - 20), lines.size()))));
         }
       }
-      if (System.nanoTime() - since > SECONDS.toNanos(PATIENCE_SECONDS)) {
+      if (System.nanoTime() - since > SECONDS.toNanos(NOTICE_SECONDS)) {
         since = System.nanoTime();
         System.out.printf(
             "Still waiting for %s: %s. See %s%n", Layout.name(node), why, layout.log(node));

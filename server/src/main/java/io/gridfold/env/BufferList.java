@@ -8,11 +8,11 @@ import java.util.List;
  * Collects bytes as a list of buffers, in which a long array of bytes is not copied. So rows are
  * encoded once, and those bytes go to every peer. One thread uses it.
  */
-final class Pieces {
-  private static final int WORTH_A_PIECE = 1024;
+final class BufferList {
+  private static final int WORTH_A_BUFFER = 1024;
   private static final int FIRST_BYTES = 96;
 
-  private final List<ByteBuffer> pieces = new ArrayList<>(2);
+  private final List<ByteBuffer> buffers = new ArrayList<>(2);
   private ByteBuffer open = ByteBuffer.allocate(FIRST_BYTES);
 
   /** The buffer to write to, with room for so many more bytes. */
@@ -24,19 +24,19 @@ final class Pieces {
   }
 
   void add(byte[] bytes) {
-    if (bytes.length < WORTH_A_PIECE) {
+    if (bytes.length < WORTH_A_BUFFER) {
       room(bytes.length).put(bytes);
     } else {
-      pieces.add(open.flip());
-      pieces.add(ByteBuffer.wrap(bytes));
+      buffers.add(open.flip());
+      buffers.add(ByteBuffer.wrap(bytes));
       open = ByteBuffer.allocate(FIRST_BYTES);
     }
   }
 
   List<ByteBuffer> finish() {
     if (open.position() > 0) {
-      pieces.add(open.flip());
+      buffers.add(open.flip());
     }
-    return pieces;
+    return buffers;
   }
 }

@@ -7,7 +7,7 @@ import java.io.IOException;
  * Tells a run with the wrong options from one that meets some bad records. While nine records in
  * ten are bad the run commits nothing, so a corrected run reads them again. One thread uses it.
  */
-final class BadShare {
+final class BadRecordRatio {
   /** Fewer do not hold up a group that has worked before. */
   private static final int FEW = 10;
 
@@ -21,7 +21,7 @@ final class BadShare {
   private long bad;
   private String firstCause = "";
 
-  BadShare(boolean keepsGoing) {
+  BadRecordRatio(boolean keepsGoing) {
     this.keepsGoing = keepsGoing;
   }
 

@@ -15,7 +15,7 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whose a request is. Any thread may call, but one at a time changes the tokens. */
-final class Gate {
+final class Authenticator {
   private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
   private static final String BEARER = "Bearer ";
 
@@ -29,7 +29,7 @@ final class Gate {
   private Tokens tokens = Tokens.NONE;
   private volatile Map<ByteBuffer, Account> accounts = Map.of();
 
-  Gate(Tokens tokens, Origins origins, InetSocketAddress address, Audit audit) {
+  Authenticator(Tokens tokens, Origins origins, InetSocketAddress address, Audit audit) {
     this.origins = origins;
     this.address = address;
     this.audit = audit;

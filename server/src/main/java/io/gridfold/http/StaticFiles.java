@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the map page's files and the OpenAPI file from the class path. Any thread may call. */
-final class Page {
+final class StaticFiles {
   private static final String WEBJARS = "/META-INF/resources/webjars/";
   private static final Map<String, String> LIBRARIES =
       Map.of(
@@ -34,7 +34,7 @@ final class Page {
   private final @Nullable String baseMapUrl;
   private final Map<String, byte[]> files = new ConcurrentHashMap<>();
 
-  Page(@Nullable String baseMapUrl) {
+  StaticFiles(@Nullable String baseMapUrl) {
     this.baseMapUrl = baseMapUrl;
   }
 
@@ -50,7 +50,7 @@ final class Page {
             + (baseMapUrl == null ? "" : " http: https:"));
     exchange.compute(
         Shared.BULK_BYTES,
-        () -> files.computeIfAbsent(name, Page::load),
+        () -> files.computeIfAbsent(name, StaticFiles::load),
         bytes -> exchange.reply(HttpResponseStatus.OK, type, bytes));
   }
 
@@ -60,7 +60,8 @@ final class Page {
   }
 
   private static byte[] load(String name) {
-    try (InputStream in = Page.class.getResourceAsStream(LIBRARIES.getOrDefault(name, name))) {
+    try (InputStream in =
+        StaticFiles.class.getResourceAsStream(LIBRARIES.getOrDefault(name, name))) {
       if (in == null) {
         throw missing(name);
       }

@@ -11,12 +11,12 @@ import java.util.SplittableRandom;
  * The network of a node that has no peers. It hands the node its own messages, by way of the bytes
  * that a peer would get.
  */
-final class Echo implements Network {
+final class LoopbackNetwork implements Network {
   private final long process = new SplittableRandom().nextLong(1, Long.MAX_VALUE);
   private final Loop loop;
   private volatile Receiver receiver = (_, _, _) -> {};
 
-  Echo(Loop loop) {
+  LoopbackNetwork(Loop loop) {
     this.loop = loop;
   }
 

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forwardedFor the header in which a proxy names its own client, and anybody may
  */
-record Client(@Nullable SocketAddress address, @Nullable String forwardedFor) {
-  static Client of(Exchange exchange) {
-    return new Client(
+record ClientAddress(@Nullable SocketAddress address, @Nullable String forwardedFor) {
+  static ClientAddress of(Exchange exchange) {
+    return new ClientAddress(
         exchange.channel.remoteAddress(), exchange.request.headers().get("x-forwarded-for"));
   }
 

@@ -14,21 +14,21 @@ import java.util.OptionalLong;
  * @param count empty if the cluster cannot count them now, which must not keep a damaged dataset
  *     from being deleted
  */
-record Doomed(Retention retention, OptionalLong count) {
-  static Doomed of(Gridfold client, Query readings) {
+record ReadingsAtRisk(Retention retention, OptionalLong count) {
+  static ReadingsAtRisk of(Gridfold client, Query readings) {
     Retention retention = Retention.ofAll(client).get(readings.dataset());
     if (retention == null) {
       throw new IllegalArgumentException("there is no dataset " + readings.dataset());
     }
     try {
       long count = client.aggregate(readings).windows().getFirst().count();
-      return new Doomed(retention, OptionalLong.of(count));
+      return new ReadingsAtRisk(retention, OptionalLong.of(count));
     } catch (GridfoldException e) {
       if (!e.isTransient()) {
         throw e;
       }
       Progress.say("cannot count the readings: " + e.getMessage());
-      return new Doomed(retention, OptionalLong.empty());
+      return new ReadingsAtRisk(retention, OptionalLong.empty());
     }
   }
 

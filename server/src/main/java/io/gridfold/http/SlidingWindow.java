@@ -4,19 +4,19 @@ import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code window} and {@code step} of a series or a watch. */
-record Sliding(TimeSpan window, TimeSpan step) {
+record SlidingWindow(TimeSpan window, TimeSpan step) {
 
   /** Either one given alone sets both. Null if neither is given. */
-  static @Nullable Sliding parse(Parameters parameters) {
+  static @Nullable SlidingWindow parse(Parameters parameters) {
     String window = parameters.get("window");
     String step = parameters.get("step");
     ZoneId zone = QueryTimes.zone(parameters);
     if (window == null) {
       TimeSpan both = step == null ? null : QueryTimes.span("step", step, zone);
-      return both == null ? null : new Sliding(both, both);
+      return both == null ? null : new SlidingWindow(both, both);
     }
     TimeSpan length = QueryTimes.span("window", window, zone);
-    return new Sliding(length, step == null ? length : QueryTimes.span("step", step, zone));
+    return new SlidingWindow(length, step == null ? length : QueryTimes.span("step", step, zone));
   }
 
   long stepMillis() {

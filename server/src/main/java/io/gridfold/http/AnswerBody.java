@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** The body of an answer, gzipped if it is large and the client accepts that. */
-final class Printed {
+final class AnswerBody {
   /** A smaller reply fits in TCP's first flight, so packing it would save no round trip. */
   private static final int LARGE_BYTES = 16 << 10;
 
@@ -23,7 +23,7 @@ final class Printed {
   private final boolean large;
   private final boolean gzipped;
 
-  private Printed(byte[] text, String accepted) {
+  private AnswerBody(byte[] text, String accepted) {
     large = text.length > LARGE_BYTES;
     gzipped = large && ACCEPTS_GZIP.matcher(accepted).find();
     bytes = gzipped ? gzip(text) : text;
@@ -33,9 +33,7 @@ final class Printed {
   static void reply(Exchange exchange, CharSequence type, long textBytes, Supplier<byte[]> print) {
     String accepted = exchange.request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "");
     exchange.compute(
-        textBytes,
-        () -> new Printed(print.get(), accepted),
-        printed -> printed.send(exchange, type));
+        textBytes, () -> new AnswerBody(print.get(), accepted), body -> body.send(exchange, type));
   }
 
   private void send(Exchange exchange, CharSequence type) {

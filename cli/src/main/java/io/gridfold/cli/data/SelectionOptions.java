@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 
 /** The options that choose readings, as a picocli mixin. The node checks them. */
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
-final class Selection {
+final class SelectionOptions {
   @Option(names = "--dataset", required = true, paramLabel = "NAME", description = "What to read.")
   private String dataset;
 
