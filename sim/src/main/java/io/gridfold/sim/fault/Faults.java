@@ -67,6 +67,10 @@ public final class Faults {
       offer("mapped files damaged", () -> victims().stream().limit(1).forEach(diskLoss::rot));
       offer("clone", () -> victims().stream().limit(1).forEach(diskLoss::runClone));
       offer("resizing", resizing::step);
+      if (world.seed() % 4 == 0) {
+        // The balancer waits for a gap to last, so few tiles would otherwise move under faults.
+        resizing.replaceANode();
+      }
     }
     gapNanos = world.pick(List.of(400L, 1_000L, 2_000L)) * MILLIS;
     world.after(world.random().nextLong(2 * SECONDS), this::tick);

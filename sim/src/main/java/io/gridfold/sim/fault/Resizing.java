@@ -1,6 +1,7 @@
 package io.gridfold.sim.fault;
 
 import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Cluster;
@@ -34,6 +35,14 @@ final class Resizing {
     return leaving.isEmpty();
   }
 
+  /** Adds a machine at once, and drains one of the first nodes as soon as it can be spared. */
+  void replaceANode() {
+    Member target = world.pick(cluster.members());
+    join("m" + world.hosts().size());
+    leaving.add(target);
+    world.after(SECONDS, () -> drain(target));
+  }
+
   void step() {
     Member target = world.pick(cluster.members());
     long machinesLeft =
@@ -47,9 +56,12 @@ final class Resizing {
       leaving.add(target);
       drain(target);
     } else if (world.hosts().size() < MAX_HOSTS) {
-      String machine = world.chance(0.5) ? target.machine() : "m" + world.hosts().size();
-      cluster.join(machine, cluster.members().stream().map(each -> each.host().id()).toList());
+      join(world.chance(0.5) ? target.machine() : "m" + world.hosts().size());
     }
+  }
+
+  private void join(String machine) {
+    cluster.join(machine, cluster.members().stream().map(each -> each.host().id()).toList());
   }
 
   private void drain(Member target) {
