@@ -2,34 +2,37 @@ package io.gridfold.hot;
 
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of a tile's rows in a range of time, each in exactly one place: rebuilt slabs, the slabs of
- * rows on time, those of late rows, or the strays that came too late for both. The range's
- * beginning moves back only by a rebuild, and never once anything has been dropped, since the late
- * rows that remain would then come twice. One thread uses it at a time.
+ * All of a tile's rows in a range of time, each in exactly one place: a rebuilt slab, or a slab or
+ * head of one of the {@link Lanes}. The range's beginning moves back only by a rebuild, and never
+ * once anything has been dropped, since the late rows that remain would then come twice. One thread
+ * uses it at a time.
  */
 final class Coverage {
-  private static final int LATE_ONE_IN = 25;
-  private static final int STRAY_ONE_IN = 200;
+  /** A search visits every slab. Only rows in no order at all make so many. */
+  private static final int MOST_SLABS = 128;
+
   private static final long NEAR_THE_END_MILLIS = 10_000;
 
   private final HotShape shape;
   private final HotMemory memory;
   private final Readers readers;
   private final Demand demand;
+  private final Lanes lanes;
   private final Slabs onTime;
-  private final Slabs late;
 
-  /** Their head never closes. */
-  private final Slabs strays;
-
-  /** Oldest first: the rebuilt slabs, and then the three above. */
-  private final List<Slabs> all = new ArrayList<>();
+  /** The rebuilt slabs, and those of lanes that have ended. */
+  private final List<Slabs> ended = new ArrayList<>();
 
   private final long begunAt;
+
+  /** Any rows before this time have been rebuilt. */
+  private final long begunMillis;
 
   /** It reaches back only once it has kept up with so many rows. */
   private final long trialRows;
@@ -39,7 +42,7 @@ final class Coverage {
   private boolean mayRebuild = true;
   private long offeredRows;
   private @Nullable Rebuild rebuild;
-  private long rowsSinceOnTime;
+  private long rowsSinceCovered;
 
   Coverage(HotShape shape, HotMemory memory, long fromMillis, long untilMillis, long trialRows) {
     this.untilMillis = untilMillis;
@@ -49,29 +52,28 @@ final class Coverage {
     this.trialRows = trialRows;
     readers = new Readers(memory.pool);
     demand = new Demand(shape);
-    onTime = new Slabs(shape, memory, readers, LATE_ONE_IN);
-    late = new Slabs(shape.forLateRows(), memory, readers, STRAY_ONE_IN);
-    strays = new Slabs(HotShape.of(2, 0), memory, readers, 2);
-    all.addAll(List.of(onTime, late, strays));
+    lanes = new Lanes(shape, memory, readers, ended::add);
+    onTime = lanes.onTime;
     begunAt = memory.tick();
+    begunMillis = fromMillis;
   }
 
   HotVersion version() {
     var slabs = new ArrayList<Slab.View>();
-    all.forEach(each -> each.writers.forEach(writer -> slabs.add(writer.view())));
-    List<Head.View> heads = List.of(onTime.head().view(), late.head().view(), strays.head().view());
+    all().forEach(each -> each.writers.forEach(writer -> slabs.add(writer.view())));
+    List<Head.View> heads = lanes.open.stream().map(lane -> lane.head().view()).toList();
     return new HotVersion(fromMillis, untilMillis, slabs, heads, readers, demand);
   }
 
   HotMemory.Use use() {
     HotMemory.Use more = rebuild == null ? HotMemory.Use.NONE : rebuild.use();
     return new HotMemory.Use(
-        all.stream().mapToLong(Slabs::poolBytes).sum() + more.poolBytes(),
-        all.stream().mapToLong(Slabs::heapBytes).sum() + more.heapBytes(),
-        all.stream().mapToLong(slabs -> slabs.head().bytes()).sum(),
-        all.getFirst().equals(onTime) && oldest() instanceof SlabWriter slab
-            ? slab.oldestWrittenAt()
-            : begunAt);
+        all().mapToLong(Slabs::poolBytes).sum() + more.poolBytes(),
+        all().mapToLong(Slabs::heapBytes).sum() + more.heapBytes(),
+        lanes.open.stream().mapToLong(lane -> lane.head().bytes()).sum(),
+        begunMillis > fromMillis
+            ? begunAt
+            : firstSlabs().mapToLong(SlabWriter::oldestWrittenAt).min().orElse(begunAt));
   }
 
   long closedBins() {
@@ -82,14 +84,14 @@ final class Coverage {
     return offeredRows;
   }
 
-  /** Whether it has lost touch with the feed, whose times have jumped or are in no order. */
+  /** Whether it has lost touch with the feed, whose times have left its range. */
   boolean isLost() {
-    return rowsSinceOnTime > shape.mostHeadRows() || onTime.head().rows() > shape.mostHeadRows();
+    return rowsSinceCovered > shape.mostHeadRows();
   }
 
-  /** Whether a backfill into its range has made it slower than the segments would be. */
-  boolean isSwamped() {
-    return late.head().rows() + strays.head().rows() > shape.mostHeadRows() / 2;
+  /** Whether its heads are so large that they are slow to search and to copy. */
+  boolean hasLargeHeads() {
+    return lanes.headRows() > shape.mostHeadRows() / 2;
   }
 
   /** Takes new rows, and uses their buffers up. */
@@ -98,23 +100,24 @@ final class Coverage {
     offeredRows += offered;
     // A rebuild sees the rows as they were when it began, so later ones in its range are kept here.
     rows.choose(rows, rebuild == null ? fromMillis : rebuild.fromMillis, untilMillis);
-    int covered = rows.size;
-    onTime.take(rows, scratch);
-    rowsSinceOnTime = rows.size < covered ? 0 : rowsSinceOnTime + offered;
-    late.take(rows, scratch);
-    strays.take(rows, scratch);
+    rowsSinceCovered = rows.size > 0 ? 0 : rowsSinceCovered + offered;
+    lanes.take(rows, scratch);
   }
 
   /** Closes a bin if one is due, and says whether there was anything to do. */
   boolean closeBin(BuildScratch scratch) {
-    boolean any = onTime.close(onTime.recent.settledMillis(), scratch);
-    // The front of late rows wavers, and their lag still grows in an index's first minutes.
-    any |= late.close(late.recent.settledMillis() - late.recent.lagMillis() / 3, scratch);
+    boolean any = lanes.closeSettled(scratch);
     if (oldest() instanceof SlabWriter slab
-        && slab.oldestUntilMillis() < onTime.closedUntilMillis() - shape.spanMillis()) {
+        && (slab.oldestUntilMillis() < onTime.closedUntilMillis() - shape.spanMillis()
+            || all().mapToInt(slabs -> slabs.writers.size()).sum() > MOST_SLABS)) {
       return dropOldest(scratch);
     }
     return any;
+  }
+
+  /** Takes a step toward smaller heads, and says whether there was one. */
+  boolean closeEarly(BuildScratch scratch) {
+    return lanes.closeEarly(scratch);
   }
 
   /** Closes the last bins if the feed has come to the tile's end, since no later rows will. */
@@ -148,15 +151,20 @@ final class Coverage {
     stopRebuilding(scratch);
     fromMillis = Math.max(fromMillis, millis);
     readers.dropUntil(fromMillis);
-    all.forEach(slabs -> slabs.dropBefore(fromMillis, scratch));
-    while (all.getFirst().writers.isEmpty() && !all.getFirst().equals(onTime)) {
-      all.removeFirst();
-    }
+    all().forEach(slabs -> slabs.dropBefore(fromMillis, scratch));
+    ended.removeIf(slabs -> slabs.writers.isEmpty());
+  }
+
+  private Stream<Slabs> all() {
+    return Stream.concat(ended.stream(), lanes.open.stream());
+  }
+
+  private Stream<SlabWriter> firstSlabs() {
+    return all().filter(slabs -> !slabs.writers.isEmpty()).map(slabs -> slabs.writers.getFirst());
   }
 
   private @Nullable SlabWriter oldest() {
-    List<SlabWriter> writers = all.getFirst().writers;
-    return writers.isEmpty() ? null : writers.getFirst();
+    return firstSlabs().min(Comparator.comparingLong(SlabWriter::oldestUntilMillis)).orElse(null);
   }
 
   /**
@@ -173,7 +181,7 @@ final class Coverage {
       stopRebuilding(scratch);
     } else if (state == Rebuild.State.DONE) {
       if (!rebuild.slabs.writers.isEmpty()) {
-        all.addFirst(rebuild.slabs);
+        ended.addFirst(rebuild.slabs);
       }
       fromMillis = rebuild.fromMillis;
       rebuild = null;

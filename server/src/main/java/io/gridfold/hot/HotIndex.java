@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One tile's hot index. It begins once the tile is busy with rows that come roughly in order of
- * time, and ends if they stop doing so or the node needs its memory. Answers then only take longer.
- * One thread uses it at a time.
+ * time, and ends if they leave its range or the node needs its memory. Answers then only take
+ * longer. One thread uses it at a time.
  */
 public final class HotIndex {
   private static final int SAMPLED_TIMES = 15;
@@ -70,21 +70,27 @@ public final class HotIndex {
     long mostBins = covered.closedBins() + shape.mostBinsFor(until - from);
     for (int next = from; next < until; next += stride) {
       covered.add(scratch.first.set(rows, next, Math.min(until, next + stride)), scratch);
-      while (covered.closedBins() <= mostBins && covered.closeBin(scratch)) {
+      report();
+      while (covered.closedBins() <= mostBins
+          && (covered.closeBin(scratch)
+              || (mustCloseEarly(covered) && covered.closeEarly(scratch)))) {
         report();
         while (memory.mustShrink(this) && covered.dropOldest(scratch)) {
           report();
         }
       }
-      report();
       if (covered.closedBins() > mostBins
           || covered.isLost()
-          || covered.isSwamped()
+          || covered.hasLargeHeads()
           || memory.mustEnd(this)) {
         end();
         return;
       }
     }
+  }
+
+  private boolean mustCloseEarly(Coverage covered) {
+    return covered.hasLargeHeads() || memory.mustCloseEarly(this);
   }
 
   /**
@@ -103,7 +109,8 @@ public final class HotIndex {
         if (!coverage.dropOldest(scratch)) {
           end();
         }
-      } else if (!coverage.rebuild(held, wake, scratch)) {
+      } else if (!(mustCloseEarly(coverage) && coverage.closeEarly(scratch))
+          && !coverage.rebuild(held, wake, scratch)) {
         report();
         return false;
       }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * The memory of a node's hot indexes. Once the pool is nearly full, or their share of the heap is,
@@ -70,12 +71,27 @@ public final class HotMemory {
     if (isOver() && !oldest().equals(index)) {
       oldest().wake.run();
     }
+    if (areHeadsOver() && !mustCloseEarly(index)) {
+      least(each -> -each.headBytes).wake.run();
+    }
   }
 
   /** Heads grow with a feed's disorder, and dropping slabs would not shrink them. */
+  synchronized boolean mustCloseEarly(HotIndex index) {
+    return areHeadsOver() && hasMuchOfTheHeads(index);
+  }
+
+  /** Closing early has not been enough. */
   synchronized boolean mustEnd(HotIndex index) {
-    return headBytes > mostHeapBytes / 3 * 2
-        && uses.getOrDefault(index, Use.NONE).headBytes * uses.size() >= headBytes;
+    return headBytes > mostHeapBytes / 3 * 2 && hasMuchOfTheHeads(index);
+  }
+
+  private boolean hasMuchOfTheHeads(HotIndex index) {
+    return uses.getOrDefault(index, Use.NONE).headBytes * uses.size() >= headBytes;
+  }
+
+  private boolean areHeadsOver() {
+    return headBytes > mostHeapBytes / 2;
   }
 
   synchronized boolean mustShrink(HotIndex index) {
@@ -113,8 +129,12 @@ public final class HotMemory {
   }
 
   private HotIndex oldest() {
+    return least(Use::oldestUsedAt);
+  }
+
+  private HotIndex least(ToLongFunction<Use> measure) {
     return uses.entrySet().stream()
-        .min(Comparator.comparingLong(entry -> entry.getValue().oldestUsedAt))
+        .min(Comparator.comparingLong(entry -> measure.applyAsLong(entry.getValue())))
         .orElseThrow()
         .getKey();
   }

@@ -24,9 +24,14 @@ public record HotShape(int binRows, int savedBoxes, long spanMillis) {
     return new HotShape(binRows, Demand.WAYS * Math.max(1, binRows / 1_024), spanMillis);
   }
 
-  /** Late rows are few, and get bins so much smaller. */
+  /** Late rows get smaller bins, so that several lanes' heads fit in the heap. */
   HotShape forLateRows() {
-    return new HotShape(Math.max(2, binRows / 16), savedBoxes, spanMillis);
+    return new HotShape(Math.max(2, binRows / 4), savedBoxes, spanMillis);
+  }
+
+  /** More rows than this, too late for every lane, begin a new one. */
+  int mostStrayRows() {
+    return Math.max(TINY_ROWS / 8, binRows / 16);
   }
 
   /**
@@ -64,7 +69,7 @@ public record HotShape(int binRows, int savedBoxes, long spanMillis) {
     return 32 + rows / Math.clamp(binRows / 2, 1, 512);
   }
 
-  /** A feed whose unclosed rows come to more than this is in no useful order. */
+  /** The most rows that an index holds on the heap at once. */
   int mostHeadRows() {
     return Math.min(64 * Math.max(binRows, TINY_ROWS / 4), 16 * MOST_BIN_ROWS);
   }

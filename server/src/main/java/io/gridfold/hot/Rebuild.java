@@ -125,9 +125,7 @@ final class Rebuild {
     if (nextMillis < untilMillis) {
       return State.RUNNING;
     }
-    while (slabs.close(Box.FOREVER, scratch)) {}
-    slabs.finish();
-    slabs.forgetRecent();
+    slabs.closeAll(scratch);
     return State.DONE;
   }
 }

@@ -12,15 +12,12 @@ final class SavedBox {
   /** Its totals in one view of a head. */
   record InHead(long view, Totals totals) {}
 
-  /** The heads of the rows on time, of the late ones and of the strays. */
-  static final int HEADS = 3;
-
   final int slot;
 
   /** No other box of its index has had this number. */
   final long serial;
 
-  final @Nullable InHead[] heads = new InHead[HEADS];
+  final @Nullable InHead[] heads = new InHead[Lanes.MOST];
 
   /** How much it has been asked for lately. */
   int uses = 1;

@@ -20,6 +20,7 @@ final class Slabs {
   private @Nullable SlabWriter open;
   private long closedUntilMillis;
   private long closedBins;
+  private long takenLately;
 
   /** A new slab's first bin is known to end no earlier than this. */
   private long beginAtMillis;
@@ -49,6 +50,21 @@ final class Slabs {
     return head;
   }
 
+  /** How many full bins the head's rows would make. */
+  double headBins() {
+    return (double) head.rows()
+        / (open == null ? shape.binRows() : shape.binRows(open.slab.binBits));
+  }
+
+  /** The rows that it has taken, of which each {@link #fadeTaken} forgets half. */
+  long takenLately() {
+    return takenLately;
+  }
+
+  void fadeTaken() {
+    takenLately /= 2;
+  }
+
   long poolBytes() {
     return writers.stream().mapToLong(writer -> writer.blocks.bytes()).sum();
   }
@@ -64,6 +80,7 @@ final class Slabs {
     recent.noteTimes(rows);
     Columns onTime = scratch.second.choose(rows, closedUntilMillis, Box.FOREVER);
     rows.choose(rows, 0, closedUntilMillis);
+    takenLately += onTime.size;
     recent.notePlaces(onTime);
     head.add(onTime, scratch);
     if (open != null && open.overflowsWith(onTime, shape.binRows())) {
@@ -103,6 +120,13 @@ final class Slabs {
       finish();
     }
     return true;
+  }
+
+  /** Puts all its rows in slabs. It takes no more. */
+  void closeAll(BuildScratch scratch) {
+    while (close(Box.FOREVER, scratch)) {}
+    finish();
+    forgetRecent();
   }
 
   /** Ends the slab that is open, if one is. */

@@ -241,6 +241,40 @@ class HotIndexTest {
     rig.verify();
   }
 
+  /** One head would need 25,000 or 100,000 rows, and an index may have 16,384. */
+  @ParameterizedTest
+  @EnumSource(names = {"SENT_AGAIN", "RESUMES"})
+  void disorderThatNoHeadCouldHoldLeavesTheIndexWholeAndQuick(Habit habit) {
+    start(habit, 256, 50_000, PLENTY, FOR_EVER, 1);
+    for (int i = 0; i < 200; i++) {
+      add(1_000);
+      assertTrue(hotFromMillis() <= LiveFeed.START_MILLIS);
+      assertTrue(((Version) rig.store.current()).hot().headRows() <= 8_192);
+    }
+    Totals recent = ask(Box.ALL.during(feed.nowMillis() - 150_001, feed.nowMillis()));
+    assertTrue(recent.rowsScanned() < recent.count(0) / 20, "scanned " + recent.rowsScanned());
+    rig.verify();
+  }
+
+  @Test
+  void aBacklogsLaneLetsGoOfItsHeadOnceTheBacklogIsIn() {
+    start(Habit.NONE, 1_024, 40, PLENTY, FOR_EVER, 1);
+    add(20_000);
+    long calm = ((Version) rig.store.current()).hot().headRows();
+    for (int i = 0; i < 20; i++) {
+      rig.add(
+          rig.random
+              .longs(1_000, LiveFeed.START_MILLIS, LiveFeed.START_MILLIS + 10_000)
+              .mapToObj(time -> new Reading("b", time, rig.random.nextInt(100_000), 1, 0))
+              .toList());
+      add(50);
+    }
+    assertTrue(((Version) rig.store.current()).hot().headRows() > calm + 10_000);
+    add(400_000);
+    assertTrue(((Version) rig.store.current()).hot().headRows() < calm + 2_000);
+    rig.verify();
+  }
+
   @Test
   void aLiveFeedGetsAnIndexAfterRowsInNoOrder() {
     start(Habit.NONE, 64, 800, PLENTY, FOR_EVER, 1);

@@ -15,7 +15,11 @@ final class LiveFeed {
     WHOLE_WORLD,
     CLOCK_JUMPS,
     RATE_JUMPS,
-    BACKFILLS
+    BACKFILLS,
+    /** After one calm phase, rows are late by anything up to a phase. */
+    SENT_AGAIN,
+    /** After two calm phases, three rows in four are a backlog, in order and two phases late. */
+    RESUMES
   }
 
   static final long START_MILLIS = 1_800_000_000_000L;
@@ -72,6 +76,12 @@ final class LiveFeed {
   private long lateness(int phase) {
     if (habit == Habit.BACKFILLS && phase % 4 == 2 && random.nextBoolean()) {
       return random.nextInt(2 * phaseRows);
+    }
+    if (habit == Habit.SENT_AGAIN && phase > 0) {
+      return random.nextInt(phaseRows);
+    }
+    if (habit == Habit.RESUMES && phase > 1 && random.nextInt(4) > 0) {
+      return 2L * phaseRows + random.nextInt(3);
     }
     return switch (random.nextInt(400)) {
       case 0 -> random.nextInt(-phaseRows, 4 * phaseRows);

@@ -1,0 +1,123 @@
+package io.gridfold.hot;
+
+import io.gridfold.reading.Box;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Deals a feed's rows out to {@link Slabs}, as in a patience sort. A row goes to the first lane
+ * whose bins are still open for its time, so each lane follows one front of the feed: the rows on
+ * time, the stragglers, a backlog, or each round of refused rows that clients send again. The last
+ * lane never closes a bin, and gets a successor once it holds enough rows to.
+ *
+ * <p>Heads of h rows in all hold any disorder of d rows in about d / 2h lanes, whose slabs are as
+ * full as an orderly feed's. One thread uses it at a time.
+ */
+final class Lanes {
+  static final int MOST = 12;
+
+  private static final int LATE_ONE_IN = 25;
+  private static final int STRAY_ONE_IN = 200;
+
+  /** A lane that takes fewer rows than one in so many has lost its front. */
+  private static final int IDLE_ONE_IN = 1_024;
+
+  final Slabs onTime;
+
+  /** It begins with the lane of the rows on time. */
+  final List<Slabs> open = new ArrayList<>();
+
+  private final HotShape shape;
+  private final HotMemory memory;
+  private final Readers readers;
+  private final Consumer<Slabs> onEnded;
+  private long rowsSinceReview;
+
+  /** A lane that ends is handed on, with all its rows in slabs. */
+  Lanes(HotShape shape, HotMemory memory, Readers readers, Consumer<Slabs> onEnded) {
+    this.shape = shape;
+    this.memory = memory;
+    this.readers = readers;
+    this.onEnded = onEnded;
+    onTime = new Slabs(shape, memory, readers, LATE_ONE_IN);
+    open.add(onTime);
+    addLane();
+  }
+
+  long headRows() {
+    return open.stream().mapToLong(lane -> lane.head().rows()).sum();
+  }
+
+  /** Takes new rows, and uses their buffers up. */
+  void take(Columns rows, BuildScratch scratch) {
+    rowsSinceReview += rows.size;
+    for (int lane = 0; lane < open.size() && rows.size > 0; lane++) {
+      open.get(lane).take(rows, scratch);
+    }
+    if (open.getLast().head().rows() > shape.mostStrayRows()) {
+      if (open.size() == MOST) {
+        end(idlest(), scratch);
+      }
+      addLane();
+    } else if (rowsSinceReview > shape.mostHeadRows() / 2) {
+      while (!late().isEmpty() && idlest().takenLately() < rowsSinceReview / IDLE_ONE_IN) {
+        end(idlest(), scratch);
+      }
+      open.forEach(Slabs::fadeTaken);
+      rowsSinceReview = 0;
+    }
+  }
+
+  /** Closes a bin in each lane where one is due, and says whether there was anything to do. */
+  boolean closeSettled(BuildScratch scratch) {
+    boolean any = onTime.close(onTime.recent.settledMillis(), scratch);
+    for (Slabs lane : late()) {
+      // The front of late rows wavers, and their lag still grows in an index's first minutes.
+      any |= lane.close(lane.recent.settledMillis() - lane.recent.lagMillis() / 3, scratch);
+    }
+    return any;
+  }
+
+  /**
+   * Takes a step toward smaller heads, and says whether there was one. A bin closes before its
+   * time, which leaves its remaining rows to the next lane.
+   */
+  boolean closeEarly(BuildScratch scratch) {
+    Slabs fullest =
+        Collections.max(
+            open.subList(0, open.size() - 1), Comparator.comparingDouble(Slabs::headBins));
+    if (fullest.headBins() >= 1) {
+      // Following misdated rows far into the future would drop the present.
+      long closedMillis = onTime.closedUntilMillis();
+      return (closedMillis == 0 || fullest.head().firstMillis() - closedMillis < shape.spanMillis())
+          && fullest.close(Box.FOREVER, scratch);
+    }
+    if (late().isEmpty()) {
+      return false;
+    }
+    end(idlest(), scratch);
+    return true;
+  }
+
+  /** The lanes between the first and the last. */
+  private List<Slabs> late() {
+    return open.subList(1, open.size() - 1);
+  }
+
+  private Slabs idlest() {
+    return Collections.min(late(), Comparator.comparingLong(Slabs::takenLately));
+  }
+
+  private void addLane() {
+    open.add(new Slabs(shape.forLateRows(), memory, readers, STRAY_ONE_IN));
+  }
+
+  private void end(Slabs lane, BuildScratch scratch) {
+    lane.closeAll(scratch);
+    open.remove(lane);
+    onEnded.accept(lane);
+  }
+}
