@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,12 +112,7 @@ final class Participant implements Consensus {
 
   @Override
   public void forget(NodeId peer) {
-    env.consensusLoop()
-        .execute(() -> {
-          if (member != null) {
-            member.forget(peer);
-          }
-        });
+    ifAwake(awake -> awake.forget(peer));
   }
 
   @Override
@@ -223,20 +219,19 @@ final class Participant implements Consensus {
   public void changeVoters(List<NodeId> voters, boolean maySwap) {
     Group.checkVoters(voters);
     List<NodeId> wanted = List.copyOf(voters);
-    env.consensusLoop()
-        .execute(() -> {
-          if (member != null) {
-            member.changeVoters(wanted, maySwap);
-          }
-        });
+    ifAwake(awake -> awake.changeVoters(wanted, maySwap));
   }
 
   @Override
   public void handOver() {
+    ifAwake(Member::handOver);
+  }
+
+  private void ifAwake(Consumer<Member> call) {
     env.consensusLoop()
         .execute(() -> {
           if (member != null) {
-            member.handOver();
+            call.accept(member);
           }
         });
   }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param whole whether it now holds all its share of the ledger and of the buffer
  * @param loads sent about once a second, and null between
  * @param featureLevel the highest that its release understands
- * @param warnings what only the node itself can know; null from a release that sends none
- * @param tokensDigest equal on nodes that accept the same tokens; 0 if it has or names none
+ * @param warnings what only the node itself can know
+ * @param tokensDigest equal on nodes that accept the same tokens; 0 if it has none
  */
 public record Heartbeat(
     NodeId node,
@@ -30,5 +30,5 @@ public record Heartbeat(
     @Nullable Loads loads,
     List<TrafficSampler.Sample> samples,
     int featureLevel,
-    @Nullable List<String> warnings,
+    List<String> warnings,
     long tokensDigest) {}

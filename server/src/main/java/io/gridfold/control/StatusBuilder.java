@@ -59,8 +59,7 @@ final class StatusBuilder {
     return map.nodes().stream()
         .filter(node -> node.health() == NodeInfo.Health.UP)
         .map(node -> heartbeats.last(node.id()))
-        .flatMap(beat ->
-            beat == null || beat.warnings() == null ? Stream.empty() : beat.warnings().stream())
+        .flatMap(beat -> beat == null ? Stream.empty() : beat.warnings().stream())
         .distinct()
         .sorted();
   }

@@ -77,7 +77,7 @@ final class FakeLeader implements Loop {
             loads == null ? null : new Loads(beats, true, loads, List.of()),
             List.of(),
             featureLevel,
-            null,
+            List.of(),
             tokensDigest));
   }
 
