@@ -42,7 +42,18 @@ public final class Dataset {
   /** Makes a batch of these readings, none of them on the markers' latitude, and a marker. */
   public Batch newBatch(List<Reading> rows) {
     long latestMillis = rows.stream().mapToLong(Reading::timeMillis).max().orElseThrow();
-    Reading marker = Markers.of(index, batches.size(), latestMillis);
+    return newBatch(rows, Markers.of(index, batches.size(), latestMillis));
+  }
+
+  /** The same, but the marker lies on the first reading, where no witness finds it. */
+  public Batch newUnwitnessedBatch(List<Reading> rows) {
+    long latestMillis = rows.stream().mapToLong(Reading::timeMillis).max().orElseThrow();
+    String sensor = Markers.of(index, batches.size(), latestMillis).sensor();
+    Reading at = rows.getFirst();
+    return newBatch(rows, new Reading(sensor, latestMillis, at.latE7(), at.lonE7(), 0));
+  }
+
+  private Batch newBatch(List<Reading> rows, Reading marker) {
     int[] held = Stream.concat(rows.stream(), Stream.of(marker)).mapToInt(this::intern).toArray();
     batches.add(new Batch(this, batches.size(), marker, held));
     return batches.getLast();

@@ -1,150 +1,102 @@
 package io.gridfold.sim.drill;
 
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.drill.Bill.SHRINK;
 
-import io.gridfold.env.Message;
-import io.gridfold.intake.Chunk;
-import io.gridfold.intake.IntakeMessage;
-import io.gridfold.merge.MergeMessage;
-import io.gridfold.reading.RowsCodec;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.LedgerView;
+import io.gridfold.reading.Box;
+import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.check.Report;
+import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.drill.Fleet.Load;
-import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
-import io.gridfold.tile.TileMessage;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 
 /**
- * Works out how busy each four-core machine of a large cluster would be. It runs all the requests
- * of a load, each with a hundredth of its rows, and prices what each node does at the costs that
- * were measured on real machines; see journal/more-machines.md. Work takes no fake time.
+ * Works out how busy each machine of a large cluster would be: on a settled map, and in the two
+ * seconds in which a full layer gives way to the next. It runs all the requests of a load, each
+ * with a hundredth of its rows, and draws up a {@link Bill}. Work takes no fake time.
  */
-public final class CostDrill {
-  private static final int SHRINK = 100;
-  private static final int CORES = 4;
-  private static final String PULLED = "gridfold_chunks_pulled_total";
-  private static final int RAMP_SECONDS = 8;
-  private static final int MEASURED_SECONDS = 1;
+public final class CostDrill implements Member.Watcher {
+  /** A tile of the usual rate is full after so long. */
+  private static final int LAYER_SECONDS = 8;
 
-  /** At each end, with the kernel's, the tunnel's and the main loop's work. */
-  private static final long MESSAGE_NANOS = 130_000;
+  private final Rig rig;
+  private final int scale;
+  private final Report report = new Report();
+  private long mapCut;
+  private long openTiles;
+  private boolean planning;
 
-  private static final long ROW_ON_A_WIRE_NANOS = 200;
-  private static final long ROW_AT_A_GATEWAY_NANOS = 800;
-  private static final long ROW_IN_THE_BUFFER_NANOS = 300;
-  private static final long ROW_IN_A_TILE_NANOS = 1_400;
-  private static final long REQUEST_NANOS = 300_000;
-  private static final long SEARCH_NANOS = 450_000;
-
-  private final Map<Host, Long> nanos = new HashMap<>();
-  private final Map<String, Long> messages = new TreeMap<>();
-
-  private CostDrill() {}
+  private CostDrill(Rig rig, int scale) {
+    this.rig = rig;
+    this.scale = scale;
+  }
 
   /** The scale multiplies 400,000 readings and 2,000 queries a second. */
   public static Report run(World world, int nodes, int scale) {
     Settings settings = Settings.standard(1L << 30);
+    int tileRowsPerSecond = settings.tuning().tileRowsPerSecond() / SHRINK;
     settings =
         settings
-            .with("tileRowsPerSecond", settings.tuning().tileRowsPerSecond() / SHRINK)
+            .with("tileRowsPerSecond", tileRowsPerSecond)
+            .with("tileMaxRows", (long) LAYER_SECONDS * tileRowsPerSecond)
             .with("prefixRowsPerSecond", settings.tuning().prefixRowsPerSecond() / SHRINK)
-            .with("retileNanos", 2 * SECONDS)
+            .with("retileNanos", 4 * SECONDS)
             .with("pageBytes", settings.tuning().pageBytes() / SHRINK)
             .with("checkpointNanos", SECONDS);
-    Rig rig = Rig.start(world, settings, nodes, nodes);
+    return new CostDrill(Rig.start(world, settings, nodes, nodes), scale).run();
+  }
+
+  @Override
+  public void onLedger(LedgerView view) {
+    ClusterMap map = view.map();
+    if (map.tilesChangedAt() > mapCut) {
+      mapCut = map.tilesChangedAt();
+      planning = !map.plannedTiles().isEmpty();
+      openTiles =
+          map.tiles().stream().filter(tile -> tile.box().untilMillis() == Box.FOREVER).count();
+    }
+  }
+
+  private Report run() {
+    rig.cluster().watch(this);
     rig.health().await();
     var load = new Load(scale * 400_000 / SHRINK, 1_000 / SHRINK, 10, 160, 2_000_000, 1);
-    var fleet = new Fleet(rig, load, 0);
-    world.runFor(RAMP_SECONDS * SECONDS);
-    awaitCalm(world);
-    fleet.askMore(scale * 2_000);
-    world.runFor(SECONDS / 4);
+    var fleet = new Fleet(rig, load, 0, Scrutiny.SCAN);
+    long leastTiles = Math.min(5L * scale, rig.world().hosts().size());
+    await(() -> !planning && openTiles >= leastTiles, "the feed gets too few tiles");
+    // The first such layer is drawn from a short sample, and is soon replaced.
+    await(() -> planning, "no layer follows a full one");
+    await(() -> !planning, "the new layer does not take over");
+    rig.world().runFor(2 * SECONDS);
 
-    var report = new Report();
     long rowsBefore = fleet.acknowledgedRows();
-    var drill = new CostDrill();
-    drill.measure(world);
-    long rows = (fleet.acknowledgedRows() - rowsBefore) * SHRINK / MEASURED_SECONDS;
-    report.put("readings a second", rows);
-    report.put("tiles", rig.health().latest().orElseThrow().tileCount());
-    long gatewayNanos = (rows * ROW_AT_A_GATEWAY_NANOS + scale * 2_400L * REQUEST_NANOS) / nodes;
-    drill.report(rig, gatewayNanos, report);
+    report.put("open tiles", openTiles);
+    measure("settled: ", fleet);
+    report.put("readings a second", (fleet.acknowledgedRows() - rowsBefore) * SHRINK);
+
+    await(() -> planning, "no layer follows a full one");
+    measure("new layer: ", fleet);
+    measure("a second later: ", fleet);
+    await(() -> !planning, "the new layer does not take over");
     fleet.finish(report);
     return report;
   }
 
-  /** A new layer's replicas pull what they missed, so a second without that shows a settled map. */
-  private static void awaitCalm(World world) {
-    long before = -1;
-    for (int i = 0; i < 2 * RAMP_SECONDS && before != world.meters().count(PULLED); i++) {
-      before = world.meters().count(PULLED);
-      world.runFor(SECONDS);
+  private void await(BooleanSupplier condition, String complaint) {
+    if (!rig.world().runUntil(condition, 30 * SECONDS)) {
+      throw Invariant.KEEPS_UP.broken(complaint);
     }
   }
 
-  private void measure(World world) {
-    world
-        .network()
-        .setSpy((from, to, message) -> {
-          messages.merge(message.getClass().getSimpleName(), 1L, Long::sum);
-          long cost = MESSAGE_NANOS + rows(message) * ROW_ON_A_WIRE_NANOS;
-          nanos.merge(from, cost, Long::sum);
-          nanos.merge(to, cost, Long::sum);
-        });
-    world
-        .network()
-        .setWrapper((host, message) -> {
-          nanos.merge(host, work(message), Long::sum);
-          return message;
-        });
-    world.runFor(MEASURED_SECONDS * SECONDS);
-    world.network().setSpy((_, _, _) -> {});
-    world.network().setWrapper((_, message) -> message);
-  }
-
-  private static long work(Message message) {
-    return switch (message) {
-      case TileMessage.Read read -> read.shares().size() * SEARCH_NANOS;
-      case MergeMessage.Slices _ -> rows(message) * ROW_IN_A_TILE_NANOS;
-      case IntakeMessage.StoreChunk _ -> rows(message) * ROW_IN_THE_BUFFER_NANOS;
-      default -> 0;
-    };
-  }
-
-  private static long rows(Message message) {
-    Stream<byte[]> parts =
-        switch (message) {
-          case IntakeMessage.Append append ->
-              append.requests().parts().stream().map(Chunk.Part::rows);
-          case IntakeMessage.StoreChunk store ->
-              store.chunk().parts().stream().map(Chunk.Part::rows);
-          case MergeMessage.Slices pushed ->
-              pushed.slices().stream().flatMap(slice -> slice.parts().stream());
-          case MergeMessage.Parcels relayed ->
-              relayed.parcels().stream().flatMap(parcel -> parcel.slice().parts().stream());
-          default -> Stream.empty();
-        };
-    return SHRINK * parts.mapToLong(part -> RowsCodec.decode(part).size()).sum();
-  }
-
-  private void report(Rig rig, long gatewayNanos, Report report) {
-    Map<Host, Long> percents = new HashMap<>();
-    for (Host host : rig.world().hosts()) {
-      long busyNanos = gatewayNanos + nanos.getOrDefault(host, 0L) / MEASURED_SECONDS;
-      percents.put(host, 100 * busyNanos / CORES / SECONDS);
-    }
-    long[] sorted = percents.values().stream().mapToLong(Long::longValue).sorted().toArray();
-    report.put("percent busy: the busiest node", sorted[sorted.length - 1]);
-    report.put("percent busy: the median node", sorted[sorted.length / 2]);
-    report.put(
-        "percent busy: the leader",
-        percents.getOrDefault(rig.health().inLedger("leader").getFirst().host(), 0L));
-    messages.forEach(
-        (kind, count) -> report.put("messages a second: " + kind, count / MEASURED_SECONDS));
+  private void measure(String when, Fleet fleet) {
+    fleet.askMore(scale * 2_000, SECONDS);
+    Bill.ofASecond(rig.world(), scale * 400_000L, scale * 2_400L)
+        .report(when, rig.health().inLedger("leader").getFirst().host(), report);
   }
 }

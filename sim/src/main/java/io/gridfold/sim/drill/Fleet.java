@@ -45,6 +45,7 @@ final class Fleet {
   private final Rig rig;
   private final World world;
   private final Load load;
+  private final Scrutiny scrutiny;
   private final Dataset dataset;
   private final Questions questions;
   private final long startMillis;
@@ -60,6 +61,15 @@ final class Fleet {
 
   /** Starts at once. The first readings are this old. */
   Fleet(Rig rig, Load load, long ageMillis) {
+    this(rig, load, ageMillis, Scrutiny.WITNESS);
+  }
+
+  /**
+   * Witnessed markers all go to one tile, and in small requests they are a large share of the feed.
+   * With any other scrutiny they lie among the cars.
+   */
+  Fleet(Rig rig, Load load, long ageMillis, Scrutiny scrutiny) {
+    this.scrutiny = scrutiny;
     this.rig = rig;
     this.load = load;
     world = rig.world();
@@ -78,15 +88,13 @@ final class Fleet {
     crowdedTown = world.random().nextInt(load.towns);
   }
 
-  /** Adds queries of the present, of which only the cuts are checked. They meet one layer. */
-  void askMore(int perSecond) {
-    repeat(
-        SECONDS / perSecond,
-        () ->
-            ask(
-                rig.anyNode(),
-                Scrutiny.CUT_ONLY,
-                Buckets.of(nearACar().bounds().during(world.nowMillis() - 200, Box.FOREVER))));
+  /** Adds queries over the last two seconds for a while. Only their cuts are checked. */
+  void askMore(int perSecond, long forNanos) {
+    if (forNanos > 0) {
+      Box box = nearACar().bounds().during(world.nowMillis() - 2_000, world.nowMillis());
+      ask(rig.anyNode(), Scrutiny.CUT_ONLY, Buckets.of(box));
+      world.after(SECONDS / perSecond, () -> askMore(perSecond, forNanos - SECONDS / perSecond));
+    }
   }
 
   private void repeat(long periodNanos, Runnable action) {
@@ -112,7 +120,9 @@ final class Fleet {
               town % 8 * 30_000_000 + random.nextInt(load.radiusE7 + 1),
               random.nextLong(1_500) * 100_000));
     }
-    return dataset.newBatch(rows);
+    return scrutiny == Scrutiny.WITNESS
+        ? dataset.newBatch(rows)
+        : dataset.newUnwitnessedBatch(rows);
   }
 
   private void report() {
@@ -139,7 +149,7 @@ final class Fleet {
     ask(
         rig.anyNode(),
         asked++ % Math.ceilDiv(load.queriesPerSecond, CHECKS_PER_SECOND) == 0
-            ? Scrutiny.WITNESS
+            ? scrutiny
             : Scrutiny.CUT_ONLY,
         load.towns > 2 ? nearACar() : questions.next(dataset));
   }
@@ -183,9 +193,7 @@ final class Fleet {
     List<Buckets> all = List.of(Buckets.of(Box.ALL));
     rig.insist(
         "a query",
-        outcome ->
-            rig.client()
-                .aggregate(rig.anyNode(), dataset, all, Scrutiny.WITNESS, _ -> {}, outcome));
+        outcome -> rig.client().aggregate(rig.anyNode(), dataset, all, scrutiny, _ -> {}, outcome));
     report.put("rows acknowledged", acknowledgedRows);
     report.put("queries answered", answered);
     report.put("queries refused", refused);

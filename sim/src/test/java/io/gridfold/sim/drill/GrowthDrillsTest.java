@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.world.World;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Small sizes of the drills that {@code gridfold sim --drill} runs at 1,000 nodes and 30 days. */
@@ -31,8 +32,10 @@ class GrowthDrillsTest {
   void eightMachinesHoldTheUsualLoadAtTheMeasuredCosts() {
     Report report = CostDrill.run(new World(1), 8, 1);
     assertTrue(Math.abs(report.get("readings a second") - 400_000) < 20_000, report::toString);
-    assertTrue(report.get("percent busy: the median node") > 10, report::toString);
-    assertTrue(report.get("percent busy: the busiest node") <= 70, report::toString);
+    assertTrue(report.get("settled: percent busy: the median node") > 10, report::toString);
+    for (String when : List.of("settled: ", "new layer: ", "a second later: ")) {
+      assertTrue(report.get(when + "percent busy: the busiest node") <= 70, report::toString);
+    }
     assertEquals(0, report.get("queries refused"));
   }
 
