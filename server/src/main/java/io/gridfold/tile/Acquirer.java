@@ -71,6 +71,11 @@ final class Acquirer {
 
   /** Takes a replica that is new to this process. */
   void open(Replica replica) {
+    if (replica.tile.isPlanned() && context.map().isLarge()) {
+      // Chunks that were routed before the plan count as touching the tile, but bring it no slice.
+      // A hand-over that began before their cuts would have to pull them from every stream.
+      replica.retryAtNanos += RETRY_NANOS;
+    }
     if (isQuiet(replica)) {
       unopened.addLast(replica);
     } else {
