@@ -18,6 +18,8 @@ import java.util.Objects;
  * Runs admin commands on the leader: creating, retaining and deleting datasets, and draining nodes.
  */
 final class CommandRunner implements Policy {
+  private static final int PLACES_PER_TILE = 40;
+
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Map<String, AdminCommand> commands = new LinkedHashMap<>();
@@ -57,7 +59,7 @@ final class CommandRunner implements Policy {
             // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
             draft.datasets.add(dataset);
           } else if (draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
-            create(draft, command.name(), placement);
+            create(draft, command, placement);
           }
         }
         case RETAIN ->
@@ -86,9 +88,25 @@ final class CommandRunner implements Policy {
     commands.clear();
   }
 
-  private static void create(Draft draft, String name, Placement placement) {
-    List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
-    replicas.forEach(node -> placement.addTile(node, Placement.CORES_PER_TILE, 0));
-    draft.addLayer(draft.addDataset(name), Tile.Stage.FIRST, List.of(Box.ALL), () -> replicas);
+  /**
+   * A large cluster's load would swamp one tile, which must then still hand its rows over. So there
+   * the first write draws a layer, if it has rows enough.
+   */
+  private static void create(Draft draft, AdminCommand command, Placement placement) {
+    var points =
+        command.places().stream()
+            .map(at -> new Traffic.Point(at.lonE7(), at.latE7(), 0, 1))
+            .toList();
+    int tiles =
+        draft.map.isLarge() ? Math.min(TileCounts.FEW_TILES, points.size() / PLACES_PER_TILE) : 1;
+    draft.addLayer(
+        draft.addDataset(command.name()),
+        Tile.Stage.FIRST,
+        LayerDrawing.of(Box.ALL, points, tiles).boxes(),
+        () -> {
+          List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
+          replicas.forEach(node -> placement.addTile(node, Placement.CORES_PER_TILE, 0));
+          return replicas;
+        });
   }
 }

@@ -142,18 +142,28 @@ public final class AdminCommands {
           if (lastCut > seenAdminCut) {
             done.completeExceptionally(outdated());
           } else {
-            start(kind, name, retentionMillis, Changes.ANY_ADMIN_CUT, done);
+            start(
+                new AdminCommand(kind, name, retentionMillis, List.of(), context.view().cut()),
+                Changes.ANY_ADMIN_CUT,
+                done);
           }
         });
   }
 
   /** Ends the future with a confirmed cut at which the dataset exists, as a write needs. */
-  public void createIfMissing(String name, long seenAdminCut, CompletableFuture<Long> done) {
+  public void createIfMissing(
+      String name,
+      List<AdminCommand.Place> places,
+      long seenAdminCut,
+      CompletableFuture<Long> done) {
     whenFresh(
         done,
         () -> {
           if (context.map().dataset(name) == null) {
-            start(AdminCommand.Kind.CREATE, name, 0, seenAdminCut, done);
+            start(
+                new AdminCommand(AdminCommand.Kind.CREATE, name, 0, places, context.view().cut()),
+                seenAdminCut,
+                done);
           } else {
             succeed(done);
           }
@@ -174,14 +184,8 @@ public final class AdminCommands {
     context.freshness().fresh(_ -> then.run());
   }
 
-  private void start(
-      AdminCommand.Kind kind,
-      String name,
-      long retentionMillis,
-      long writerSaw,
-      CompletableFuture<Long> done) {
-    Dataset dataset = context.map().dataset(name);
-    var command = new AdminCommand(kind, name, retentionMillis, context.view().cut());
+  private void start(AdminCommand command, long writerSaw, CompletableFuture<Long> done) {
+    Dataset dataset = context.map().dataset(command.name());
     var started = new Pending(command, dataset == null ? 0 : dataset.id(), writerSaw, done);
     if (!refuseIfOutdated(started) && !refuseIfBlocked(started)) {
       pending.add(started);

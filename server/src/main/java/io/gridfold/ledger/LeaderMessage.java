@@ -29,9 +29,14 @@ public sealed interface LeaderMessage extends Message {
    * delayed copy cannot undo a later one.
    *
    * @param name of the dataset or the node
+   * @param places for a creation, where some of the first rows lie
    */
-  record AdminCommand(Kind kind, String name, long retentionMillis, long seenCut)
+  record AdminCommand(
+      Kind kind, String name, long retentionMillis, List<Place> places, long seenCut)
       implements LeaderMessage {
+    /** Where a row lies. */
+    public record Place(int lonE7, int latE7) {}
+
     /** What is wanted. */
     public enum Kind {
       CREATE,
@@ -42,7 +47,7 @@ public sealed interface LeaderMessage extends Message {
     }
 
     AdminCommand after(long cut) {
-      return new AdminCommand(kind, name, retentionMillis, cut);
+      return new AdminCommand(kind, name, retentionMillis, places, cut);
     }
   }
 }

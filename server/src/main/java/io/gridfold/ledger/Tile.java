@@ -23,7 +23,7 @@ public record Tile(
     @JsonProperty("incoming") List<NodeId> incoming) {
   /** Where a tile's first rows come from, and whether it answers yet. */
   public enum Stage {
-    /** A dataset's first tile, which began empty. */
+    /** One of a dataset's first tiles, which began empty. */
     @JsonProperty("FIRST")
     FIRST,
     /** Taking over rows from the tiles that it will replace. */
