@@ -2,6 +2,7 @@ package io.gridfold.cli.admin;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.ClusterStatus.NodeStatus;
+import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +40,10 @@ final class StatusText {
     status.nodes().forEach(node -> table.add(row(node, status.fresh())));
     var lines = new ArrayList<String>();
     lines.add(
-        "Cut %d, %d tiles, %s in the buffer, merge lag %s."
+        "Cut %d, %s, %s in the buffer, merge lag %s."
             .formatted(
                 status.cut(),
-                status.tileCount(),
+                Progress.count(status.tileCount(), "tile"),
                 size(status.bufferBytes()),
                 status.fresh() ? status.mergeLagMs() + " ms" : "unknown"));
     if (!status.fresh()) {

@@ -78,7 +78,8 @@ public final class RecoverCommand implements Callable<Integer> {
       System.out.printf("Left out: %s, since %s%n", rows, loss.what());
     }
     System.out.printf(
-        "Start a new cluster on empty folders, and run: gridfold restore %s%n", output);
+        "Start a new cluster on empty folders, bootstrap it, and run: gridfold restore %s%n",
+        output);
     for (Closeable lock : locks) {
       lock.close();
     }

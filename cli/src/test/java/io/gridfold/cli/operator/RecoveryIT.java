@@ -67,14 +67,19 @@ class RecoveryIT {
     assertEquals(1, declined.status());
     assertTrue(declined.out().contains("are lost"), declined.out());
     assertFalse(Files.exists(backup));
-    Gridfold.run(
-            withoutWriting(last, Gridfold.command("recover", last, "--output", backup)), "yes\n")
-        .succeeded();
+    String advice =
+        Gridfold.run(
+                withoutWriting(last, Gridfold.command("recover", last, "--output", backup)),
+                "yes\n")
+            .succeeded();
+    assertTrue(advice.contains("bootstrap"), advice);
     assertEquals(before, hashes(last));
 
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
       Gridfold.run("restore", backup, "--url", cluster.urls()).succeeded();
       readings.assertAllIn(cluster.totals(0, "speed"));
+      String status = Gridfold.run("status", "--url", cluster.urls()).succeeded();
+      assertTrue(status.contains(" 1 tile, "), status);
       assertTrue(Files.readString(cluster.log(0)).contains("began to restore a backup"));
     }
   }
