@@ -6,7 +6,7 @@ These are single runs from the making of 0.4.0, mostly on machines that other wo
 ## The store
 
 These are the store's own costs in CPU time, summed over a node's 12 tiles, from single runs of the
-programs in [experiments/store](../experiments/store/README.md). They ran on four cores of an AMD EPYC
+programs in `experiments/store`. They ran on four cores of an AMD EPYC
 (AVX-512) virtual machine while a cluster ran on its other cores, with the files in the page cache.
 
 With 19 minutes of the Kestrel feed (`run DIR -Dlive=20 -DfoldMillis=180 -Dsample=3`, which runs four tiles and scales up), a row takes 86 ns

@@ -63,11 +63,19 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Find the highest reading rate with the usual queries at p99 <= 200 ms.")
   private boolean searchFeed;
 
+  /**
+   * Shows a fault as a program would see it. It is off because it costs several times the CPU and
+   * hides a slow node, so use it for drills at low rates. See journal/client-retries.md.
+   */
   @Option(
       names = "--java-client",
       description = "Send writes and queries through the Java client, with its hedges and retries.")
   private boolean javaClient;
 
+  /**
+   * Measures a cluster behind a plain balancer; use it to size one. It is off because most queries
+   * of a large cluster then cost two messages more. See journal/more-machines.md.
+   */
   @Option(
       names = "--in-turn",
       description =

@@ -97,6 +97,10 @@ public final class WorkloadOptions {
       description = "When a write is sent to another node (2s).")
   Duration writeTimeout = Duration.ofSeconds(2);
 
+  /**
+   * Lets 0.3.1 and older be checked, so set it for those alone. It is off because it weakens the
+   * check. See journal/checking-one-cluster.md.
+   */
   @Option(
       names = "--slow-write",
       converter = DurationConverter.class,

@@ -53,6 +53,11 @@ final class KafkaCommand implements Callable<Integer> {
       description = "Where bad records are kept. Default: gridfold-DATASET.rejected.ndjson.")
   private @Nullable Path deadLetterFile;
 
+  /**
+   * Gets past a topic that is mostly junk. It is off because a wrong option looks the same, and
+   * would commit the whole topic unstored. Turn it on once the options are known to be right. See
+   * journal/what-a-client-may-claim.md.
+   */
   @Option(names = "--keep-going", description = "Go on even if nearly all records are bad.")
   private boolean keepGoing;
 

@@ -95,12 +95,25 @@ final class NodeOptions {
       description = "This node's folder from 'gridfold init'. Turns on TLS and tokens.")
   @Nullable Path security;
 
+  /**
+   * Spares the making of secrets. It is off because anyone who reaches the node could then read or
+   * delete everything, so use it only for a trial on a private network. See
+   * journal/a-short-manual.md.
+   */
   @Option(names = "--insecure", description = "Listen beyond loopback with no TLS and no tokens.")
   boolean insecure;
 
+  /**
+   * Shows streets under the readings. It is off because each browser then tells a third party where
+   * it looks, so set it once you have a provider that you may use. See journal/a-short-manual.md.
+   */
   @Option(names = "--base-map", paramLabel = "URL", description = "Map tiles, with {z}/{x}/{y}.")
   @Nullable String baseMap;
 
+  /**
+   * Lets a dashboard on another site do without a proxy. It is empty because, without tokens, such
+   * a page may do everything, so name only sites that you run. See journal/a-short-manual.md.
+   */
   @Option(
       names = "--allow-origin",
       split = ",",
@@ -115,6 +128,10 @@ final class NodeOptions {
       description = "Dial this peer here, whatever it advertises.")
   Map<String, String> peerAddresses = new LinkedHashMap<>();
 
+  /**
+   * Ends the wait for a voter. It is empty because that wait is what makes an old disk safe, so
+   * name one only if it is lost and cannot be started empty. See journal/a-ledger-of-two.md.
+   */
   @Option(
       names = "--absent",
       split = ",",
