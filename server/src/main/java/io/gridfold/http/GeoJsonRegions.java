@@ -5,6 +5,7 @@ import static io.gridfold.region.Region.HEAP_BYTES_A_CORNER;
 import static io.gridfold.region.Region.HEAP_BYTES_A_STROKE;
 
 import io.gridfold.http.Features.Feature;
+import io.gridfold.http.GeoJsonObject.Nest;
 import io.gridfold.input.BadInputException;
 import io.gridfold.region.Extent;
 import io.gridfold.region.Region;
@@ -25,23 +26,6 @@ import tools.jackson.core.JsonToken;
 final class GeoJsonRegions {
   static final int MOST_CORNERS = 500_000;
 
-  // Each is held as numbers, in messages, and in the trees that searches prepare.
-
-  /** The {@code coordinates} at some depth: a position at 1, a line at 2, and lists above. */
-  private record Nest(int depth, long[] cornersE7, List<Nest> inner) {}
-
-  /** What an object of any type has said. */
-  private static final class Members {
-    String type = "";
-    @Nullable String id;
-    boolean idIsText;
-    @Nullable String radius;
-    @Nullable Nest coordinates;
-    @Nullable Members geometry;
-    @Nullable List<Members> geometries;
-    boolean hasFeatures;
-  }
-
   private final int windows;
   private final MemoryBudget.Lease lease;
   private final List<Feature> features = new ArrayList<>();
@@ -57,7 +41,7 @@ final class GeoJsonRegions {
   List<Feature> read(byte[] text) {
     try (JsonParser in = Json.MAPPER.createParser(text)) {
       in.nextToken();
-      Members top = object(in, true);
+      GeoJsonObject top = object(in, true);
       if (in.nextToken() != null) {
         throw new BadInputException("more follows its object; put them in a FeatureCollection");
       }
@@ -76,9 +60,9 @@ final class GeoJsonRegions {
     }
   }
 
-  private Members object(JsonParser in, boolean top) {
+  private GeoJsonObject object(JsonParser in, boolean top) {
     expect(in, JsonToken.START_OBJECT, "an object");
-    var members = new Members();
+    var members = new GeoJsonObject();
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       JsonToken value = in.nextToken();
       if (value == JsonToken.VALUE_NULL) {
@@ -112,17 +96,17 @@ final class GeoJsonRegions {
     return true;
   }
 
-  private List<Members> geometries(JsonParser in) {
+  private List<GeoJsonObject> geometries(JsonParser in) {
     expect(in, JsonToken.START_ARRAY, "an array of geometries");
-    var geometries = new ArrayList<Members>();
+    var geometries = new ArrayList<GeoJsonObject>();
     while (in.nextToken() != JsonToken.END_ARRAY) {
-      Members geometry = object(in, false);
+      GeoJsonObject geometry = object(in, false);
       if (geometry.coordinates == null && geometry.geometries == null) {
         throw new BadInputException("a geometry has no coordinates");
       }
       geometries.add(geometry);
     }
-    return nonEmpty(geometries);
+    return GeoJsonObject.nonEmpty(geometries);
   }
 
   private static @Nullable String radius(JsonParser in) {
@@ -162,7 +146,7 @@ final class GeoJsonRegions {
       in.nextToken();
       inner.add(list(in));
     } while (entersNext(in));
-    return new Nest(inner.getFirst().depth + 1, new long[0], inner);
+    return new Nest(inner.getFirst().depth() + 1, new long[0], inner);
   }
 
   /** Moves to the first token inside a list's next element, if it has one. */
@@ -205,7 +189,7 @@ final class GeoJsonRegions {
     }
   }
 
-  private void add(Members feature) {
+  private void add(GeoJsonObject feature) {
     if ((features.size() + 1L) * windows > Features.MOST_FIGURES) {
       throw HttpError.badRequest(
           "a request may have "
@@ -216,51 +200,15 @@ final class GeoJsonRegions {
               + windows
               + "; send it in parts");
     }
-    Members geometry = feature.type.equals("Feature") ? feature.geometry : feature;
+    GeoJsonObject geometry = feature.type.equals("Feature") ? feature.geometry : feature;
     if (geometry == null) {
       throw new BadInputException("it has no geometry");
     }
     var strokes = new ArrayList<Stroke>();
-    addStrokes(geometry, feature.radius, strokes);
+    geometry.forEachStroke(feature.radius, stroke -> strokes.add(leased(stroke)));
     String id = Objects.requireNonNullElseGet(feature.id, () -> Integer.toString(features.size()));
     features.add(
         new Feature(id, feature.idIsText, !feature.type.equals("Feature"), Region.of(strokes)));
-  }
-
-  private void addStrokes(Members geometry, @Nullable String radius, List<Stroke> strokes) {
-    switch (geometry.type) {
-      case "Point", "MultiPoint" -> {
-        long[] centres =
-            atDepth(geometry.coordinates, geometry.type.equals("Point") ? 1 : 2, geometry)
-                .cornersE7;
-        for (int at = 0; at < centres.length; at += 2) {
-          strokes.add(
-              leased(
-                  Outlines.line(
-                      Arrays.copyOfRange(centres, at, at + 2), metres(geometry, radius))));
-        }
-      }
-      case "LineString", "MultiLineString" -> {
-        for (Nest line : each(geometry, 2)) {
-          strokes.add(leased(Outlines.line(line.cornersE7, metres(geometry, radius))));
-        }
-      }
-      case "Polygon", "MultiPolygon" -> {
-        for (Nest polygon : each(geometry, 3)) {
-          Stroke.Kind kind = Stroke.Kind.SHELL;
-          for (Nest ring : polygon.inner) {
-            strokes.add(leased(Outlines.ring(kind, atDepth(ring, 2, geometry).cornersE7)));
-            kind = Stroke.Kind.HOLE;
-          }
-        }
-      }
-      case "GeometryCollection" ->
-          nonEmpty(geometry.geometries).forEach(part -> addStrokes(part, radius, strokes));
-      default ->
-          throw new BadInputException(
-              "the type must be that of a GeoJSON geometry, such as Polygon, but is "
-                  + quote(geometry.type));
-    }
   }
 
   /** A ring is prepared once more for each antimeridian that it crosses. */
@@ -269,39 +217,6 @@ final class GeoJsonRegions {
     long cornerBytes = (long) HEAP_BYTES_A_CORNER * stroke.cornersE7().length / 2;
     lease.grow(HEAP_BYTES_A_STROKE + copies * (HEAP_BYTES_A_STROKE + cornerBytes));
     return stroke;
-  }
-
-  /** The one piece of a geometry, or the several of its Multi kind. */
-  private static List<Nest> each(Members geometry, int depth) {
-    if (!geometry.type.startsWith("Multi")) {
-      return List.of(atDepth(geometry.coordinates, depth, geometry));
-    }
-    List<Nest> pieces = atDepth(geometry.coordinates, depth + 1, geometry).inner;
-    pieces.forEach(piece -> atDepth(piece, depth, geometry));
-    return pieces;
-  }
-
-  private static Nest atDepth(@Nullable Nest nest, int depth, Members geometry) {
-    if (nest == null || nest.depth != depth) {
-      throw new BadInputException(
-          "the coordinates of a " + geometry.type + " are missing, or nested to the wrong depth");
-    }
-    return nest;
-  }
-
-  private static double metres(Members geometry, @Nullable String radius) {
-    if (radius == null) {
-      throw new BadInputException(
-          "a " + geometry.type + " must be in a Feature with the property radius, in metres");
-    }
-    return Outlines.metres(radius);
-  }
-
-  private static List<Members> nonEmpty(@Nullable List<Members> geometries) {
-    if (geometries == null || geometries.isEmpty()) {
-      throw new BadInputException("a GeometryCollection needs one geometry or more");
-    }
-    return geometries;
   }
 
   private static String number(JsonParser in) {
