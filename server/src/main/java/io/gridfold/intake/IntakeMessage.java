@@ -76,12 +76,18 @@ public sealed interface IntakeMessage extends Message {
   /**
    * Answers {@link AskProgress}.
    *
-   * @param cuts for each tile, the cut through which it is applied, or -1 if it is not here yet
+   * @param cuts for each tile, the cut through which it is applied, or one of the constants
    * @param roomFor the writes whose credit it gives back
    * @param level whether it keeps up, with room to spare
    */
   record Progress(AskProgress ask, long[] cuts, List<Flow.Urgency> roomFor, boolean level)
-      implements IntakeMessage {}
+      implements IntakeMessage {
+    /** The tile is not here yet. */
+    public static final long ABSENT = -1;
+
+    /** The replica has yet to draw level with the cuts, and answers no query until it has. */
+    public static final long CATCHING_UP = -2;
+  }
 
   /** What a writer would ask one node. */
   record MemberAsk(NodeId node, AskProgress ask) {}

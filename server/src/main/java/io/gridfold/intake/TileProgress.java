@@ -16,7 +16,6 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,9 @@ final class TileProgress {
     /** For each tile and urgency, the cut through which credit is earned. */
     final Map<Integer, Map<Urgency, Long>> cuts = new HashMap<>();
 
-    final Set<Integer> absent = new HashSet<>();
+    /** For the other tiles, why there is no such cut. */
+    final Map<Integer, Long> excuses = new HashMap<>();
+
     long historyAtNanos;
     boolean leftBehind;
     int unanswered;
@@ -115,9 +116,9 @@ final class TileProgress {
       long cut = progress.cuts()[i];
       if (cut < 0) {
         holder.cuts.remove(tiles.get(i));
-        holder.absent.add(tiles.get(i));
+        holder.excuses.put(tiles.get(i), cut);
       } else {
-        holder.absent.remove(tiles.get(i));
+        holder.excuses.remove(tiles.get(i));
         var known = holder.cuts.computeIfAbsent(tiles.get(i), _ -> new EnumMap<>(Urgency.class));
         served.forEach(urgency -> known.merge(urgency, cut, Math::max));
       }
@@ -139,23 +140,30 @@ final class TileProgress {
     return urgency == Urgency.LIVE || lacking.stream().noneMatch(one -> isAwaited(one, cut));
   }
 
-  /** Replicas that are down, or have yet to get the tile, have no say. */
+  /**
+   * Replicas that are down, or have yet to get the tile, have no say. Nor have those that are
+   * catching up after a start, unless all are.
+   */
   private boolean hasMajority(Tile tile, long cut, Urgency urgency, List<Holder> lacking) {
     int applied = 0;
     int behind = 0;
+    int catchingUp = 0;
     for (NodeId node : tile.replicas()) {
       Holder holder = holders.computeIfAbsent(node, _ -> new Holder());
-      if (!context.map().isUp(node) || holder.absent.contains(tile.id())) {
+      long excuse = holder.excuses.getOrDefault(tile.id(), 0L);
+      if (!context.map().isUp(node) || excuse == Progress.ABSENT) {
         continue;
       }
       if (holder.cuts.getOrDefault(tile.id(), Map.of()).getOrDefault(urgency, 0L) >= cut) {
         applied++;
       } else {
         behind++;
+        catchingUp += excuse == Progress.CATCHING_UP ? 1 : 0;
         lacking.add(holder);
       }
     }
-    return behind == 0 || applied >= Voters.majority(tile.replicas().size());
+    return behind == (applied > 0 ? catchingUp : 0)
+        || applied >= Voters.majority(tile.replicas().size());
   }
 
   private boolean isAwaited(Holder holder, long cut) {

@@ -37,7 +37,10 @@ public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crow
     boolean level = fill < LIVE_ONLY_FILL;
     for (int i = 0; i < cuts.length; i++) {
       Follower follower = tiles.follower(ask.tiles().get(i));
-      cuts[i] = follower == null ? -1 : follower.appliedThrough();
+      cuts[i] =
+          follower == null
+              ? Progress.ABSENT
+              : follower.hasCaughtUp() ? follower.appliedThrough() : Progress.CATCHING_UP;
       level &= follower != null && follower.isCurrent();
     }
     context.send(from, new Progress(ask, cuts, roomFor, level));

@@ -3,6 +3,7 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.ClusterStatus.TileStatus;
@@ -155,6 +156,33 @@ class WriteCreditTest {
     scene.world.runFor(4 * SECONDS);
     feed.stop();
     assertEquals(0, feed.refused(), feed::toString);
+  }
+
+  /** Its cold code applies the buffer slowly, and the tiles have no third replica to go on with. */
+  @Test
+  void theRestartedOneOfAPairCostsNoWriteWhileItCatchesUp() {
+    scene = new Scene(1, Feed.settings(), 3);
+    Member healthy = scene.nodes().get(0);
+    Member restarted = scene.nodes().get(1);
+    Member gone = scene.nodes().get(2);
+    scene.rig.cluster().holdDown(gone);
+    gone.host().crash();
+    scene.world.runFor(30 * SECONDS);
+    var feed = new Feed(scene.rig, "d", List.of(healthy), Feed.USUAL_ROWS_PER_SECOND, 0);
+    scene.world.runFor(3 * SECONDS);
+    new Swamp(scene.world, List.of(restarted.host()), Feed.USUAL_ROWS_PER_SECOND / 4);
+    scene.rig.cluster().holdDown(restarted);
+    restarted.host().crash();
+    scene.world.runFor(5 * SECONDS);
+    scene.rig.cluster().release(restarted);
+    feed.startCounting();
+    scene.world.runUntil(() -> feed.acknowledgedRows() > 0, 30 * SECONDS);
+    scene.world.runFor(SECONDS / 2);
+    feed.startCounting();
+    scene.world.runFor(4 * SECONDS);
+    assertFalse(restarted.isReady());
+    assertEquals(0, feed.refused(), feed::toString);
+    assertTrue(feed.acknowledgedRows() >= 4L * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
   }
 
   /** To be level within five minutes, it must go at three times its usual rate. */
