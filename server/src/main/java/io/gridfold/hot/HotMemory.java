@@ -103,8 +103,9 @@ public final class HotMemory {
     return poolBytes > pool.capacityBytes / 10 * 9 || heapBytes > mostHeapBytes;
   }
 
+  /** Slabs fill the heap's share in the end, so they do not count: the oldest will make room. */
   synchronized boolean mayBegin() {
-    return pool.capacityBytes > 0 && heapBytes <= mostHeapBytes / 4 * 3;
+    return pool.capacityBytes > 0 && headBytes <= mostHeapBytes / 3 * 2;
   }
 
   /**
@@ -115,7 +116,7 @@ public final class HotMemory {
     return !rebuilding
         && !hurried.getAsBoolean()
         && poolBytes <= pool.capacityBytes / 5 * 4
-        && mayBegin();
+        && heapBytes <= mostHeapBytes / 4 * 3;
   }
 
   synchronized boolean beginRebuild() {
