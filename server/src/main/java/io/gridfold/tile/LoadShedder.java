@@ -11,9 +11,10 @@ import java.util.function.LongSupplier;
  * Says whether a node takes one more query of a class. It goes by the wait that the queries in hand
  * make: their number times their mean cost, over the cores.
  *
- * <p>A burst is taken whole, and costs only time. A wait that stays over the target, or grows
- * faster than the clock, is overload. Then whatever would exceed the target is refused, until an
- * interval passes without a refusal. Any thread may call, and a race costs one sample.
+ * <p>A burst is taken whole, and costs only time, and so does a spell of slowness. A wait that
+ * stays over the target is overload, as is one that far more queries than usual make grow faster
+ * than the clock. Then whatever would exceed the target is refused, until an interval passes
+ * without a refusal. Any thread may call, and a race costs one sample.
  */
 public final class LoadShedder {
   private static final long INTERVAL_NANOS = 100 * MILLIS;
@@ -28,6 +29,7 @@ public final class LoadShedder {
   private static final int USUAL_QUERIES = 1_000;
 
   private static final long LONGEST_NANOS = 60 * SECONDS;
+  private static final long RECENT_NANOS = 10 * SECONDS;
 
   /**
    * @param few so many are always taken, since refusing them after a stall would gain little
@@ -55,16 +57,22 @@ public final class LoadShedder {
   private final AtomicInteger inHand = new AtomicInteger();
   private volatile long meanCostNanos;
 
+  /** All arrivals, each fading with the time constant {@link #RECENT_NANOS}. */
+  private volatile double recentArrivals;
+
+  private volatile long arrivedAtNanos;
+
   /** The arrivals since the wait was last short. */
   private final AtomicInteger lateArrivals = new AtomicInteger();
 
   /** The queries since then whose clients gave up. */
   private final AtomicInteger abandoned = new AtomicInteger();
 
-  private volatile int judgedCount;
+  /** The queries in hand once a burst has had an interval to arrive, or 0 before that. */
+  private volatile int burstCount;
 
   private volatile long lateSinceNanos;
-  private volatile long judgedAtNanos;
+  private volatile long burstAtNanos;
   private volatile long refusedAtNanos;
   private volatile long othersFullAtNanos;
   private volatile long othersBusyAtNanos;
@@ -74,12 +82,18 @@ public final class LoadShedder {
     this.cores = cores;
     this.limits = limits;
     refusedAtNanos = clock.getAsLong() - INTERVAL_NANOS;
+    arrivedAtNanos = refusedAtNanos;
     othersFullAtNanos = refusedAtNanos;
     othersBusyAtNanos = refusedAtNanos;
   }
 
   /** Takes a query, unless the node is full. {@link #release} must follow. */
   public boolean admit() {
+    long now = clock.getAsLong();
+    double faded = Math.clamp((double) (now - arrivedAtNanos) / RECENT_NANOS, 0, 1);
+    arrivedAtNanos = now;
+    double recent = recentArrivals;
+    recentArrivals = recent * (1 - faded) + 1;
     if (isFull()) {
       return false;
     }
@@ -178,23 +192,31 @@ public final class LoadShedder {
   private boolean isLasting(int count, long now) {
     int arrivals = lateArrivals.incrementAndGet();
     if (arrivals == 1) {
-      // The first interval lets a burst arrive.
       abandoned.set(0);
       lateSinceNanos = now;
-      judgedAtNanos = now;
-      judgedCount = limits.most;
-    } else if (now - judgedAtNanos >= INTERVAL_NANOS) {
-      boolean steep = (count - judgedCount) * meanCostNanos / cores > now - judgedAtNanos;
-      judgedAtNanos = now;
-      judgedCount = count;
-      // A stall is steep too, but brings no crowd.
-      if (steep && count > 3 * limits.few) {
-        return true;
-      }
+      burstCount = 0;
+    } else if (burstCount == 0 && now - lateSinceNanos >= INTERVAL_NANOS) {
+      burstAtNanos = now;
+      burstCount = count;
+    } else if (burstCount > 0
+        && count > 3 * limits.few
+        && isFlood(count - burstCount, now - burstAtNanos)) {
+      return true;
     }
     long lateNanos = now - lateSinceNanos;
     return abandoned.get() > limits.few
         || arrivals
             > BURST_QUERIES + (lateNanos > LONGEST_NANOS ? 0 : USUAL_QUERIES * lateNanos / SECONDS);
+  }
+
+  /**
+   * Whether so many more in hand, after so long, are a flood. The wait also grows faster than the
+   * clock when searches turn slow, but their number then grows no faster than they usually come, or
+   * twice that while a peer passes its own on.
+   */
+  private boolean isFlood(int more, long nanos) {
+    return nanos >= INTERVAL_NANOS
+        && more * meanCostNanos / cores > nanos
+        && more > 2 * recentArrivals * (double) nanos / RECENT_NANOS;
   }
 }

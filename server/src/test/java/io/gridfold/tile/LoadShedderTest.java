@@ -67,6 +67,22 @@ class LoadShedderTest {
     assertTrue(servedPromptly >= 1_990, servedPromptly + " of the 2,000 that it can serve");
   }
 
+  /** A crowd has come to a tile without an index, and a peer passes its queries on. */
+  @Test
+  void searchesThatTurnSlowForAMomentTurnNoneAway() {
+    costNanos = MILLIS / 2;
+    offer(700, 30);
+    costNanos = 5 * MILLIS / 2;
+    for (int i = 0; i < 900; i++) {
+      passTime(SECONDS / 1_400);
+      arrive();
+    }
+    assertTrue(load.waitNanos() > SECONDS);
+    costNanos = MILLIS / 2;
+    offer(700, 5);
+    assertEquals(0, turnedAway);
+  }
+
   /** Its backlog would otherwise grow in the client, where no answer is prompt. */
   @Test
   void aFloodOnFewConnectionsIsShedToo() {
