@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The real {@link QueryLoops}. Each serves its ready sockets, then searches for a short turn, and
- * so on. One that has no search of its own takes another's, so a few busy connections use all the
- * cores. Any thread may call.
+ * so on. One takes another's searches when it has none, or when those have waited a turn longer. So
+ * a few busy connections use all the cores, and a loop that the kernel starves builds no queue of
+ * its own. Any thread may call.
  */
 final class ClientLoops implements QueryLoops {
   /** A turn's replies are printed and sent together, while that code is in the cache. */
@@ -130,6 +131,9 @@ final class ClientLoops implements QueryLoops {
   private final class ClientLoop extends SingleThreadIoEventLoop {
     final Queue<Search> searches = new ConcurrentLinkedQueue<>();
 
+    /** The loop whose queue it last looked at. */
+    private int neighbour;
+
     private boolean polling;
     private long socketsAtNanos;
 
@@ -170,7 +174,13 @@ final class ClientLoops implements QueryLoops {
     }
 
     private @Nullable Search take() {
-      Search search = searches.poll();
+      neighbour = (neighbour + 1) % loops.size();
+      Queue<Search> others = loops.get(neighbour).searches;
+      boolean older =
+          others.peek() instanceof Search theirs
+              && searches.peek() instanceof Search mine
+              && mine.queuedAtNanos - theirs.queuedAtNanos > TURN_NANOS;
+      Search search = (older ? others : searches).poll();
       for (int i = 0; search == null && i < loops.size(); i++) {
         search = loops.get(i).searches.poll();
       }

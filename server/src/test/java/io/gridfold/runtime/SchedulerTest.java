@@ -82,6 +82,29 @@ class SchedulerTest {
   }
 
   @Test
+  void aBusyLoopTakesTheOldSearchOfAStalledOne() {
+    var searched = new CompletableFuture<Void>();
+    var queued = new CompletableFuture<Void>();
+    loops
+        .loop(0)
+        .execute(() -> {
+          loops.loop(1).execute(() -> searchUntil(searched, queued));
+          queued.join();
+          loops.queue(() -> searched.complete(null));
+          searched.join();
+        });
+    searched.join();
+  }
+
+  /** Never leaves its loop without a search of its own. */
+  private void searchUntil(CompletableFuture<Void> end, CompletableFuture<Void> queued) {
+    if (!end.isDone()) {
+      loops.queue(() -> searchUntil(end, queued));
+      queued.complete(null);
+    }
+  }
+
+  @Test
   void longWorkPausesPastItsShareUntilQueriesStopWaiting() throws InterruptedException {
     var crowded = new AtomicBoolean(true);
     var share = new CoreShare(crowded::get, () -> 1e-9);
