@@ -1,6 +1,6 @@
 package io.gridfold.hot;
 
-import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A slab's rows by time. Each bin is a block that never changes, and has 16 steps. It holds:
@@ -38,8 +38,8 @@ final class Bins {
 
   private final long[] numbers;
 
-  /** The blocks that it still has, oldest first. */
-  private final ArrayDeque<Block> owned = new ArrayDeque<>();
+  /** The bins' blocks that it still has. */
+  private final @Nullable Block[] owned;
 
   Bins(int mostBins, int binBits, int cells, ValueCode code) {
     this.cells = cells;
@@ -51,6 +51,7 @@ final class Bins {
     wordsOffset = startsOffset + Memory.wholeLines(((long) STEPS * cells + 1) * Integer.BYTES);
     blocks = new long[mostBins + 1];
     numbers = new long[mostBins];
+    owned = new Block[mostBins];
   }
 
   /** Makes room for the next bin. Numbers are written as longs, so the last needs a few bytes. */
@@ -60,15 +61,24 @@ final class Bins {
       Memory.ALL.asSlice(blocks[0], stepsOffset).fill((byte) 0);
     }
     long numbersOffset = wordsOffset + Memory.wholeLines((long) Integer.BYTES * rows);
-    owned.add(owner.allocate(numbersOffset + (long) numberBytes * rows + Long.BYTES));
-    blocks[bin + 1] = owned.getLast().address();
+    retire(bin, owner);
+    Block block = owner.allocate(numbersOffset + (long) numberBytes * rows + Long.BYTES);
+    owned[bin] = block;
+    blocks[bin + 1] = block.address();
     numbers[bin] = blocks[bin + 1] + numbersOffset;
   }
 
-  /** Lets go of all but so many bins, and the one before them, whose table they count from. */
-  void keepLast(int bins, Blocks owner) {
-    while (owned.size() > bins + 1) {
-      owner.retire(owned.removeFirst());
+  /** Lets go of the bins before one, but for the last of them, whose table it counts from. */
+  void dropBefore(int firstBin, Blocks owner) {
+    for (int bin = 0; bin < firstBin - 1; bin++) {
+      retire(bin, owner);
+    }
+  }
+
+  private void retire(int bin, Blocks owner) {
+    if (owned[bin] instanceof Block block) {
+      owner.retire(block);
+      owned[bin] = null;
     }
   }
 

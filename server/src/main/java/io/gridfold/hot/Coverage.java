@@ -125,7 +125,7 @@ final class Coverage {
     if (onTime.head().view().lastMillis() < endMillis - NEAR_THE_END_MILLIS) {
       return;
     }
-    while (onTime.close(endMillis + 6 * NEAR_THE_END_MILLIS, scratch)) {}
+    while (onTime.closeIfRoom(endMillis + 6 * NEAR_THE_END_MILLIS, scratch)) {}
     if (onTime.head().rows() == 0) {
       onTime.finish();
       onTime.forgetRecent();

@@ -123,13 +123,9 @@ public final class HotIndex {
 
   /** Takes the time at which its tile ends. The heads of closed tiles would else fill the heap. */
   public void onTileEnd(long endMillis) {
-    try {
-      if (coverage != null) {
-        coverage.closeIfFedUntil(endMillis, BuildScratch.get());
-        report();
-      }
-    } catch (BlockPool.FullException e) {
-      end();
+    if (coverage != null) {
+      coverage.closeIfFedUntil(endMillis, BuildScratch.get());
+      report();
     }
   }
 

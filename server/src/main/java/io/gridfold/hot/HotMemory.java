@@ -32,6 +32,9 @@ public final class HotMemory {
   private long clock;
   private boolean rebuilding;
 
+  /** A block has found no hole, and nothing has been dropped since. */
+  private boolean lacksRoom;
+
   public HotMemory(
       Executor background,
       BooleanSupplier hurried,
@@ -64,6 +67,7 @@ public final class HotMemory {
     } else {
       uses.put(index, use);
     }
+    lacksRoom &= use.poolBytes >= before.poolBytes && !uses.isEmpty();
     poolBytes += use.poolBytes - before.poolBytes;
     heapBytes += use.heapBytes - before.heapBytes;
     headBytes += use.headBytes - before.headBytes;
@@ -73,6 +77,14 @@ public final class HotMemory {
     }
     if (areHeadsOver() && !mustCloseEarly(index)) {
       least(each -> -each.headBytes).wake.run();
+    }
+  }
+
+  /** The holes may all be too small, however many bytes are free. */
+  synchronized void onNoRoom() {
+    if (!uses.isEmpty()) {
+      lacksRoom = true;
+      oldest().wake.run();
     }
   }
 
@@ -100,7 +112,7 @@ public final class HotMemory {
 
   /** The rest of the pool is for holes, and for what is added before a slab has been dropped. */
   private boolean isOver() {
-    return poolBytes > pool.capacityBytes / 10 * 9 || heapBytes > mostHeapBytes;
+    return lacksRoom || poolBytes > pool.capacityBytes / 32 * 31 || heapBytes > mostHeapBytes;
   }
 
   /** Slabs fill the heap's share in the end, so they do not count: the oldest will make room. */

@@ -73,10 +73,10 @@ final class Lanes {
 
   /** Closes a bin in each lane where one is due, and says whether there was anything to do. */
   boolean closeSettled(BuildScratch scratch) {
-    boolean any = onTime.close(onTime.recent.settledMillis(), scratch);
+    boolean any = onTime.closeIfRoom(onTime.recent.settledMillis(), scratch);
     for (Slabs lane : late()) {
       // The front of late rows wavers, and their lag still grows in an index's first minutes.
-      any |= lane.close(lane.recent.settledMillis() - lane.recent.lagMillis() / 3, scratch);
+      any |= lane.closeIfRoom(lane.recent.settledMillis() - lane.recent.lagMillis() / 3, scratch);
     }
     return any;
   }
@@ -93,7 +93,7 @@ final class Lanes {
       // Following misdated rows far into the future would drop the present.
       long closedMillis = onTime.closedUntilMillis();
       return (closedMillis == 0 || fullest.head().firstMillis() - closedMillis < shape.spanMillis())
-          && fullest.close(Box.FOREVER, scratch);
+          && fullest.closeIfRoom(Box.FOREVER, scratch);
     }
     if (late().isEmpty()) {
       return false;

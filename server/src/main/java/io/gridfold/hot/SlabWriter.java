@@ -43,6 +43,10 @@ final class SlabWriter {
     return new Slab.View(slab, bins);
   }
 
+  boolean isEmpty() {
+    return bins == 0;
+  }
+
   boolean isFull() {
     return bins == mostBins || rows > MOST_ROWS;
   }
@@ -78,7 +82,7 @@ final class SlabWriter {
     while (oldestUntilMillis() <= millis) {
       firstGroup++;
     }
-    slab.bins.keepLast(bins - firstGroup * Extremes.GROUP_BINS, blocks);
+    slab.bins.dropBefore(firstGroup * Extremes.GROUP_BINS, blocks);
   }
 
   /** The greatest of its values, or on the other side the least. */
@@ -92,7 +96,8 @@ final class SlabWriter {
 
   /**
    * Adds the next bin's rows, unless they need a new slab. Either way it uses them up. They must be
-   * routed to their leaves, and in order of cell.
+   * routed to their leaves, and in order of cell. If the pool is full, searches see none of them,
+   * and the same bin may be added again.
    */
   boolean add(Columns added, BuildScratch scratch) {
     int[] cellRows = new int[slab.cells];
@@ -136,7 +141,11 @@ final class SlabWriter {
       for (int i = 0; i < ranks.length; i++) {
         ranks[i] = slab.bins.rank(bins, Slab.CELL_LEAVES * cell + i);
       }
-      slab.stripes.move(cell, ranks, ranks, blocks);
+      try {
+        slab.stripes.move(cell, ranks, ranks, blocks);
+      } catch (BlockPool.FullException _) {
+        // This cell keeps its room.
+      }
       Turn.giveWay();
     }
   }

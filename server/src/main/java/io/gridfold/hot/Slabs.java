@@ -129,6 +129,16 @@ final class Slabs {
     forgetRecent();
   }
 
+  /** The same, but a bin that finds no room stays in the head until older ones have made some. */
+  boolean closeIfRoom(long settledMillis, BuildScratch scratch) {
+    try {
+      return close(settledMillis, scratch);
+    } catch (BlockPool.FullException _) {
+      memory.onNoRoom();
+      return false;
+    }
+  }
+
   /** Ends the slab that is open, if one is. */
   void finish() {
     if (open != null) {
@@ -201,12 +211,20 @@ final class Slabs {
     memory.onSplits(splits.leaves() - 1);
     ValueCode code = codeFor(scratch.second.choose(all, fromMillis, beginAtMillis));
     var slab = new Slab(shape, fromMillis, binBits, splits, code);
-    open = new SlabWriter(slab, readers, shape.slabBins(), rows);
-    writers.add(open);
+    var writer = new SlabWriter(slab, readers, shape.slabBins(), rows);
+    open = writer;
+    writers.add(writer);
     int depth =
         Math.clamp(HotShape.headDepth(all.size), splits.depth - Slab.CELL_BITS, splits.depth);
     replaceHead(splits, depth, all, scratch);
-    return close(settledMillis, scratch);
+    try {
+      return close(settledMillis, scratch);
+    } finally {
+      if (writer.isEmpty()) {
+        writers.removeLast().blocks.retireAll();
+        open = null;
+      }
+    }
   }
 
   /** It covers the last slab's values too, and keeps its step if that slab had to end early. */

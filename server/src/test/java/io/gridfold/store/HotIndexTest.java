@@ -214,7 +214,7 @@ class HotIndexTest {
     start(Habit.NONE, 256, 800, 3_000_000, FOR_EVER, 1);
     for (int i = 0; i < 60; i++) {
       add(3_000);
-      assertTrue(rig.counters.get("gridfold_hot_bytes") <= 2_700_000);
+      assertTrue(rig.counters.get("gridfold_hot_bytes") <= 3_000_000 / 32 * 31);
     }
     assertTrue(hotFromMillis() > LiveFeed.START_MILLIS + 60_000);
     assertTrue(hotFromMillis() < feed.nowMillis() - 8_000);
