@@ -155,7 +155,7 @@ public final class DaysBench {
     }
     System.out.printf("DISTRICT over 30 days: %s ms on one thread%n", meanAndP99(nanos, 1_000_000));
     for (int tile = 0; tile < count; tile++) {
-      tiles.get(tile).durable().files().forEach(Checkpoint.File::contents);
+      tiles.get(tile).durable().files().forEach(file -> file.contents(0, 0));
       most = tile % 100 == 0 ? Math.max(most, mappings()) : most;
     }
     try (var open = Files.list(Path.of("/proc/self/fd"))) {

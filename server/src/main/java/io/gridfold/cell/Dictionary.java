@@ -28,6 +28,11 @@ record Dictionary(Image image, int size, int directoryOffset) {
     return (long) Long.BYTES * (directoryOffset - first);
   }
 
+  /** Has the disk fetch all of it. */
+  void announce() {
+    image.announce(start(0), directoryOffset + pages());
+  }
+
   private int pages() {
     return Math.ceilDiv(size, PAGE_SENSORS);
   }
@@ -84,6 +89,7 @@ record Dictionary(Image image, int size, int directoryOffset) {
   long[] addTo(Sensors others) {
     long[] renamed = new long[size];
     var reader = new Reader();
+    announce();
     for (int code = 0; code < size; code += PAGE_SENSORS) {
       reader.seek(this, code);
       others.add(reader.page, reader.starts, Math.min(PAGE_SENSORS, size - code), renamed, code);
@@ -95,6 +101,7 @@ record Dictionary(Image image, int size, int directoryOffset) {
   int[] hashes() {
     int[] hashes = new int[size];
     var reader = new Reader();
+    announce();
     for (int code = 0; code < size; code++) {
       if (code % PAGE_SENSORS == 0) {
         reader.seek(this, code);

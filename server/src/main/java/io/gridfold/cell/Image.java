@@ -54,7 +54,7 @@ record Image(
 
   /** Has the disk fetch these words, and no others, without waiting for them. */
   void announce(int fromWord, int untilWord) {
-    if (cold != null) {
+    if (cold != null && 0 <= fromWord && fromWord < untilWord && untilWord <= words) {
       cold.accept(
           bytes.asSlice((long) Long.BYTES * fromWord, (long) Long.BYTES * (untilWord - fromWord)));
     }

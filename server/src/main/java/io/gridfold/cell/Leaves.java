@@ -44,19 +44,35 @@ final class Leaves {
         leaf.open(run, next.siblings(), next.cell());
         return leaf;
       }
-      push(new Cells(children).readChildren(run.image(), next.siblings(), next.cell()));
+      Cells cells = new Cells(children).readChildren(run.image(), next.siblings(), next.cell());
+      announce(cells, push(cells), next.siblings().offset(next.cell()));
     }
     return null;
   }
 
-  private void push(Cells cells) {
+  /** Siblings are written one after the other, and then the block of their cells. */
+  private void announce(Cells cells, int wanted, int blockOffset) {
+    for (int rest = wanted; rest != 0; rest &= rest - 1) {
+      int cell = Integer.numberOfTrailingZeros(rest);
+      if (cells.children(cell) == 0) {
+        int until = cell + 1 < cells.size() ? cells.offset(cell + 1) : blockOffset;
+        run.image().announce(cells.offset(cell), until);
+      }
+    }
+  }
+
+  /** Returns a mask of the cells that it took. */
+  private int push(Cells cells) {
+    int taken = 0;
     int overlapping = Pairs.high(cells.overlappingAndInside(box));
     for (int cell = cells.size() - 1; cell >= 0; cell--) {
       if ((overlapping >>> cell & 1) != 0
           && selection.takesAny(cells.min(cell), cells.max(cell))
           && selection.mayTouch(cells.extent(cell))) {
         pending.push(new Pending(cells, cell));
+        taken |= 1 << cell;
       }
     }
+    return taken;
   }
 }

@@ -10,8 +10,8 @@ import jdk.incubator.vector.LongVector;
 /**
  * Brings blocks into the processor's cache together. Java has no prefetch instruction, but loads in
  * a tight loop overlap just as well. The tighter the loop, the more of them overlap, so it reads by
- * address, and keeps the images reachable meanwhile. The blocks of old segments are announced to
- * the disk too, neighbours as one. One thread uses it at a time.
+ * address, and keeps the images reachable meanwhile. The blocks of segments are announced to the
+ * disk too, neighbours as one. One thread uses it at a time.
  */
 final class Prefetch {
   @SuppressWarnings("restricted")

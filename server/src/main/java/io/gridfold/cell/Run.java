@@ -153,9 +153,8 @@ public final class Run implements Part {
   private synchronized Dictionary map() {
     Dictionary known = kept != null ? kept : sensors;
     if (known == null) {
-      // Segments lose their timelines when they turn old.
       MemorySegment file = source.map(this);
-      var image = new Image(source.name(), file, timelines ? null : source.readAhead(file));
+      var image = new Image(source.name(), file, source.readAhead(file));
       image.announce(Math.max(0, image.words() - outline.length - 1), image.words());
       long[] found = readOutline(image);
       if (!Arrays.equals(found, 0, found.length - 1, outline, 0, outline.length - 1)) {
@@ -190,6 +189,13 @@ public final class Run implements Part {
 
   public MemorySegment bytes() {
     return image().bytes();
+  }
+
+  /** A range of those, which the disk is told to fetch. */
+  public MemorySegment bytes(long from, long length) {
+    Image image = image();
+    image.announce((int) (from / Long.BYTES), (int) ((from + length) / Long.BYTES));
+    return image.bytes().asSlice(from, length);
   }
 
   @Override
@@ -274,6 +280,7 @@ public final class Run implements Part {
   public Iterator<Rows> scanNear(Box box, Selection selection) {
     var leaves = new Leaves(this, box, selection);
     var sensor = new Dictionary.Reader();
+    sensors().announce();
     return Stream.generate(leaves::next)
         .takeWhile(Objects::nonNull)
         .map(leaf -> rowsIn(Objects.requireNonNull(leaf), box, sensor))

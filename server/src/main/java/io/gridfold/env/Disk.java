@@ -48,8 +48,8 @@ public interface Disk {
   MemorySegment map(String path);
 
   /**
-   * Takes the parts of a mapped file that are about to be read. Without this, each miss waits for
-   * the disk by itself, and reads up to megabytes around it.
+   * Takes the parts of a mapped file that are about to be read. From now on, any other miss waits
+   * for the disk by itself, and reads one page.
    */
   default Consumer<MemorySegment> readAhead(MemorySegment file) {
     return _ -> {};

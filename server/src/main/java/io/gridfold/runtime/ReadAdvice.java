@@ -11,14 +11,19 @@ import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 
 /**
- * Has the kernel fetch parts of one mapped file. {@link MemorySegment#load} waits for the pages, so
- * that no two reads would overlap. Advice doubles the cost of a search that needs no disk, so none
- * is given for pages that were in memory within the last minute. Any thread may call it, and a race
- * only changes when advice is given.
+ * Has the kernel fetch parts of one mapped file, and nothing else: megabytes read around each miss
+ * would push out the pages that were just fetched, and so cause more misses. {@link
+ * MemorySegment#load} waits for the pages, so that no two reads would overlap. Advice doubles the
+ * cost of a search that needs no disk, so none is given for pages that were in memory within the
+ * last minute. Any thread may call it, and a race only changes when advice is given.
  */
 @SuppressWarnings("restricted")
 final class ReadAdvice {
+  private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
+
+  /** Linux may fetch no more than this for one piece of advice. */
+  private static final long MOST_BYTES = 128 << 10;
 
   /** The call needs an address at the start of a page. */
   private static final long PAGE_BYTES = pageBytes();
@@ -41,6 +46,7 @@ final class ReadAdvice {
 
   ReadAdvice(MemorySegment file) {
     this.file = file;
+    advise(file.address(), file.byteSize(), MADV_RANDOM);
   }
 
   private static MethodHandle find(String name, FunctionDescriptor type) {
@@ -65,7 +71,9 @@ final class ReadAdvice {
       pages[(int) (page >>> 6)] |= 1L << page;
     }
     if (missing != 0) {
-      advise(range);
+      for (long at = 0; at < range.byteSize(); at += MOST_BYTES) {
+        advise(range.address() + at, Math.min(MOST_BYTES, range.byteSize() - at), MADV_WILLNEED);
+      }
       if (++advised % ADVICE_A_LOOK == 0 && file.isLoaded()) {
         Arrays.fill(pages, -1);
       }
@@ -83,12 +91,11 @@ final class ReadAdvice {
     return pages;
   }
 
-  private static void advise(MemorySegment range) {
-    long from = range.address() & -PAGE_BYTES;
+  private static void advise(long address, long bytes, int advice) {
+    long from = address & -PAGE_BYTES;
     try {
       // It is only advice, so a failure costs time and nothing else.
-      int _ =
-          (int) ADVISE.invokeExact(from, range.address() + range.byteSize() - from, MADV_WILLNEED);
+      int _ = (int) ADVISE.invokeExact(from, address + bytes - from, advice);
     } catch (Throwable failure) {
       Fatal.halt(failure);
     }

@@ -19,20 +19,19 @@ public record Checkpoint(long cut, byte[] manifest, List<File> files) {
   /** An immutable file, named within the tile's folder. */
   public record File(String name, long bytes, Run run) {
     /** May block on the disk, and may meet damage. */
-    public MemorySegment contents() {
-      return run.bytes();
+    public MemorySegment contents(long from, long length) {
+      return run.bytes(from, length);
     }
 
     /** Writes and syncs it, and returns its CRC32C. Blocks on the disk. */
     public int writeTo(Disk disk, String folder) {
       var crc = new CRC32C();
-      MemorySegment contents = contents();
-      byte[] chunk = new byte[(int) Math.min(Disk.HUGE_PAGE_BYTES, contents.byteSize())];
+      byte[] chunk = new byte[(int) Math.min(Disk.HUGE_PAGE_BYTES, bytes)];
       try (Disk.Output out = disk.create(folder + "/" + name)) {
-        for (long at = 0; at < contents.byteSize(); at += chunk.length) {
+        for (long at = 0; at < bytes; at += chunk.length) {
           Turn.giveWay();
-          int length = (int) Math.min(chunk.length, contents.byteSize() - at);
-          MemorySegment.copy(contents, ValueLayout.JAVA_BYTE, at, chunk, 0, length);
+          int length = (int) Math.min(chunk.length, bytes - at);
+          MemorySegment.copy(contents(at, length), ValueLayout.JAVA_BYTE, 0, chunk, 0, length);
           crc.update(chunk, 0, length);
           out.append(ByteBuffer.wrap(chunk, 0, length));
         }

@@ -88,7 +88,7 @@ public final class CopyServer {
     Checkpoint.File file = checkpoint.files().get(ask.file());
     try {
       return DamagedFileException.whileMapped(
-          () -> file.contents().asSlice(ask.offset(), ask.length()).toArray(ValueLayout.JAVA_BYTE));
+          () -> file.contents(ask.offset(), ask.length()).toArray(ValueLayout.JAVA_BYTE));
     } catch (DamagedFileException _) {
       return new byte[0];
     }

@@ -86,7 +86,7 @@ class DurabilityTest {
           DamagedFileException.class,
           () -> rig.stores.install("copy/in", "copy", checkpoint.manifest(), rig.damage::add));
       try (Disk.Output out = rig.disk.create("copy/in/" + file.name())) {
-        out.append(ByteBuffer.wrap(file.contents().toArray(ValueLayout.JAVA_BYTE)));
+        out.append(ByteBuffer.wrap(file.contents(0, file.bytes()).toArray(ValueLayout.JAVA_BYTE)));
         out.sync();
       }
     }
