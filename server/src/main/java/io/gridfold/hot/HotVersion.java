@@ -51,6 +51,11 @@ public final class HotVersion {
     return Math.max(fromMillis, readers.droppedUntilMillis());
   }
 
+  /** Whether it once held some of a box's times, and has let them go. */
+  public boolean hasDropped(Box box) {
+    return box.fromMillis() < readers.droppedUntilMillis();
+  }
+
   /** It divides no region into a grid. */
   public static boolean serves(Buckets buckets) {
     return !(buckets.selection() instanceof Selection selection)

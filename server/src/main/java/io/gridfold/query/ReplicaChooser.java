@@ -31,6 +31,9 @@ final class ReplicaChooser {
   /** The same for a piece, which another replica would first have to search. */
   private static final long PIECE_NANOS = 200 * Tuning.MILLIS;
 
+  /** And for a tile's keeper, since another replica may have to read its disk. */
+  private static final long KEEPER_NANOS = 25 * Tuning.MILLIS;
+
   private record Held(NodeId node, int tile) {}
 
   private record Queue(NodeId node, boolean large) {}
@@ -94,6 +97,13 @@ final class ReplicaChooser {
     for (Candidate candidate : candidates) {
       bestNanos = Math.min(bestNanos, candidate.nanos);
     }
+    if (!piece && keeperOf(share) instanceof NodeId keeper) {
+      for (Candidate candidate : candidates) {
+        if (candidate.node.equals(keeper) && candidate.nanos <= 2 * bestNanos + KEEPER_NANOS) {
+          return keeper;
+        }
+      }
+    }
     var good = new ArrayList<NodeId>(candidates.size());
     for (Candidate candidate : candidates) {
       if (candidate.nanos <= 2 * bestNanos + (piece ? PIECE_NANOS : NOISE_NANOS)) {
@@ -115,6 +125,14 @@ final class ReplicaChooser {
     return good.stream()
         .min(Comparator.comparingInt(node -> Hashing.hash(key + node.hashCode())))
         .orElse(null);
+  }
+
+  /** Null unless the share needs times that this node's own hot index has dropped. */
+  private @Nullable NodeId keeperOf(Share share) {
+    return tiles.isPastItsIndex(share.tile(), share.clip())
+            && context.map().tile(share.tile()) instanceof Tile tile
+        ? tile.keeper()
+        : null;
   }
 
   /** The replicas of the best standing that are not yet asked. */

@@ -21,9 +21,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where every aggregate enters. One that is small, and whose tiles are all here, is planned and
- * searched on the query loop that read it. Any other goes on to the {@link QueryGateway}, as does
- * one that meets any trouble. Any thread may call.
+ * Where every aggregate enters. One that is small, and whose tiles are all here and need no keeper,
+ * is planned and searched on the query loop that read it. Any other goes on to the {@link
+ * QueryGateway}, as does one that meets any trouble. Any thread may call.
  */
 public final class ShortPath {
   private record Query(AggregateQuestion question, long deadlineNanos) {}
@@ -125,7 +125,8 @@ public final class ShortPath {
     var pins = new ArrayList<Pinned>(shares.size());
     for (Share share : shares) {
       if (shares.size() <= Read.SMALL_SHARES
-          && ready.pinned().pin(share) instanceof Pinned pinned) {
+          && ready.pinned().pin(share) instanceof Pinned pinned
+          && !pinned.version().isPastItsIndex(share.clip())) {
         pins.add(pinned);
       } else if (ready.more() != null && ready.pinned().awaits(share)) {
         return false;

@@ -26,6 +26,11 @@ public interface TileVersion {
   /** The same readings, packed as a share's result: {@link PieceCells} for a piece, else totals. */
   long[] packed(Box clip, Buckets buckets);
 
+  /** Whether the hot index has dropped some of a box's times, so that files must answer. */
+  default boolean isPastItsIndex(Box box) {
+    return false;
+  }
+
   /** The selection has one region at most. */
   Cursor scan(Box box, Selection selection);
 

@@ -105,6 +105,11 @@ record Version(
   }
 
   @Override
+  public boolean isPastItsIndex(Box box) {
+    return hot != null && hot.hasDropped(box);
+  }
+
+  @Override
   public long[] packed(Box clip, Buckets buckets) {
     if (buckets.asked() instanceof Piece.Asked asked) {
       return pieces.answer(this, clip, buckets, asked);

@@ -169,6 +169,12 @@ public final class Tiles {
     return follower(tile) instanceof Follower follower && follower.isCurrent();
   }
 
+  /** Whether this node holds the tile, and its hot index has dropped some of a box's times. */
+  public boolean isPastItsIndex(int tile, Box box) {
+    return follower(tile) instanceof Follower follower
+        && follower.store.current().isPastItsIndex(box);
+  }
+
   /**
    * Starts a checkpoint of the tile if its last one is old, and says whether one is worth a wait.
    */
