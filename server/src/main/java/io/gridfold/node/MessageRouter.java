@@ -90,6 +90,7 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
       case TileMessage.NextPage ask -> roles.reads.onNextPage(from, ask);
       case TileMessage.Verify verify -> roles.tiles.verify(verify.tiles());
       case ControlMessage.AskLoads _ -> roles.heart.onAskLoads();
+      case TileMessage.AskSearches ask -> roles.onAskSearches(from, ask);
       case TileMessage.AskCopy ask -> roles.copies.onAskCopy(from, ask);
       case TileMessage.AskBytes ask -> roles.copies.onAskBytes(from, ask);
       case ControlMessage.Heartbeats beats -> roles.heart.onLeafBeats(beats.beats());

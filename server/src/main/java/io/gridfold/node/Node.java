@@ -105,6 +105,14 @@ public final class Node {
     service.whileWarming = listener;
   }
 
+  /**
+   * Has the node serve only after a {@link io.gridfold.tile.Rehearsal}. Call it before the start.
+   * The task runs on the main loop if the node passes.
+   */
+  public void rehearse(Runnable onPassed) {
+    service.afterRehearsal = onPassed;
+  }
+
   public boolean hasCaughtUp() {
     return service.caughtUp;
   }

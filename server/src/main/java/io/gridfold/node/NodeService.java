@@ -36,6 +36,9 @@ final class NodeService implements Service {
   /** While this is set the node is not ready, and shows it each write and aggregate. */
   volatile @Nullable Consumer<CompletableFuture<?>> whileWarming;
 
+  /** If set, it serves only after a rehearsal, and runs this if it passes. */
+  volatile @Nullable Runnable afterRehearsal;
+
   private final Env env;
   private final Changes unconditional = new SentAfter(ANY_ADMIN_CUT);
   private final CompletableFuture<RunningNode> opened = new CompletableFuture<>();
@@ -61,12 +64,17 @@ final class NodeService implements Service {
         .every(
             READY_CHECK_NANOS,
             () -> {
-              boolean serves = started.isReady();
+              boolean level = started.isReady();
+              boolean serves =
+                  level
+                      && (!(afterRehearsal instanceof Runnable passed)
+                          || started.roles.rehearsal.goOn(passed));
               if (serves) {
                 caughtUp = true;
               }
               ready = serves && whileWarming == null;
-              whyUnready = serves ? "this node is warming up" : started.whyUnready();
+              started.roles.ready = ready;
+              whyUnready = level ? "this node is warming up" : started.whyUnready();
               started.roles.heart.setWarnings(
                   Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);

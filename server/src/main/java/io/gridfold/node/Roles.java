@@ -2,6 +2,7 @@ package io.gridfold.node;
 
 import io.gridfold.api.Export;
 import io.gridfold.control.Heart;
+import io.gridfold.env.NodeId;
 import io.gridfold.intake.DiskReserve;
 import io.gridfold.intake.IntakeLog;
 import io.gridfold.intake.IntakeReplica;
@@ -22,10 +23,13 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Selection;
 import io.gridfold.store.StoreSettings;
 import io.gridfold.store.Stores;
+import io.gridfold.tile.Aggregator;
 import io.gridfold.tile.CopyServer;
 import io.gridfold.tile.ProgressReports;
 import io.gridfold.tile.ReadServer;
+import io.gridfold.tile.Rehearsal;
 import io.gridfold.tile.TileFolders;
+import io.gridfold.tile.TileMessage;
 import io.gridfold.tile.Tiles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +55,10 @@ final class Roles {
   final ReadServer reads;
   final ProgressReports progress;
   final CopyServer copies;
+  final Rehearsal rehearsal;
+
+  /** Whether the node has told its clients that it is ready. */
+  boolean ready;
 
   private final DiskReserve reserve;
 
@@ -75,6 +83,7 @@ final class Roles {
     progress = new ProgressReports(context, tiles, reads::isCrowded);
     writes = new WriteGateway(context, commands, sampler, memory, tiles.batchGap());
     copies = new CopyServer(context, tiles);
+    rehearsal = new Rehearsal(context, tiles, reads.aggregator());
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
     heart =
@@ -96,6 +105,11 @@ final class Roles {
 
   void advance() {
     tiles.advance();
+  }
+
+  void onAskSearches(NodeId from, TileMessage.AskSearches ask) {
+    Aggregator aggregator = reads.aggregator();
+    aggregator.samples().onAsk(from, ask, ready && !aggregator.load(false).isShedding());
   }
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {

@@ -75,6 +75,14 @@ public final class Scheduler {
     return loops.count() * weight / (SMALL_WEIGHT + weight);
   }
 
+  /**
+   * Puts the optimising compiler behind the queries, for good. That is for a node whose code is
+   * quick enough already: a cold one would stay cold for as long as it is overloaded.
+   */
+  public void putCompilerLast() {
+    io.execute(() -> Nice.set("C2 Compiler", 2 * NICE));
+  }
+
   /** The loops for clients' connections. */
   public EventLoopGroup connections() {
     return loops.group;

@@ -39,6 +39,7 @@ public final class Aggregator {
   private final LoadShedder small;
   private final LoadShedder large;
   private final RegionRoom regions;
+  private final SearchSamples samples;
   private final LongConsumer timer;
   private final LongConsumer turnedAwayCounter;
 
@@ -53,6 +54,7 @@ public final class Aggregator {
     small = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.small(cores, memoryBytes));
     large = new LoadShedder(context::nowNanos, cores, LoadShedder.Limits.large(cores));
     regions = new RegionRoom(memoryBytes);
+    samples = new SearchSamples(context);
     timer =
         context.timer(
             "gridfold_tile_query_seconds", "Time to compute one tile's share of a query.");
@@ -64,6 +66,10 @@ public final class Aggregator {
 
   public LoadShedder load(boolean isLarge) {
     return isLarge ? large : small;
+  }
+
+  public SearchSamples samples() {
+    return samples;
   }
 
   public void onTurnedAway() {
@@ -92,6 +98,7 @@ public final class Aggregator {
   public Result compute(Pinned pinned, List<Buckets> parts) {
     long startedAtNanos = context.nowNanos();
     Buckets buckets = parts.get(pinned.share().part());
+    samples.note(pinned.share(), parts);
     long[] packed;
     try {
       packed = pinned.version().packed(pinned.share().clip(), buckets);

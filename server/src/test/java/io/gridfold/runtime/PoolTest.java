@@ -16,6 +16,17 @@ class PoolTest {
   }
 
   @Test
+  void threadsAreMadeNicerByTheirNames() throws Exception {
+    var meters = new PrometheusMeters();
+    var chosen = new Pool("chosen", 1, () -> {}, meters);
+    var other = new Pool("other", 1, () -> {}, meters);
+    int before = niceOn(chosen);
+    Nice.set("chosen", 19);
+    assertEquals(19, niceOn(chosen));
+    assertEquals(before, niceOn(other));
+  }
+
+  @Test
   void onlyThePoolsOwnThreadsAreNicer() throws Exception {
     int before = niceOn(Runnable::run);
     var meters = new PrometheusMeters();

@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
 final class NodeOptions {
   private static final Duration WARM_UP = Duration.ofSeconds(20);
 
-  /** The cluster may be waiting, and a pair must serve within 30 s of a start. */
-  private static final Duration RESTART_WARM_UP = Duration.ofSeconds(12);
+  /** The cluster may be waiting, and real searches warm the node better than made-up ones. */
+  private static final Duration RESTART_WARM_UP = Duration.ofSeconds(5);
 
   private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(30);
   private static final Duration SMALL_WARM_UP = Duration.ofSeconds(4);

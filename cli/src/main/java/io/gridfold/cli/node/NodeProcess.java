@@ -71,10 +71,22 @@ final class NodeProcess {
       var clients = new EarlyClients(System::nanoTime);
       node.beginWarmUp(clients::follow);
       if (warmUp.isPositive()) {
+        node.rehearse(scheduler::putCompilerLast);
+      }
+      // An empty node mostly waits for its copies, so it warms up meanwhile.
+      boolean startsCold = firstStart && !thresholds.tuning().isSmall();
+      if (startsCold) {
+        node.start();
+      }
+      if (warmUp.isPositive()) {
+        Thread reader = RecentFiles.load(options.dir, memory.hotBytes());
         new WarmUp(env, options.dir, config.cores(), httpSettings)
             .run(warmUp, memory.memoryBytes(), memory.hotBytes());
+        reader.interrupt();
       }
-      node.start();
+      if (!startsCold) {
+        node.start();
+      }
       if (warmUp.isPositive() && !firstStart) {
         clients.awaitKeepingUp(node::hasCaughtUp);
       }

@@ -60,7 +60,7 @@ class NodeOptionsTest {
   @ParameterizedTest
   @CsvSource({
     "--seed h:1, false, true, 20",
-    "--seed h:1, false, false, 12",
+    "--seed h:1, false, false, 5",
     "--seed h:1, true, true, 4",
     "--seed h:1, true, false, 0",
     "--founders a=h:1, false, true, 0",

@@ -25,6 +25,7 @@ public final class Member {
   private final NodeConfig config;
   private final Settings settings;
   private @Nullable Service service;
+  private boolean rehearses;
 
   Member(Host host, NodeConfig config, Settings settings) {
     this.host = host;
@@ -57,11 +58,19 @@ public final class Member {
     return !host.isPaused() && service().map(Service::isReady).orElse(false);
   }
 
+  /** From its next start on, it repeats its peers' searches before it is ready. */
+  public void rehearse() {
+    rehearses = true;
+  }
+
   void start(Watcher watcher) {
     service = null;
     host.start(env -> {
       var node = new Node(env, config, settings.tuning(), settings.store());
       watcher.onStart(this, env);
+      if (rehearses) {
+        node.rehearse(() -> {});
+      }
       node.start(watcher::onLedger);
       service = node.service();
     });
