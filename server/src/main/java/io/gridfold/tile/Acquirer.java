@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DiskFullException;
+import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
@@ -10,8 +11,13 @@ import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -48,6 +54,9 @@ final class Acquirer {
 
   private final Set<Replica> running = new HashSet<>();
   private final Set<Replica> opening = new HashSet<>();
+
+  /** Where the copies that are under way come from. */
+  private final Map<Replica, NodeId> sources = new HashMap<>();
 
   /** Those that have yet to try their own files. At a start that is all of history. */
   private final ArrayDeque<Replica> unopened = new ArrayDeque<>();
@@ -182,6 +191,38 @@ final class Acquirer {
       }
     }
 
+    /**
+     * Takes the peers in turn, from the one that sends this node the fewest copies. One connection
+     * carries only so much, and the quicker peer then sends more.
+     */
+    NodeId chooseSource() {
+      Tile tile = replica.tile;
+      var others = tile.holders().stream().filter(node -> !node.equals(context.self())).toList();
+      // Newcomers start at different replicas, which come first among the holders.
+      int first = Math.floorMod(tile.id() + context.self().hashCode(), tile.replicas().size());
+      List<NodeId> ordered = context.bestFirst(others, first);
+      var answering =
+          new ArrayList<>(
+              ordered.stream()
+                  .filter(node -> context.map().isUp(node) && !context.peers().isSilent(node))
+                  .toList());
+      if (answering.isEmpty()) {
+        answering.addAll(ordered);
+      }
+      if (replica.askedSources.containsAll(answering)) {
+        replica.askedSources.clear();
+      }
+      answering.removeAll(replica.askedSources);
+      NodeId source =
+          Collections.min(
+              answering,
+              Comparator.comparing((NodeId node) -> !tile.replicas().contains(node))
+                  .thenComparingInt(node -> Collections.frequency(sources.values(), node)));
+      replica.askedSources.add(source);
+      sources.put(replica, source);
+      return source;
+    }
+
     void create(Consumer<TileStore> then) {
       onDisk(
           () -> stores.create(replica.folder(), this::reportDamage),
@@ -257,6 +298,7 @@ final class Acquirer {
     private void end() {
       handingOver.remove(replica);
       running.remove(replica);
+      sources.remove(replica);
       if (opening.remove(replica)) {
         openSome();
       } else {

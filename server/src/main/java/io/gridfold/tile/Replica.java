@@ -1,10 +1,12 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import io.gridfold.store.Checkpoint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,9 @@ final class Replica {
 
   /** The size of the last copy that a peer offered. */
   long copyBytes;
+
+  /** The peers that it has asked for a copy, since it last had asked them all. */
+  final List<NodeId> askedSources = new ArrayList<>(0);
 
   int attempts;
   long retryAtNanos;

@@ -51,10 +51,7 @@ final class TileCopy {
 
   void start() {
     Tile tile = attempt.replica.tile;
-    var others = tile.holders().stream().filter(node -> !node.equals(context.self())).toList();
-    // Newcomers start at different replicas, which come first among the holders.
-    int first = Math.floorMod(tile.id() + context.self().hashCode(), tile.replicas().size());
-    NodeId node = context.bestFirst(others, first + attempt.replica.attempts).getFirst();
+    NodeId node = attempt.chooseSource();
     context
         .peers()
         .call(
