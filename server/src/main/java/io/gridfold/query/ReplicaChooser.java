@@ -32,7 +32,7 @@ final class ReplicaChooser {
   private static final long PIECE_NANOS = 200 * Tuning.MILLIS;
 
   /** And for a tile's keeper, since another replica may have to read its disk. */
-  private static final long KEEPER_NANOS = 25 * Tuning.MILLIS;
+  private static final long KEEPER_NANOS = 80 * Tuning.MILLIS;
 
   private record Held(NodeId node, int tile) {}
 
