@@ -111,7 +111,7 @@ final class BinWriter {
       ranks[i] = bins.rank(bin, leaf);
       cellRows += ranks[i];
       int needed = ranks[i] + ends[i] - from + Stripes.SPARE_ROWS;
-      full |= ends[i] > from && needed > Stripes.room(stripes.columns(leaf));
+      full |= ends[i] > from && needed > stripes.room(leaf);
     }
     if (!full) {
       return;
@@ -123,7 +123,7 @@ final class BinWriter {
       long pace = Math.max(held / (bin + 1), ends[i] - from) + cellRows / (2L * LEAVES * (bin + 1));
       rooms[i] = (int) (held + Math.min(ahead * pace, 8 * held + (long) ahead * Long.BYTES));
     }
-    stripes.move(cell, ranks, rooms, blocks);
+    stripes.move(cell, new int[LEAVES], ranks, rooms, blocks);
   }
 
   private void writeByLeaf(int cell, int first, int[] ends) {
@@ -151,10 +151,9 @@ final class BinWriter {
   }
 
   private void want(int leaf, long from, long until) {
-    long columns = stripes.columns(leaf);
-    want(Stripes.lons(columns), Stripes.bytes(stripes.lonOrigin(leaf)), from, until);
-    want(stripes.numbers(leaf, columns), code.bytes(), from, until);
-    want(stripes.lats(leaf, columns), Stripes.bytes(stripes.latOrigin(leaf)), from, until);
+    want(stripes.lons(leaf), Stripes.bytes(stripes.lonOrigin(leaf)), from, until);
+    want(stripes.numbers(leaf), code.bytes(), from, until);
+    want(stripes.lats(leaf), Stripes.bytes(stripes.latOrigin(leaf)), from, until);
   }
 
   private void want(long column, int bytes, long from, long until) {
@@ -166,11 +165,10 @@ final class BinWriter {
     int[] order = scratch.sort.order;
     int lonOrigin = stripes.lonOrigin(leaf);
     int latOrigin = stripes.latOrigin(leaf);
-    long columns = stripes.columns(leaf);
     long rank = ranks[leaf % LEAVES];
-    long lons = Stripes.lons(columns) + Stripes.bytes(lonOrigin) * rank;
-    long numbers = stripes.numbers(leaf, columns) + code.bytes() * rank;
-    long lats = stripes.lats(leaf, columns) + Stripes.bytes(latOrigin) * rank;
+    long lons = stripes.lons(leaf) + Stripes.bytes(lonOrigin) * rank;
+    long numbers = stripes.numbers(leaf) + code.bytes() * rank;
+    long lats = stripes.lats(leaf) + Stripes.bytes(latOrigin) * rank;
     int west = Integer.MAX_VALUE;
     int east = Integer.MIN_VALUE;
     int south = Integer.MAX_VALUE;

@@ -3,7 +3,7 @@ package io.gridfold.hot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A slab's rows by time. Each bin is a block that never changes, and has 16 steps. It holds:
+ * A slab's rows by time. Each bin never changes, and has 16 steps. It holds:
  *
  * <ol>
  *   <li>a {@link Table} of the leaves, from the slab's beginning to the bin's end;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>the rows' numbers.
  * </ol>
  *
- * <p>One thread adds bins, and any may read those of its version.
+ * <p>The last two are blocks of their own, which fit the holes that stripes leave. One thread adds
+ * bins, and any may read those of its version.
  */
 final class Bins {
   static final int STEP_BITS = 4;
@@ -21,6 +22,8 @@ final class Bins {
 
   /** A word orders the rows of one step. */
   static final int MOST_BIN_BITS = STEP_BITS + Word.TIME_BITS;
+
+  private static final int BLOCKS_A_BIN = 3;
 
   /** A step lasts 2 to this power of milliseconds. */
   final int stepBits;
@@ -31,11 +34,12 @@ final class Bins {
   private final int numberBytes;
   private final long stepsOffset;
   private final long startsOffset;
-  private final long wordsOffset;
+  private final long tablesBytes;
 
-  /** Each bin's block, after one with only a table of zeros. */
+  /** Each bin's tables, after one with only a table of zeros. */
   private final long[] blocks;
 
+  private final long[] words;
   private final long[] numbers;
 
   /** The bins' blocks that it still has. */
@@ -48,10 +52,11 @@ final class Bins {
     numberBytes = code.bytes();
     stepsOffset = Memory.wholeLines((long) entryBytes * (Slab.CELL_LEAVES * cells + 1));
     startsOffset = stepsOffset + Memory.wholeLines((STEPS + 1L) * entryBytes * (cells + 1));
-    wordsOffset = startsOffset + Memory.wholeLines(((long) STEPS * cells + 1) * Integer.BYTES);
+    tablesBytes = startsOffset + Memory.wholeLines(((long) STEPS * cells + 1) * Integer.BYTES);
     blocks = new long[mostBins + 1];
     numbers = new long[mostBins];
-    owned = new Block[mostBins];
+    words = new long[mostBins];
+    owned = new Block[BLOCKS_A_BIN * mostBins];
   }
 
   /** Makes room for the next bin. Numbers are written as longs, so the last needs a few bytes. */
@@ -60,25 +65,30 @@ final class Bins {
       blocks[0] = owner.allocate(stepsOffset).address();
       Memory.ALL.asSlice(blocks[0], stepsOffset).fill((byte) 0);
     }
-    long numbersOffset = wordsOffset + Memory.wholeLines((long) Integer.BYTES * rows);
-    retire(bin, owner);
-    Block block = owner.allocate(numbersOffset + (long) numberBytes * rows + Long.BYTES);
-    owned[bin] = block;
-    blocks[bin + 1] = block.address();
-    numbers[bin] = blocks[bin + 1] + numbersOffset;
+    blocks[bin + 1] = replace(BLOCKS_A_BIN * bin, tablesBytes, owner);
+    words[bin] = replace(BLOCKS_A_BIN * bin + 1, (long) Integer.BYTES * rows, owner);
+    numbers[bin] = replace(BLOCKS_A_BIN * bin + 2, (long) numberBytes * rows + Long.BYTES, owner);
+  }
+
+  /** An earlier try at the bin may have left a block. */
+  private long replace(int index, long bytes, Blocks owner) {
+    retire(index, owner);
+    Block block = owner.allocate(bytes);
+    owned[index] = block;
+    return block.address();
   }
 
   /** Lets go of the bins before one, but for the last of them, whose table it counts from. */
   void dropBefore(int firstBin, Blocks owner) {
-    for (int bin = 0; bin < firstBin - 1; bin++) {
-      retire(bin, owner);
+    for (int index = 0; index < BLOCKS_A_BIN * (firstBin - 1); index++) {
+      retire(index, owner);
     }
   }
 
-  private void retire(int bin, Blocks owner) {
-    if (owned[bin] instanceof Block block) {
+  private void retire(int index, Blocks owner) {
+    if (owned[index] instanceof Block block) {
       owner.retire(block);
-      owned[bin] = null;
+      owned[index] = null;
     }
   }
 
@@ -108,7 +118,7 @@ final class Bins {
   }
 
   long words(int bin) {
-    return blocks[bin + 1] + wordsOffset;
+    return words[bin];
   }
 
   long numbers(int bin) {

@@ -62,6 +62,10 @@ final class BlockPool {
     return new Block(hole.address(), bytes);
   }
 
+  synchronized boolean isNearlyFull() {
+    return usedBytes > capacityBytes / 8 * 7;
+  }
+
   synchronized void free(Block block) {
     if (capacityBytes <= OVERWRITING_BYTES) {
       Memory.ALL.asSlice(block.address(), block.bytes()).fill((byte) 1);

@@ -84,7 +84,7 @@ final class CellLeaves {
     if (all && firstGroup < endGroup) {
       addGroups(slab, leaf, bucket);
     } else {
-      long numbers = slab.stripes.numbers(leaf, slab.stripes.columns(leaf));
+      long numbers = slab.stripes.numbers(leaf);
       sought.scan(numbers, fromRanks[i], untilRanks[i], bucket, scratch);
     }
   }
@@ -101,7 +101,7 @@ final class CellLeaves {
         scratch.tally.offer(bucket, side, Memory.get(leaves, Long.BYTES, i));
       }
     }
-    long numbers = slab.stripes.numbers(leaf, slab.stripes.columns(leaf));
+    long numbers = slab.stripes.numbers(leaf);
     scratch.scans.rows(numbers, fromRanks[i], bins.rank(firstBin, leaf), bucket);
     scratch.scans.rows(numbers, bins.rank(endBin, leaf), untilRanks[i], bucket);
     scratch.summaries++;

@@ -42,13 +42,12 @@ final class EdgeRows {
     first = from & -LANES;
     int until = Math.min(end, first + MOST_ROWS);
     Stripes stripes = slab.stripes;
-    long columns = stripes.columns(leaf);
     int lonBytes = Stripes.bytes(stripes.lonOrigin(leaf));
     int latBytes = Stripes.bytes(stripes.latOrigin(leaf));
     int numberBytes = slab.code.bytes();
-    long lons = Stripes.lons(columns) + (long) lonBytes * first;
-    long lats = stripes.lats(leaf, columns) + (long) latBytes * first;
-    long values = stripes.numbers(leaf, columns) + (long) numberBytes * first;
+    long lons = stripes.lons(leaf) + (long) lonBytes * first;
+    long lats = stripes.lats(leaf) + (long) latBytes * first;
+    long values = stripes.numbers(leaf) + (long) numberBytes * first;
     int rows = until - first;
     lines.want(lons, lons + (long) lonBytes * rows);
     lines.want(values, values + (long) numberBytes * rows);

@@ -248,7 +248,7 @@ final class ExtremeSearch {
         lines.want(bins.leafEntry(firstBin, where));
         lines.want(bins.leafEntry(endBin, where));
       } else {
-        long numbers = slab.stripes.numbers(where, slab.stripes.columns(where));
+        long numbers = slab.stripes.numbers(where);
         scratch.scans.rows(
             numbers, bins.rank(firstBin, where), bins.rank(endBin, where), FIRST_BUCKET + k);
       }

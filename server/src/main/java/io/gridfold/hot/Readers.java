@@ -14,6 +14,7 @@ final class Readers {
   static final class Epoch {
     private final AtomicInteger holds;
     private List<Block> retired = List.of();
+    private long droppedUntilMillis;
     private @Nullable Epoch next;
 
     private Epoch(int holds) {
@@ -25,6 +26,7 @@ final class Readers {
 
   private volatile Epoch present = new Epoch(1);
   private volatile long droppedUntilMillis;
+  private volatile long unreadUntilMillis;
 
   Readers(BlockPool pool) {
     this.pool = pool;
@@ -43,6 +45,7 @@ final class Readers {
   void leave(Epoch entered) {
     for (Epoch epoch = entered; epoch != null && epoch.holds.decrementAndGet() == 0; ) {
       epoch.retired.forEach(pool::free);
+      unreadUntilMillis = epoch.droppedUntilMillis;
       epoch = epoch.next;
     }
   }
@@ -50,6 +53,11 @@ final class Readers {
   /** A search that has entered must read no rows before this time, however old its version. */
   long droppedUntilMillis() {
     return droppedUntilMillis;
+  }
+
+  /** Every search that might have read rows before this time has left. */
+  long unreadUntilMillis() {
+    return unreadUntilMillis;
   }
 
   /** Call it before the blocks of those times are retired. */
@@ -62,6 +70,7 @@ final class Readers {
     Epoch ending = present;
     var next = new Epoch(2);
     ending.retired = blocks;
+    ending.droppedUntilMillis = droppedUntilMillis;
     ending.next = next;
     present = next;
     leave(ending);

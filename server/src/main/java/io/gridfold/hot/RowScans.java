@@ -62,16 +62,15 @@ final class RowScans {
 
   /** Scans a leaf's rows of a range of ranks, on the axes along which it sticks out of a place. */
   void leaf(Stripes stripes, int leaf, int from, int until, Extent place, int axes, int bucket) {
-    long at = stripes.columns(leaf);
-    long numbers = stripes.numbers(leaf, at);
+    long numbers = stripes.numbers(leaf);
     noFilters(numbers);
     if ((axes & Bounds.CROSSES_LON) != 0) {
       int origin = stripes.lonOrigin(leaf);
-      filter(0, Stripes.lons(at), Stripes.bytes(origin), origin, place.west(), place.east());
+      filter(0, stripes.lons(leaf), Stripes.bytes(origin), origin, place.west(), place.east());
     }
     if ((axes & Bounds.CROSSES_LAT) != 0) {
       int origin = stripes.latOrigin(leaf);
-      long lats = stripes.lats(leaf, at);
+      long lats = stripes.lats(leaf);
       filter(1, lats, Stripes.bytes(origin), origin, place.south(), place.north());
     }
     add(numbers, from, until, bucket);

@@ -76,6 +76,10 @@ final class Slab {
   }
 
   long heapBytes() {
-    return 2 * splits.bytes() + leafBounds.bytes() + saved.bytes() + ranges.bytes();
+    return splits.bytes()
+        + stripes.heapBytes()
+        + leafBounds.bytes()
+        + saved.bytes()
+        + ranges.bytes();
   }
 }

@@ -16,6 +16,9 @@ final class SlabWriter {
   /** With one more bin, its counts and sums still fit. */
   private static final int MOST_ROWS = 1 << 25;
 
+  /** The stripes are copied once so many more groups have been dropped. */
+  private static final int GROUPS_A_TRIM = 2;
+
   final Slab slab;
   final Blocks blocks;
 
@@ -23,6 +26,12 @@ final class SlabWriter {
   private final long[] writtenAt = new long[Extremes.MOST_GROUPS];
 
   private int firstGroup;
+
+  /** The stripes no longer have so many groups. */
+  private int trimmedGroups;
+
+  private boolean finished;
+  private final Readers readers;
 
   private final int mostBins;
   private final int usualRows;
@@ -36,6 +45,7 @@ final class SlabWriter {
     this.slab = slab;
     this.mostBins = mostBins;
     this.usualRows = usualRows;
+    this.readers = readers;
     blocks = new Blocks(readers);
   }
 
@@ -75,10 +85,16 @@ final class SlabWriter {
   }
 
   /**
-   * Lets go of the groups that end by a time before its own end, which are half of those rows'
-   * memory. Searches must have been told that those times are dropped.
+   * Lets go of the groups that end by a time before its own end. Searches must have been told that
+   * those times are dropped. Those under way may still read the stripes, which therefore go later.
    */
   void dropBefore(long millis) {
+    long firstMillis = new Slab.View(slab, firstGroup * Extremes.GROUP_BINS).untilMillis();
+    if (finished
+        && firstGroup >= trimmedGroups + GROUPS_A_TRIM
+        && firstMillis <= readers.unreadUntilMillis()) {
+      trim(firstGroup);
+    }
     while (oldestUntilMillis() <= millis) {
       firstGroup++;
     }
@@ -134,19 +150,28 @@ final class SlabWriter {
         || (added > DRIFT * slab.cells && Splits.crowding(cellRows) > DRIFT * slab.splits.crowding);
   }
 
-  /** Gives back the room that its leaves kept for more bins. */
+  /** Takes no more bins, and gives back the room that its leaves kept for them. */
   void finish() {
+    finished = true;
+    trim(0);
+  }
+
+  /** Copies the stripes without their spare room, and without the groups before one. */
+  private void trim(int group) {
+    int[] fromRanks = new int[Slab.CELL_LEAVES];
     int[] ranks = new int[Slab.CELL_LEAVES];
     for (int cell = 0; cell < slab.cells; cell++) {
       for (int i = 0; i < ranks.length; i++) {
+        fromRanks[i] = slab.bins.rank(group * Extremes.GROUP_BINS, Slab.CELL_LEAVES * cell + i);
         ranks[i] = slab.bins.rank(bins, Slab.CELL_LEAVES * cell + i);
       }
       try {
-        slab.stripes.move(cell, ranks, ranks, blocks);
+        slab.stripes.move(cell, fromRanks, ranks, ranks, blocks);
       } catch (BlockPool.FullException _) {
-        // This cell keeps its room.
+        // This cell stays as it is.
       }
       Turn.giveWay();
     }
+    trimmedGroups = group;
   }
 }

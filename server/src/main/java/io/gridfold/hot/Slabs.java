@@ -134,7 +134,12 @@ final class Slabs {
     try {
       return close(settledMillis, scratch);
     } catch (BlockPool.FullException _) {
-      memory.onNoRoom();
+      if (memory.pool.isNearlyFull()) {
+        memory.onNoRoom();
+      } else {
+        // A block this large would cost every tile its old bins. A new slab's blocks are small.
+        finish();
+      }
       return false;
     }
   }

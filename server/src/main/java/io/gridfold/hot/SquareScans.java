@@ -98,10 +98,9 @@ final class SquareScans {
     scan.firstRow = sought.question().lats.guess(bounds.south());
     scan.lastRow = sought.question().lats.guess(bounds.north());
     Stripes stripes = sought.slab().stripes;
-    long columns = stripes.columns(leaf);
-    scan.lons = Stripes.lons(columns);
-    scan.numbers = stripes.numbers(leaf, columns);
-    scan.lats = stripes.lats(leaf, columns);
+    scan.lons = stripes.lons(leaf);
+    scan.numbers = stripes.numbers(leaf);
+    scan.lats = stripes.lats(leaf);
     if (scan.firstColumn < scan.lastColumn) {
       want(scan.lons, Stripes.bytes(stripes.lonOrigin(leaf)), scan);
     }

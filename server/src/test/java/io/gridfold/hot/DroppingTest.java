@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
@@ -13,25 +14,64 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The pool has no hole for the next bin, although the indexes take little of it. */
-class FullPoolTest implements HeldRows {
+/**
+ * An index lets its oldest rows go. Its slabs last 131 s, and its pool overwrites what is freed.
+ */
+class DroppingTest implements HeldRows {
   private record Row(int lon, int lat, long time, long value) {}
 
+  private final AtomicLong poolBytes = new AtomicLong();
   private final HotMemory memory =
-      new HotMemory(Runnable::run, () -> false, 32 << 20, 1 << 30, _ -> {}, _ -> {});
-  private final HotIndex index = new HotIndex(HotShape.of(1_024, 1L << 30), memory, () -> {});
+      new HotMemory(Runnable::run, () -> false, 32 << 20, 1 << 30, poolBytes::set, _ -> {});
+  private HotIndex index;
   private final List<Row> held = new ArrayList<>();
 
+  @AfterEach
+  void stopPausing() {
+    Turn.follow(() -> {});
+  }
+
+  @Test
+  void mostOfASlabsMemoryGoesWithMostOfItsBins() {
+    var random = new Random(1);
+    start(262_144, 300_000, random);
+    var sizes = new LongSummaryStatistics();
+    while (held.size() < 600_000) {
+      add(random);
+      sizes.accept(poolBytes.get());
+    }
+    // The stripes of a whole slab are 1 MB.
+    assertTrue(sizes.getMax() - sizes.getMin() < 600_000, sizes.toString());
+    verify(index.version(), random);
+  }
+
+  @Test
+  void aPausedSearchStillFindsTheStripesOfDroppedBins() {
+    var random = new Random(1);
+    start(200_000, 220_000, random);
+    HotVersion version = index.version();
+    Turn.follow(() -> {
+      stopPausing();
+      while (held.size() < 300_000) {
+        add(random);
+      }
+    });
+    verify(version, random);
+    assertTrue(version.fromMillis() > 80_000);
+  }
+
+  /** The pool has no hole for the next bin, although the index takes little of it. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void theOldestBinsMakeRoomAndTheIndexGoesOn(int seed) {
     var random = new Random(seed);
-    while (held.size() < 800_000 + 17_000 * seed) {
-      add(random);
-    }
+    start(1L << 30, 800_000 + 17_000 * seed, random);
     takeTheRest();
     while (held.size() < 1_400_000) {
       add(random);
@@ -44,6 +84,13 @@ class FullPoolTest implements HeldRows {
     }
     assertTrue(index.version().hasDropped(Box.ALL.during(300_000, Box.FOREVER)));
     assertTrue(index.version().headRows() < 8_000);
+  }
+
+  private void start(long spanMillis, int rows, Random random) {
+    index = new HotIndex(HotShape.of(1_024, spanMillis), memory, () -> {});
+    while (held.size() < rows) {
+      add(random);
+    }
   }
 
   /** A row comes each millisecond. */
@@ -73,7 +120,7 @@ class FullPoolTest implements HeldRows {
 
   private void verify(HotVersion version, Random random) {
     long fromMillis = version.fromMillis() + random.nextLong(2);
-    var box = new Box(random.nextInt(50_000), 70_000, 0, 60_000, fromMillis, Box.FOREVER);
+    var box = new Box(random.nextInt(50_000), 70_000, 0, 60_000, fromMillis, held.size());
     var totals = new Totals(1);
     assertEquals(box, version.aggregate(box, Buckets.of(box), totals));
     LongSummaryStatistics scan =
