@@ -107,7 +107,7 @@ final class StatusBuilder {
     String ledger =
         fresh && node.id().equals(context.view().leader())
             ? "leader"
-            : map.header().voters().contains(node.id()) ? "member" : "none";
+            : isMember(node.id(), fresh) ? "member" : "none";
     var loads = heartbeats.activity(node.id()).stream().map(LastHeartbeats.Activity::load).toList();
     return new NodeStatus(
         node.id().name(),
@@ -124,6 +124,14 @@ final class StatusBuilder {
         loads.stream().mapToLong(Holdings.Load::sealedBytes).sum(),
         beat == null || beat.freeBytes() == Long.MAX_VALUE ? 0 : beat.freeBytes(),
         beat == null ? 0 : beat.holdings().unchecked());
+  }
+
+  /**
+   * Commits and fresh-cut rounds change their voters one after the other. Only a node that counts
+   * in both can stand in for one that stops. Without a leader, Raft's voters may not be known here.
+   */
+  private boolean isMember(NodeId node, boolean fresh) {
+    return map.header().voters().current().contains(node) && (!fresh || raftVoters.contains(node));
   }
 
   private static String whileUp(NodeInfo node, @Nullable Heartbeat beat) {

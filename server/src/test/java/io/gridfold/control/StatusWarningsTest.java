@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Feature;
 import io.gridfold.tile.Holdings;
@@ -49,6 +50,17 @@ class StatusWarningsTest {
   }
 
   @Test
+  void aNodeIsAMemberOnlyWhileBothCommitsAndRoundsCountIt() {
+    List<NodeId> pair = OLD.subList(0, 2);
+    assertEquals(List.of("a", "b", "c"), members(OLD));
+    assertEquals(List.of("a", "b"), members(pair));
+    voter(pair, OLD);
+    assertEquals(List.of("a", "b"), members(OLD));
+    voter(OLD, List.of());
+    assertEquals(List.of("a", "b", "c"), members(OLD));
+  }
+
+  @Test
   void whatANodeCheckedBeforeItRestartedDoesNotCount() {
     NodeId node = NODES.getFirst();
     leader.uncheckedTiles = 1;
@@ -75,9 +87,19 @@ class StatusWarningsTest {
     }
   }
 
-  private List<String> warnings(List<NodeId> voters) {
-    return new StatusBuilder(leader.context, leader.heartbeats, voters)
-        .asLeader(NODES.getFirst())
-        .warnings();
+  private List<String> warnings(List<NodeId> raftVoters) {
+    return status(raftVoters).warnings();
+  }
+
+  private List<String> members(List<NodeId> raftVoters) {
+    return status(raftVoters).nodes().stream()
+        .filter(node -> node.ledger().equals("member"))
+        .map(ClusterStatus.NodeStatus::name)
+        .toList();
+  }
+
+  private ClusterStatus status(List<NodeId> raftVoters) {
+    return new StatusBuilder(leader.context, leader.heartbeats, raftVoters)
+        .asLeader(NODES.getFirst());
   }
 }
