@@ -1,7 +1,6 @@
 package io.gridfold.control;
 
 import io.gridfold.control.Traffic.Point;
-import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
@@ -45,9 +44,6 @@ final class LayerJudge {
   private final TileCounts counts;
   private final Map<Integer, Integer> looksAmiss = new HashMap<>();
 
-  /** The last of those looks, in a row, that met no backlog. */
-  private final Map<Integer, Integer> freshLooksAmiss = new HashMap<>();
-
   LayerJudge(Context context, LastHeartbeats heartbeats, TileCounts counts) {
     this.context = context;
     this.heartbeats = heartbeats;
@@ -77,8 +73,6 @@ final class LayerJudge {
                 || 2 * layer.size() <= count);
     boolean fine = layer.size() > TOO_FINE * count;
     int looks = fine || uneven ? looksAmiss.merge(dataset, 1, Integer::sum) : 0;
-    int freshLooks = isFresh(points) ? freshLooksAmiss.getOrDefault(dataset, 0) + 1 : 0;
-    freshLooksAmiss.put(dataset, freshLooks);
     if (looks == 0) {
       forget(dataset);
     }
@@ -93,31 +87,20 @@ final class LayerJudge {
             || layer.size() == 1;
     uneven &=
         (gross && old.span().untilMillis() == Box.FOREVER)
-            || looks > (wary ? 2 * PATIENT_LOOKS : PATIENT_LOOKS / 8)
-            || freshLooks > PATIENT_LOOKS / 5;
+            || looks > (wary ? 2 * PATIENT_LOOKS : PATIENT_LOOKS / 8);
     boolean large = layer.stream().anyMatch(shape -> rows(shape) > context.tuning().tileMaxRows());
     return uneven || fine || large
         ? new Verdict(count, points, heaviest, uneven, fine, large)
         : null;
   }
 
-  /** Whether most rows are as new as the sample allows, so that their rate is the feed's own. */
-  private boolean isFresh(List<Point> points) {
-    long sinceMillis =
-        context.env().wallClock().millis() - context.tuning().retileNanos() / Tuning.MILLIS;
-    return 4 * points.stream().filter(point -> point.timeMillis() < sinceMillis).count()
-        < points.size();
-  }
-
   /** Starts counting afresh. */
   void forget(int dataset) {
-    freshLooksAmiss.remove(dataset);
     looksAmiss.remove(dataset);
   }
 
   void keepOnly(Set<Integer> datasets) {
     looksAmiss.keySet().retainAll(datasets);
-    freshLooksAmiss.keySet().retainAll(datasets);
   }
 
   long rows(Shape shape) {
