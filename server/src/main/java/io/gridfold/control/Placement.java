@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +153,19 @@ final class Placement {
       set.add(node);
     }
     return set;
+  }
+
+  /** A new set with a majority of these nodes, unless that would be a worse one. */
+  List<NodeId> fillAround(Set<NodeId> preferred) {
+    var start = new ArrayList<NodeId>();
+    for (NodeId node;
+        !preferred.isEmpty()
+            && start.size() < COPIES - 1
+            && (node = next(start, preferred::contains, Measure.HEAT)) != null; ) {
+      start.add(node);
+    }
+    List<NodeId> set = fill(start, Measure.HEAT);
+    return start.isEmpty() ? set : refill(set);
   }
 
   /** The first replicas of an earlier tile, unless a new set would be a better one. */

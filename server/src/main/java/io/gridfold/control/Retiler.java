@@ -12,7 +12,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,7 +128,7 @@ final class Retiler implements Policy {
       // The old layer's heat will leave it, and its nodes would then have too little to do.
       var placement = Placement.withTiles(context, heartbeats);
       layer.forEach(shape -> placement.cool(Objects.requireNonNull(draft.map.tile(shape.tile()))));
-      addLayer(draft, dataset, drawing, layer.size(), placement, 8 * Placement.CORES_PER_TILE);
+      addLayer(draft, dataset, drawing, layer, placement, 8 * Placement.CORES_PER_TILE);
     }
   }
 
@@ -183,7 +185,7 @@ final class Retiler implements Policy {
         pieces = draft.map.isLarge() ? Math.min(pieces, 2 * workingSets()) : pieces;
         var drawing = LayerDrawing.of(rest, now.pointsIn(shape), pieces);
         if (!rest.isEmpty() && drawing.heaviest() * WORTHWHILE < weight) {
-          addLayer(draft, dataset, drawing, 1, placement, CORES_PER_PIECE);
+          addLayer(draft, dataset, drawing, List.of(shape), placement, CORES_PER_PIECE);
           hotCounter.accept(1);
         }
       }
@@ -195,7 +197,7 @@ final class Retiler implements Policy {
       Draft draft,
       int dataset,
       LayerDrawing drawing,
-      int replaced,
+      List<Shape> replaced,
       Placement placement,
       double coresEach) {
     LOG.info(
@@ -203,20 +205,36 @@ final class Retiler implements Policy {
         drawing.boxes().size(),
         Objects.requireNonNull(draft.map.dataset(dataset)).name(),
         drawing.boxes().getFirst().fromMillis(),
-        replaced);
+        replaced.size());
     judge.forget(dataset);
     int count = drawing.boxes().size();
     // Where there are tiles enough, neighbours share their nodes, so that a box meets fewer nodes.
     boolean enough =
         count == 2 * workingSets() || count > Math.max(PAIRED_TILES, 5 * workingSets());
     int together = enough && draft.map.isLarge() ? 2 : 1;
+    Set<NodeId> warm = warmNodes(replaced);
     var sets = new ArrayList<List<NodeId>>();
     for (int i = 0; i < count; i++) {
-      sets.add(
-          i % together == 0 ? placement.fill(List.of(), Placement.Measure.HEAT) : sets.getLast());
+      sets.add(i % together == 0 ? placement.fillAround(warm) : sets.getLast());
       sets.getLast().forEach(node -> placement.addTile(node, coresEach, 0));
     }
     draft.addLayer(dataset, Tile.Stage.PLANNED, drawing.boxes(), sets.iterator()::next);
+  }
+
+  /**
+   * The nodes that should hold most replicas of the next tiles. A small node that has held none has
+   * compiled none of the store, and one tile with two such replicas would hold up every write. A
+   * few tiles' nodes are too few to start from.
+   */
+  private Set<NodeId> warmNodes(List<Shape> replaced) {
+    return context.tuning().isSmall()
+            && context.map().isLarge()
+            && replaced.size() >= TileCounts.FEW_TILES
+        ? replaced.stream()
+            .flatMap(shape ->
+                Objects.requireNonNull(context.map().tile(shape.tile())).replicas().stream())
+            .collect(Collectors.toSet())
+        : Set.of();
   }
 
   /** How many sets of replicas the nodes make, without the voters. */
