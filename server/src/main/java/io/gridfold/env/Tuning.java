@@ -17,7 +17,8 @@ package io.gridfold.env;
  * @param snapshotEvery ledger entries between snapshots
  * @param tileRowsPerSecond the write rate that a new tile is sized for
  * @param tileMaxRows a tile with more rows than this is closed
- * @param prefixRowsPerSecond the write rate that a prefix is sized for
+ * @param prefixRowsPerSecond the write rate that a prefix is sized for. It must be well under what
+ *     one can store, since only admitted rows count towards opening another
  * @param bufferBytes the most that a node's share of the intake buffer may hold
  * @param logFileBytes the size of one file of the intake buffer
  * @param reserveBytes writes are refused when a disk has less room than this
@@ -86,7 +87,7 @@ public record Tuning(
         5_000,
         40_000,
         128_000_000,
-        200_000,
+        small ? 100_000 : 200_000,
         4L << 30,
         64 << 20,
         256 << 20,
