@@ -57,6 +57,8 @@ final class ReplicaChooser {
   private final Map<Queue, Long> drainedAtNanos = new HashMap<>();
 
   private final Pacer forgetter;
+  private int ownNumber;
+  private long numberedAt;
 
   ReplicaChooser(Context context, Tiles tiles, Aggregator aggregator) {
     this.context = context;
@@ -89,9 +91,18 @@ final class ReplicaChooser {
    * The best replica not yet asked, or null. Among those that are as good as the best, a small read
    * takes this node, or else one that it goes to anyway. Otherwise the box decides, so that it
    * mostly meets the same cache, and a large read is spread. A piece takes this node too.
+   *
+   * <p>A small read that is {@code wide} covers whole tiles, whose edges would send all such reads
+   * to one replica. So it goes by this node's number, and the reads of a round then share their
+   * writes.
    */
   @Nullable NodeId choose(
-      Share share, List<NodeId> asked, Set<NodeId> chosen, boolean large, boolean piece) {
+      Share share,
+      List<NodeId> asked,
+      Set<NodeId> chosen,
+      boolean large,
+      boolean piece,
+      boolean wide) {
     List<Candidate> candidates = candidates(share, asked, large);
     long bestNanos = Long.MAX_VALUE;
     for (Candidate candidate : candidates) {
@@ -119,6 +130,9 @@ final class ReplicaChooser {
     if (!large && good.stream().anyMatch(chosen::contains)) {
       good.retainAll(chosen);
     }
+    if (wide && !large && !piece && !good.isEmpty()) {
+      return good.get(ownNumber() % good.size());
+    }
     long key =
         (long) (share.clip().lonFromE7() + share.tile() + (piece ? 0 : share.part()))
             << Integer.SIZE;
@@ -133,6 +147,18 @@ final class ReplicaChooser {
             && context.map().tile(share.tile()) instanceof Tile tile
         ? tile.keeper()
         : null;
+  }
+
+  private int ownNumber() {
+    if (numberedAt != context.map().nodesChangedAt()) {
+      numberedAt = context.map().nodesChangedAt();
+      ownNumber =
+          (int)
+              context.map().nodes().stream()
+                  .takeWhile(node -> !node.id().equals(context.self()))
+                  .count();
+    }
+    return ownNumber;
   }
 
   /** The replicas of the best standing that are not yet asked. */

@@ -252,7 +252,8 @@ final class Scatter {
   private @Nullable NodeId another(Pending pending, Set<NodeId> chosen) {
     return pending.outdated
         ? null
-        : chooser.choose(pending.share, pending.asked, chosen, large, isPiece(pending.share));
+        : chooser.choose(
+            pending.share, pending.asked, chosen, large, isPiece(pending.share), shares.size() > 2);
   }
 
   private boolean isPiece(Share share) {
