@@ -15,10 +15,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 
 /**
  * Old tiles, from the files that RivalsBench has aged. {@code -Dstep} is {@code cold}, which asks
- * with an empty page cache, or {@code month}, which links them into as many as 30 days have.
+ * with an empty page cache, {@code month}, which links them into as many as 30 days have, or {@code
+ * cold-month}, which times a node's part of a box over 30 days with an empty page cache.
  */
 public final class DaysBench {
   static final long HOUR = 3_600_000;
@@ -34,6 +37,10 @@ public final class DaysBench {
     String step = System.getProperty("step", "cold");
     if (step.equals("month")) {
       month(root, names, node);
+      return;
+    }
+    if (step.equals("cold-month")) {
+      coldMonth(root, names, node);
       return;
     }
     List<TileStore> tiles = names.stream().map(name -> node.open(name, System.out::println)).toList();
@@ -102,8 +109,8 @@ public final class DaysBench {
     tiles.forEach(tile -> tile.durable().files().forEach(file -> file.run().unmap()));
     System.gc();
     Thread.sleep(200);
-    new ProcessBuilder("find", root.toString(), "-name", "*.segment", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";")
-        .inheritIO().start().waitFor();
+    String each = "find $0 -name '*.segment' | xargs -P 4 -I {} dd if={} iflag=nocache count=0 status=none";
+    new ProcessBuilder("sh", "-c", each, root.toString()).inheritIO().start().waitFor();
   }
 
   static long readBytes() throws Exception {
@@ -160,6 +167,47 @@ public final class DaysBench {
     }
     try (var open = Files.list(Path.of("/proc/self/fd"))) {
       System.out.printf("with every segment read: %d mappings at most, %d open files%n", most, open.count());
+    }
+  }
+
+  /**
+   * Links would share their pages, so each of four threads asks a copy of its own. A box is asked
+   * of twelve cold tiles, and their time is scaled to a node's share of 810.
+   */
+  static void coldMonth(Path root, List<String> names, NodeStores node) throws Exception {
+    var copies = new ArrayList<List<TileStore>>();
+    for (int copy = 0; copy < 4; copy++) {
+      var tiles = new ArrayList<TileStore>();
+      for (String name : names) {
+        String folder = "copies/" + copy + "-" + name;
+        if (!Files.exists(root.resolve(folder))) {
+          Files.createDirectories(root.resolve("copies"));
+          new ProcessBuilder("sh", "-c", "cp -r $0 $1 && sync $1/*", name, folder).directory(root.toFile()).inheritIO().start().waitFor();
+        }
+        tiles.add(node.open(folder, System.out::println));
+      }
+      copies.add(tiles);
+    }
+    boxes(Query.Size.DISTRICT, 5_000, copies.getFirst());
+    List<Box> boxes = boxes(Query.Size.DISTRICT, Integer.getInteger("boxes", 300), copies.getFirst());
+    long[] nanos = new long[boxes.size()];
+    long[] bytes = new long[boxes.size()];
+    try (var pool = Executors.newFixedThreadPool(copies.size())) {
+      for (int i = 0; i < 3 * boxes.size(); i++) {
+        Box box = boxes.get(i % boxes.size());
+        evict(root.resolve("copies"), copies.stream().flatMap(List::stream).toList());
+        long before = readBytes();
+        long start = System.nanoTime();
+        for (var answer : pool.invokeAll(copies.stream().<Callable<Totals>>map(tiles -> () -> ask(tiles, box, 0, Box.FOREVER)).toList())) {
+          answer.get();
+        }
+        nanos[i % boxes.size()] += System.nanoTime() - start;
+        bytes[i % boxes.size()] += readBytes() - before;
+      }
+    }
+    System.out.printf("a cold tile: %s us among four at once, %s KiB read%n", meanAndP99(nanos, 12_000), meanAndP99(bytes, 12 * 1_024));
+    for (int nodes : new int[] {12, 18, 30, 60}) {
+      System.out.printf("DISTRICT over 30 days on %d nodes, cold: %s ms%n", nodes, meanAndP99(nanos, 12_000_000 / 810 * nodes));
     }
   }
 
