@@ -32,6 +32,7 @@ public final class SimCommand implements Callable<Integer> {
     STOPPED_FOLDING,
     SCALE,
     COST,
+    CROWD_COST,
     CROWD,
     CROWD_WITH_FAULTS,
     SLOW_NETWORK,
@@ -70,7 +71,7 @@ public final class SimCommand implements Callable<Integer> {
 
   @Option(
       names = "--scale",
-      description = "For the cost drill: the load, as in bench (default: ${DEFAULT-VALUE}).")
+      description = "For the cost drills: the load, as in bench (default: ${DEFAULT-VALUE}).")
   private int scale = 50;
 
   @Option(
@@ -98,6 +99,7 @@ public final class SimCommand implements Callable<Integer> {
           MergeDrills.stoppedMerging(world, MergeStage.FOLD, FEED_ROWS_PER_SECOND);
       case SCALE -> ScaleDrill.run(world, nodes, 1);
       case COST -> CostDrill.run(world, nodes, scale);
+      case CROWD_COST -> CostDrill.crowd(world, nodes, scale);
       case CROWD -> CrowdDrills.crowd(world);
       case CROWD_WITH_FAULTS -> CrowdDrills.crowdWithFaults(world);
       case SLOW_NETWORK -> CrowdDrills.slowNetwork(world);

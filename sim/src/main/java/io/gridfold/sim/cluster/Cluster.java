@@ -82,7 +82,7 @@ public final class Cluster {
             machine,
             null,
             zoneOfMachine.apply(machine),
-            2,
+            settings.cores(),
             contacts,
             List.of());
     var member = new Member(host, config, settings);

@@ -9,8 +9,12 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 
-/** The thresholds that every node of a run has. */
-public record Settings(Tuning tuning, StoreSettings store) {
+/** The thresholds that every node of a run has, and the cores that it reports. */
+public record Settings(Tuning tuning, StoreSettings store, int cores) {
+  public Settings(Tuning tuning, StoreSettings store) {
+    this(tuning, store, 2);
+  }
+
   public static Settings tiny() {
     return new Settings(Tuning.tiny(), StoreSettings.tiny());
   }
@@ -55,7 +59,7 @@ public record Settings(Tuning tuning, StoreSettings store) {
 
   /** These settings with another value for one component of either record. */
   public Settings with(String component, Object value) {
-    return new Settings(replace(tuning, component, value), replace(store, component, value));
+    return new Settings(replace(tuning, component, value), replace(store, component, value), cores);
   }
 
   @SuppressWarnings("unchecked")

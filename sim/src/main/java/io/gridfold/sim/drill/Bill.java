@@ -26,7 +26,7 @@ final class Bill {
   /** Each simulated row stands for so many. */
   static final int SHRINK = 100;
 
-  private static final int CORES = 4;
+  static final int CORES = 4;
 
   /** At each end, with the kernel's, the tunnel's and the main loop's work. */
   private static final long MESSAGE_NANOS = 130_000;
@@ -40,18 +40,23 @@ final class Bill {
 
   private final Map<Host, Map<String, Long>> nanos = new HashMap<>();
   private final Map<String, Long> messages = new TreeMap<>();
+  private final World world;
   private final List<Host> hosts;
+
+  /** Reads that leave together for one peer share a write. Each is priced in full all the same. */
+  private final Map<List<Host>, Long> readAtNanos = new HashMap<>();
 
   /** A pull is priced as storing its chunks was, at the size of the last one. */
   private long chunkRows;
 
-  private Bill(List<Host> hosts) {
-    this.hosts = hosts;
+  private Bill(World world) {
+    this.world = world;
+    hosts = world.hosts();
   }
 
   /** Runs the world for a second, while clients send so many rows and requests to any node. */
   static Bill ofASecond(World world, long rows, long requests) {
-    var bill = new Bill(world.hosts());
+    var bill = new Bill(world);
     long gatewayNanos = rows * ROW_AT_A_GATEWAY_NANOS + requests * REQUEST_NANOS;
     bill.hosts.forEach(host -> bill.add(host, "clients", gatewayNanos / bill.hosts.size()));
     world.network().setSpy(bill::onSent);
@@ -65,6 +70,11 @@ final class Bill {
   private void onSent(Host from, Host to, Message message) {
     String kind = message.getClass().getSimpleName();
     messages.merge(kind, 1L, Long::sum);
+    if (message instanceof TileMessage.Read) {
+      Long lastNanos = readAtNanos.put(List.of(from, to), world.nowNanos());
+      boolean shared = lastNanos != null && world.nowNanos() - lastNanos < MESSAGE_NANOS;
+      messages.merge("writes of Read", shared ? 0L : 1L, Long::sum);
+    }
     long cost = MESSAGE_NANOS + rows(message) * ROW_ON_A_WIRE_NANOS;
     add(from, kind, cost);
     add(to, kind, cost);

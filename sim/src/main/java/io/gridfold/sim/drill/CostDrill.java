@@ -39,17 +39,26 @@ public final class CostDrill implements Member.Watcher {
 
   /** The scale multiplies 400,000 readings and 2,000 queries a second. */
   public static Report run(World world, int nodes, int scale) {
+    return start(world, nodes, scale, LAYER_SECONDS).changeLayers();
+  }
+
+  /** The same for a crowd, once its tile is divided. No layer gets full. */
+  public static Report crowd(World world, int nodes, int scale) {
+    return start(world, nodes, scale, 3_600).gather();
+  }
+
+  private static CostDrill start(World world, int nodes, int scale, int layerSeconds) {
     Settings settings = Settings.standard(1L << 30);
     int tileRowsPerSecond = settings.tuning().tileRowsPerSecond() / SHRINK;
     settings =
-        settings
+        new Settings(settings.tuning(), settings.store(), Bill.CORES)
             .with("tileRowsPerSecond", tileRowsPerSecond)
-            .with("tileMaxRows", (long) LAYER_SECONDS * tileRowsPerSecond)
+            .with("tileMaxRows", (long) layerSeconds * tileRowsPerSecond)
             .with("prefixRowsPerSecond", settings.tuning().prefixRowsPerSecond() / SHRINK)
             .with("retileNanos", 4 * SECONDS)
             .with("pageBytes", settings.tuning().pageBytes() / SHRINK)
             .with("checkpointNanos", SECONDS);
-    return new CostDrill(Rig.start(world, settings, nodes, nodes), scale).run();
+    return new CostDrill(Rig.start(world, settings, nodes, nodes), scale);
   }
 
   @Override
@@ -63,14 +72,30 @@ public final class CostDrill implements Member.Watcher {
     }
   }
 
-  private Report run() {
+  private Fleet feed() {
     rig.cluster().watch(this);
     rig.health().await();
     var load = new Load(scale * 400_000 / SHRINK, 1_000 / SHRINK, 10, 160, 2_000_000, 1);
     var fleet = new Fleet(rig, load, 0, Scrutiny.SCAN);
     long leastTiles = Math.min(5L * scale, rig.world().hosts().size());
     await(() -> !planning && openTiles >= leastTiles, "the feed gets too few tiles");
-    // The first such layer is drawn from a short sample, and is soon replaced.
+    return fleet;
+  }
+
+  private Report gather() {
+    Fleet fleet = feed();
+    rig.world().runFor(3 * SECONDS);
+    fleet.crowd();
+    rig.world().runFor(9 * SECONDS);
+    report.put("open tiles", openTiles);
+    measure("crowd: ", fleet);
+    fleet.finish(report);
+    return report;
+  }
+
+  private Report changeLayers() {
+    Fleet fleet = feed();
+    // The first layer is drawn from a short sample, and is soon replaced.
     await(() -> planning, "no layer follows a full one");
     await(() -> !planning, "the new layer does not take over");
     rig.world().runFor(2 * SECONDS);

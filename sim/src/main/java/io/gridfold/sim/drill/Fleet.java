@@ -91,7 +91,8 @@ final class Fleet {
   /** Adds queries over the last two seconds for a while. Only their cuts are checked. */
   void askMore(int perSecond, long forNanos) {
     if (forNanos > 0) {
-      Box box = nearACar().bounds().during(world.nowMillis() - 2_000, world.nowMillis());
+      Box place = crowdedTown >= 0 && world.chance(0.5) ? inTheCrowd() : nearACar().bounds();
+      Box box = place.during(world.nowMillis() - 2_000, world.nowMillis());
       ask(rig.anyNode(), Scrutiny.CUT_ONLY, Buckets.of(box));
       world.after(SECONDS / perSecond, () -> askMore(perSecond, forNanos - SECONDS / perSecond));
     }
@@ -184,6 +185,19 @@ final class Fleet {
             car.latE7() + side,
             car.timeMillis() - 600_000,
             car.timeMillis() + 600_000));
+  }
+
+  /** One of Kestrel's boxes, where the crowded town stands for a district 3 km across. */
+  private Box inTheCrowd() {
+    RandomGenerator random = world.random();
+    double[] edgesKm = {0.3, 1, 5, 40};
+    int size = world.chance(0.5) ? 0 : world.chance(0.7) ? 1 : 2;
+    double km =
+        edgesKm[size] * StrictMath.pow(edgesKm[size + 1] / edgesKm[size], random.nextDouble());
+    int half = (int) (km / 3 * load.radiusE7 / 2);
+    int lon = crowdedTown % 8 * 30_000_000 + random.nextInt(load.radiusE7);
+    int lat = 400_000_000 + crowdedTown / 8 * 20_000_000 + random.nextInt(load.radiusE7);
+    return new Box(lon - half, lon + half, lat - half, lat + half, 0, Box.FOREVER);
   }
 
   /** Stops, waits for every acknowledgement, asks once more about everything, and checks it all. */

@@ -1,18 +1,30 @@
 package io.gridfold.sim.drill;
 
+import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.ClusterStatus.TileStatus;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
 import io.gridfold.sim.check.Report;
 import io.gridfold.sim.client.Client.Scrutiny;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.drill.Fleet.Load;
 import io.gridfold.sim.world.World;
+import io.gridfold.tile.TileMessage;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** How a large cluster of small nodes comes by its tiles. Each is sized for 400 rows a second. */
+/**
+ * How a large cluster of small nodes comes by its tiles and streams. Each is sized for 400 rows a
+ * second.
+ */
 class NewLayersTest {
   private static final Settings SETTINGS =
       Settings.standard(32 << 20).with("tileRowsPerSecond", 400).with("retileNanos", 4 * SECONDS);
@@ -30,10 +42,8 @@ class NewLayersTest {
     return new Fleet(rig, load, ageMillis, Scrutiny.SCAN);
   }
 
-  private static long openTiles(Rig rig) {
-    return rig.health().latest().orElseThrow().tiles().stream()
-        .filter(tile -> tile.toMs() == null)
-        .count();
+  private static List<TileStatus> tiles(Rig rig) {
+    return rig.health().latest().orElseThrow().tiles();
   }
 
   private static void finish(Fleet fleet) {
@@ -49,7 +59,7 @@ class NewLayersTest {
     Fleet fleet = feed(rig, 4_000, 500, 0);
     world.runFor(3 * SECONDS);
 
-    assertEquals(12, openTiles(rig));
+    assertEquals(12, tiles(rig).size());
     assertEquals(0, world.meters().count("gridfold_tile_splits_total"));
     finish(fleet);
     rig.cluster().members().forEach(node -> node.host().losePower());
@@ -63,28 +73,77 @@ class NewLayersTest {
     Fleet fleet = feed(rig, 20, 20, 0);
     world.runFor(3 * SECONDS);
 
-    assertEquals(1, openTiles(rig));
+    assertEquals(1, tiles(rig).size());
     finish(fleet);
   }
 
   @Test
-  void aFeedOfNewRowsSoonGetsMoreTiles() {
-    Rig rig = start(36);
-    Fleet fleet = feed(rig, 12_000, 500, 0);
-    world.runFor(15 * SECONDS);
+  void mostReplicasOfEachNewTileAreOnNodesThatHeldTheLastLayer() {
+    Rig rig = Rig.start(world, SETTINGS.with("tileMaxRows", 2_000L), 80, 40);
+    rig.health().await();
+    Fleet fleet = feed(rig, 4_000, 500, 0);
+    world.runFor(2 * SECONDS);
+    List<TileStatus> first = tiles(rig);
+    rig.health().await(() -> tiles(rig).size() > first.size(), "no layer follows");
 
-    assertTrue(openTiles(rig) >= 24, () -> openTiles(rig) + " tiles");
+    var warm = first.stream().flatMap(tile -> tile.replicas().stream()).toList();
+    for (TileStatus tile : tiles(rig)) {
+      assertTrue(tile.replicas().stream().filter(warm::contains).count() >= 2, tile::toString);
+    }
     finish(fleet);
   }
 
   @Test
-  void aBacklogIsWaitedOut() {
-    Rig rig = start(36);
-    Fleet fleet = feed(rig, 12_000, 500, 60_000);
-    world.runFor(15 * SECONDS);
+  void queriesThatCoverWholeTilesAreSpreadOverTheirReplicas() {
+    Rig rig = start(48);
+    Fleet fleet = feed(rig, 4_000, 500, 0);
+    world.runFor(2 * SECONDS);
+    var reads = new TreeMap<String, Integer>();
+    world
+        .network()
+        .setSpy((_, to, message) -> {
+          if (message instanceof TileMessage.Read) {
+            reads.merge(to.id().name(), 1, Integer::sum);
+          }
+        });
+    var dataset = rig.history().dataset("speed");
+    for (Member node : rig.cluster().members()) {
+      rig.insist(
+          "a query",
+          outcome ->
+              rig.client()
+                  .aggregate(
+                      node,
+                      dataset,
+                      List.of(Buckets.of(Box.ALL)),
+                      Scrutiny.SCAN,
+                      _ -> {},
+                      outcome));
+    }
 
-    assertEquals(12, openTiles(rig));
+    assertEquals(36, reads.size(), reads::toString);
+    assertTrue(Collections.max(reads.values()) < 2 * 48 / 3, reads::toString);
     finish(fleet);
+  }
+
+  /** Sizes and rates are a tenth of those of nodes of 512 MiB, on starved machines. */
+  @Test
+  void smallNodesOpenStreamsEnoughForTheirFeedWhileCutsAreSlow() {
+    Settings small = Settings.standard(256 << 20);
+    Settings settings =
+        small
+            .with("pageBytes", small.tuning().pageBytes() / 10)
+            .with("prefixRowsPerSecond", small.tuning().prefixRowsPerSecond() / 10);
+    Rig rig = Rig.start(world, settings, 16, 16);
+    rig.health().await();
+    world.network().setDelay((_, _, _) -> 60 * MILLIS);
+    Fleet fleet = feed(rig, 80_000, 100, 0);
+    world.runFor(8 * SECONDS);
+    long before = fleet.acknowledgedRows();
+    world.runFor(3 * SECONDS);
+
+    long rate = (fleet.acknowledgedRows() - before) / 3;
+    assertTrue(rate > 75_000, () -> rate + " rows a second");
   }
 
   /** The few pulls that remain are those of tiles that are being moved. */
