@@ -157,3 +157,67 @@ Left:
 
 `isPrompt` and `isBackedUp`, which the fourth review left, are gone. `Spare` and `gridfold local` each check a port
 with one line; the two modules share no place for it that is worth the dependency.
+
+## The sixth review, for 0.4.0: why the server doubled
+
+The redesign of behaviour under load was meant to leave a smaller server. It did not. These are the lines of
+`server/src/main`, with comments and blank ones, in 0.3.1 (a384e3c) and at 3d1179d0.
+
+| package | 0.3.1 | now | most of the growth |
+| --- | --- | --- | --- |
+| `hot` | 0 | 7,204 | the hot index |
+| `cell` | 3,584 | 5,868 | old hours by place, locators of repeats, remembered totals, regions, salvage |
+| `store` | 1,812 | 2,688 | the same, and mapping files only when they are read |
+| `region`, `piece` | 0 | 1,919 | polygons, circles and corridors; shared heat maps |
+| `reading`, `api` | 846 | 1,465 | the same two |
+| `http` | 3,532 | 6,446 | regions and pieces, narrowed tokens and their audit, InfluxDB's paths, CORS |
+| `input` | 2,492 | 5,226 | line protocol, GeoJSON, nested keys, zone names; 815 for reading plain rows quickly |
+| `identity` | 0 | 1,183 | founding, and one process to a name |
+| `consensus`, `ledger` | 4,520 | 6,124 | swapping a voter, the ledger of two, admin commands in order, feature levels |
+| `control` | 3,271 | 4,446 | the choice of voters, drains, horizons that fall, clocks |
+| `intake`, `merge` | 2,311 | 3,903 | credits, relays, scrubbing the buffer |
+| `tile`, `query`, `peer` | 4,139 | 6,137 | shedding, the short path, rehearsing after a start, scrubbing |
+| `env`, `runtime`, `node` | 3,473 | 6,127 | the scheduler, the memory account, the binary layout, new certificates, reasons for stopping |
+| all | 29,980 | 58,736 | |
+
+By these rows, 36% of the growth is storage and search (the first three), 28% is what users can send and ask (the next four),
+14% is safety and control (the next three), and 22% is the paths and the runtime (the last three).
+
+**The six mechanisms are not smaller than what they replaced.** The old classes are gone: `RefusalPace`, `BackfillPace`,
+`WriteWindow`, `WriterRoom`, `Backpressure`, `CutPace`, `Strain`, `Handicaps`, `Slowness`, `QueryQueue` and `Warmth`. But those had
+only 768 lines, and `intake` alone has grown by 1,489. The server has 37 `Pacer`s for 30. By one search for constants that are named
+as times, it has 141 for 93. `control` still changes its rules above 6 and 12 nodes, and the relays begin above 36.
+
+### What was looked for
+
+| way | found |
+| --- | --- |
+| six lines that stand twice, in 1,274 files | 373 pairs, of which 20 are alike to the letter. In the server most of those are loops in `hot` and `cell` that unpack a row or keep its totals in locals |
+| methods, fields and parameters that no compiled class uses, and unused constants | in the server, four methods and a message's field. About 15 more only tests or the simulator use |
+| reading all of `input`, `http`, `api`, `reading`, `region`, `piece`, `env`, `runtime`, `store`, `consensus`, `ledger`, `identity`, `node`, `peer`, `merge` and `cli`, and most of `tile` and `control` | the next table. `hot`, `cell`, `intake`, `query` and `bench` were only searched. Branches that cannot be reached were looked for by eye, not with coverage |
+| 12,800 random queries with extreme places, times, zones and values, on one node | no 500. In 2,503 of them a grid or an export was compared with the aggregate, and the counts agreed |
+
+### What was changed
+
+It comes to 89 fewer lines of source, in all modules. What was read has little slack, so a much smaller server would have to do less.
+
+| found | now |
+| --- | --- |
+| A backup had its own records for the catalog, a dataset and a page, and two callers converted them | it uses the service's |
+| Some 20 calls printed degrees or a value, each naming the scale | `Decimals.degrees` and `value` |
+| A rectangle became an `Area` or a `Box` by hand in five places | `Area.of`, `Box.of` |
+| The table of routes repeated three shapes | a method for each |
+| Heartbeats allowed for fields that an earlier release did not send, and two messages kept annotations for CBOR | gone, since all nodes stop for this upgrade |
+| Methods that nothing, or only a test, called | seven are gone |
+| `GeoJsonRegions` both parsed and made geometries | `GeoJsonObject` makes them |
+| `Gate`, `Page`, `Printed`, `Client`, `Sliding`, `Spot`, `Pieces`, `Echo`, `Doomed`, `BadShare`, and the command line's `Selection` | `Authenticator`, `StaticFiles`, `AnswerBody`, `ClientAddress`, `SlidingWindow`, `Vector3`, `BufferList`, `LoopbackNetwork`, `ReadingsAtRisk`, `BadRecordRatio`, `SelectionOptions` |
+
+Left:
+
+- `tile.Tiles`, `http.Exchange` and `consensus.Member` have 390 lines or more. `http` has 67 files in one package, and parting them would
+  make most of `Exchange` public.
+- `Service` extends `Changes`, so `NodeService` forwards six methods. Removing that would lengthen 20 calls in tests.
+- `Tuning.tiny`, `StoreSettings.tiny`, `consensus.Remembered` and `StoredTile.verify` serve only the simulator and tests. They need what their packages hide.
+- The three `Feature`s guard against a mixed cluster, which this release cannot form. They are kept for the next upgrade.
+- The client and `chaos` accept nodes that name no cluster. That lets `bench` and `chaos` run against 0.3.1.
+- `Heart`, `StatusDesk`, `Witness` and `http.Shared` are not the field's words.
