@@ -16,6 +16,7 @@ import io.gridfold.reading.Selection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Carries clients' calls from any thread to the roles on the main loop. */
 final class NodeService implements Service {
   private static final long READY_CHECK_NANOS = 100 * Tuning.MILLIS;
+
+  /**
+   * The queries that a node holds at once before it is ready: about a fifth of a second of a cold
+   * core's work. After a power loss more would only wait until their clients had gone.
+   */
+  private static final int EARLY_QUERIES_A_CORE = 48;
 
   private static final String STARTING = "this node is starting";
 
@@ -40,6 +47,7 @@ final class NodeService implements Service {
   volatile @Nullable Runnable afterRehearsal;
 
   private final Env env;
+  private final AtomicInteger earlyQueries = new AtomicInteger();
   private final Changes unconditional = new SentAfter(ANY_ADMIN_CUT);
   private final CompletableFuture<RunningNode> opened = new CompletableFuture<>();
   private volatile @Nullable RunningNode running;
@@ -116,11 +124,21 @@ final class NodeService implements Service {
   @Override
   public CompletableFuture<Answer> aggregate(
       String dataset, List<Buckets> buckets, long waitedNanos) {
-    return noted(
-        running instanceof RunningNode node && !isStarting()
-            ? node.roles.aggregates.aggregate(
-                dataset, buckets, env.loop().nanoTime() - waitedNanos + Tuning.REQUEST_NANOS)
-            : CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, whyUnready)));
+    boolean early = whileWarming != null;
+    if (!(running instanceof RunningNode node)
+        || isStarting()
+        || (early && earlyQueries.get() >= EARLY_QUERIES_A_CORE * env.queryLoops().count())) {
+      return noted(
+          CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, whyUnready)));
+    }
+    CompletableFuture<Answer> answer =
+        node.roles.aggregates.aggregate(
+            dataset, buckets, env.loop().nanoTime() - waitedNanos + Tuning.REQUEST_NANOS);
+    if (early) {
+      earlyQueries.incrementAndGet();
+      var _ = answer.handle((_, _) -> earlyQueries.decrementAndGet());
+    }
+    return noted(answer);
   }
 
   @Override

@@ -28,7 +28,7 @@ class RehearsalTest {
   @BeforeEach
   void makeItsRehearsalSlow() {
     scene.write(returning, scene.newReadings(100));
-    scene.nodes().forEach(Member::rehearse);
+    scene.nodes().forEach(member -> member.prepareWith(node -> node.rehearse(() -> {})));
     scene
         .world
         .network()

@@ -8,6 +8,7 @@ import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.world.Host;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One node of the cluster, across its restarts. The world owns it. */
@@ -25,7 +26,7 @@ public final class Member {
   private final NodeConfig config;
   private final Settings settings;
   private @Nullable Service service;
-  private boolean rehearses;
+  private Consumer<Node> preparation = _ -> {};
 
   Member(Host host, NodeConfig config, Settings settings) {
     this.host = host;
@@ -58,9 +59,9 @@ public final class Member {
     return !host.isPaused() && service().map(Service::isReady).orElse(false);
   }
 
-  /** From its next start on, it repeats its peers' searches before it is ready. */
-  public void rehearse() {
-    rehearses = true;
+  /** From its next start on, this is done to its node before that starts. */
+  public void prepareWith(Consumer<Node> step) {
+    preparation = step;
   }
 
   void start(Watcher watcher) {
@@ -68,9 +69,7 @@ public final class Member {
     host.start(env -> {
       var node = new Node(env, config, settings.tuning(), settings.store());
       watcher.onStart(this, env);
-      if (rehearses) {
-        node.rehearse(() -> {});
-      }
+      preparation.accept(node);
       node.start(watcher::onLedger);
       service = node.service();
     });
