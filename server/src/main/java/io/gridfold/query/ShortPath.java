@@ -165,7 +165,7 @@ public final class ShortPath {
     } else {
       passOn(query, cut, !brief);
     }
-    load.charge(context.nowNanos() - startedAtNanos);
+    load.charge(loops.overheadNanos() + context.nowNanos() - startedAtNanos);
     load.release(true);
   }
 
