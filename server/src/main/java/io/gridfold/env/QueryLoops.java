@@ -28,14 +28,6 @@ public interface QueryLoops {
    */
   boolean runBriefly(Runnable part);
 
-  /**
-   * For a queued search: how long its loop has just spent on other work while it waited. That is
-   * mostly the reading and answering of queries, so it belongs to their cost.
-   */
-  default long overheadNanos() {
-    return 0;
-  }
-
   /** Whether searches now wait for a core. */
   boolean isCrowded();
 

@@ -165,7 +165,7 @@ public final class ShortPath {
     } else {
       passOn(query, cut, !brief);
     }
-    load.charge(loops.overheadNanos() + context.nowNanos() - startedAtNanos);
+    load.charge(context.nowNanos() - startedAtNanos);
     load.release(true);
   }
 

@@ -115,11 +115,6 @@ final class ClientLoops implements QueryLoops {
   }
 
   @Override
-  public long overheadNanos() {
-    return Objects.requireNonNull(own.get()).overheadNanos;
-  }
-
-  @Override
   public boolean isCrowded() {
     return System.nanoTime() - crowdedUntilNanos < 0;
   }
@@ -145,8 +140,6 @@ final class ClientLoops implements QueryLoops {
     /** How long it last spent on its sockets while other work waited. Searches get as long. */
     private long socketsNanos;
 
-    private long searchedAtNanos = System.nanoTime();
-    private long overheadNanos;
     private long startedAtNanos;
     private long checkedAtNanos;
 
@@ -165,13 +158,11 @@ final class ClientLoops implements QueryLoops {
         if (now - search.queuedAtNanos > CROWDED_NANOS) {
           crowdedUntilNanos = now + CROWDED_FOR_NANOS;
         }
-        overheadNanos = Math.max(0, Math.min(now - searchedAtNanos, now - search.queuedAtNanos));
         startedAtNanos = now;
         checkedAtNanos = now;
         cpuMarkNanos = 0;
         Fatal.guard(search.work).run();
         now = System.nanoTime();
-        searchedAtNanos = now;
       }
       // With nothing to do it sleeps in there, which is no work on sockets.
       polling = hasTasks();

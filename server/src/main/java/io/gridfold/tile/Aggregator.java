@@ -178,7 +178,7 @@ public final class Aggregator {
       var results = new ArrayList<Result>(shares.size());
       long startedAtNanos = context.nowNanos();
       loops.runBriefly(() -> shares.forEach(pinned -> results.add(compute(pinned, read.parts()))));
-      load.charge(loops.overheadNanos() + context.nowNanos() - startedAtNanos);
+      load.charge(context.nowNanos() - startedAtNanos);
       if (end()) {
         reply(results);
         if (results.size() < shares.size()) {

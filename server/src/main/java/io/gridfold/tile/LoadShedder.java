@@ -114,8 +114,7 @@ public final class LoadShedder {
   /** Counts time that was spent on a query. */
   public void charge(long nanos) {
     long mean = meanCostNanos;
-    meanCostNanos =
-        mean + Math.min(nanos, Math.max(INTERVAL_NANOS, limits.targetNanos)) / limits.samples;
+    meanCostNanos = mean + Math.min(nanos, limits.targetNanos) / limits.samples;
   }
 
   /** Ends a query. One that was not searched says nothing of the cost. */
