@@ -72,9 +72,6 @@ public final class ShortPath {
     if (!large && !load.isWorthPassingOn() && load.admit()) {
       loops.enter(loop -> await(loop, cuts.next(), query));
     } else {
-      if (!large) {
-        load.onPassedOn(done);
-      }
       passOn(query, QueryGateway.NO_CUT, large);
     }
     return done;

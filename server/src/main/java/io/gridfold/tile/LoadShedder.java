@@ -4,7 +4,6 @@ import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.env.HeapShare;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -19,12 +18,6 @@ import java.util.function.LongSupplier;
  */
 public final class LoadShedder {
   private static final long INTERVAL_NANOS = 100 * MILLIS;
-
-  /**
-   * What passing a query on can cost a busy node, in its main loop, messages and wake-ups. One
-   * whose searches are cheaper would only get slower by it, and pass on more.
-   */
-  private static final long PASSING_ON_NANOS = 3 * MILLIS / 4;
 
   /** A long wait that outlasts so many arrivals is no burst. */
   private static final int BURST_QUERIES = 12_000;
@@ -62,11 +55,7 @@ public final class LoadShedder {
   private final int cores;
   private final Limits limits;
   private final AtomicInteger inHand = new AtomicInteger();
-  private final AtomicInteger passedOn = new AtomicInteger();
   private volatile long meanCostNanos;
-
-  /** Whether it sheds for a lasting overload, and not only for a burst that is too large. */
-  private volatile boolean flooded;
 
   /** All arrivals, each fading with the time constant {@link #RECENT_NANOS}. */
   private volatile double recentArrivals;
@@ -155,15 +144,7 @@ public final class LoadShedder {
 
   /** Whether the wait is long, and other replicas may have a far shorter one. */
   public boolean isWorthPassingOn() {
-    return isWaitLong()
-        && meanCostNanos > PASSING_ON_NANOS
-        && clock.getAsLong() - othersBusyAtNanos >= INTERVAL_NANOS;
-  }
-
-  /** Counts a query that goes to other replicas for want of room here, until it is answered. */
-  public void onPassedOn(CompletableFuture<?> answer) {
-    passedOn.incrementAndGet();
-    var _ = answer.handle((_, _) -> passedOn.decrementAndGet());
+    return isWaitLong() && clock.getAsLong() - othersBusyAtNanos >= INTERVAL_NANOS;
   }
 
   /** Notes that no other replica would have begun such a query much sooner. */
@@ -182,10 +163,9 @@ public final class LoadShedder {
     othersFullAtNanos = clock.getAsLong();
   }
 
-  /** Whether this node is full, and passing the query on has just proved useless or too slow. */
+  /** Whether this node is full, and passing the query on has just proved useless. */
   public boolean isFullEverywhere() {
-    boolean pilingUp = flooded && isShedding() && passedOn.get() >= 2 * limits.few;
-    return (pilingUp || clock.getAsLong() - othersFullAtNanos < INTERVAL_NANOS) && isFull();
+    return clock.getAsLong() - othersFullAtNanos < INTERVAL_NANOS && isFull();
   }
 
   private boolean isFull() {
@@ -198,9 +178,11 @@ public final class LoadShedder {
       return false;
     }
     long now = clock.getAsLong();
-    boolean shedding = now - refusedAtNanos < INTERVAL_NANOS;
-    flooded = (shedding && flooded) || isLasting(count, now);
-    boolean full = shedding || flooded || count >= limits.most || waitNanos > limits.burstNanos;
+    boolean full =
+        now - refusedAtNanos < INTERVAL_NANOS
+            || count >= limits.most
+            || waitNanos > limits.burstNanos
+            || isLasting(count, now);
     if (full) {
       refusedAtNanos = now;
     }

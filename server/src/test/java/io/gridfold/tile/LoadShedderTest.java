@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,33 +127,6 @@ class LoadShedderTest {
     load.onReplicaFull();
     assertTrue(load.isFullEverywhere());
     nowNanos += SECONDS;
-    assertFalse(load.isFullEverywhere());
-  }
-
-  @Test
-  void onlySearchesThatCostMoreThanPassingOnArePassedOnEarly() {
-    costNanos = MILLIS / 5;
-    offer(5_500, 1);
-    assertTrue(load.waitNanos() > 40 * MILLIS);
-    assertFalse(load.isWorthPassingOn());
-    costNanos = MILLIS;
-    offer(1_000, 1);
-    assertTrue(load.isWorthPassingOn());
-  }
-
-  @Test
-  void aFloodedNodeRefusesQueriesWhileThoseThatItPassedOnPileUp() {
-    offer(1_200, 2);
-    var answers = new CompletableFuture<Void>();
-    for (int i = 0; i < 256; i++) {
-      load.onPassedOn(answers);
-    }
-    assertFalse(load.isFullEverywhere());
-
-    offer(9_000, 2);
-    while (load.admit()) {}
-    assertTrue(load.isFullEverywhere());
-    answers.complete(null);
     assertFalse(load.isFullEverywhere());
   }
 
