@@ -35,7 +35,7 @@ The figures are failed queries that a healthy node owed, counted by a script fro
 | 332 | fourth | 83 | in one burst; and 10 writes |
 | 332 | seventh | 13, and about 670 | bins that were too large, and half a second at a change of layer. Its other checks were not run |
 | 331 | ninth | none | 39 writes got 429, in the partition and as the pair returned. The pair was ready after 16 and 22 s |
-| 332 | ninth | 309 | beside the full disk, in seconds 219 to 221, after the crowd's tiles were split. The cause is not known |
+| 332 | ninth | 309 | beside the full disk, in seconds 219 to 221, after the crowd's tiles were split. The causes were [found later](why-healthy-nodes-refused.md) |
 
 Seed 12 with four nodes on one machine passed on the ninth build: none of 4,883.
 
@@ -75,5 +75,5 @@ The kernel's priorities were needed after all, as were [five mechanisms for writ
   readings, the third node left while the other two still did so, and they fell seconds behind. `/readyz` does not wait for the index.
 - **A feed that resumes ten minutes behind ends the hot index**, and searches then cost 3.7 ms. Credits do not leave the queries enough.
 - **Forty merge workers that crash while a cell splits** were tried only in the simulation.
-- **The queue before a client loop is not seen.** A flood waits in the sockets, where it cannot be shed, so answers and 429s are both late.
+- **A node at its limit answers late.** We blamed a queue in the sockets, [wrongly](why-healthy-nodes-refused.md#a-flood-of-queries). It waits 300 ms before it sheds, and passing queries on costs it more than it saves.
 - **Reads of mapped files take the disk's read-ahead**, which was 8 MiB. A working set just over the page cache then costs far too much.
