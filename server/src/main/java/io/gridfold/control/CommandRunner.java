@@ -105,7 +105,7 @@ final class CommandRunner implements Policy {
         LayerDrawing.of(Box.ALL, points, tiles).boxes(),
         () -> {
           List<NodeId> replicas = placement.fill(List.of(), Placement.Measure.HEAT);
-          replicas.forEach(node -> placement.addTile(node, Placement.CORES_PER_TILE, 0));
+          replicas.forEach(node -> placement.addTile(node, Placement.CORES_PER_NEW_TILE, 0));
           return replicas;
         });
   }

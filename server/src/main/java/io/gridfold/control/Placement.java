@@ -26,6 +26,9 @@ final class Placement {
   /** Writing a tile at the rate that it is sized for takes about this much of a core. */
   static final double CORES_PER_TILE = 0.025;
 
+  /** What a replica of a new layer is expected to take, with its queries. */
+  static final double CORES_PER_NEW_TILE = 8 * CORES_PER_TILE;
+
   /** What a node's load is measured in. */
   enum Measure {
     /** Shares of the node's cores. */

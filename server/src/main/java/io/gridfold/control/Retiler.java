@@ -128,7 +128,7 @@ final class Retiler implements Policy {
       // The old layer's heat will leave it, and its nodes would then have too little to do.
       var placement = Placement.withTiles(context, heartbeats);
       layer.forEach(shape -> placement.cool(Objects.requireNonNull(draft.map.tile(shape.tile()))));
-      addLayer(draft, dataset, drawing, layer, placement, 8 * Placement.CORES_PER_TILE);
+      addLayer(draft, dataset, drawing, layer, placement, Placement.CORES_PER_NEW_TILE);
     }
   }
 

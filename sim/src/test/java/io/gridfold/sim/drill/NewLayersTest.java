@@ -68,6 +68,22 @@ class NewLayersTest {
   }
 
   @Test
+  void aFirstLayerAlsoUsesTheMachinesOfTheVoters() {
+    Rig rig = Rig.start(world, SETTINGS, 60, 6);
+    rig.health().await();
+    Fleet fleet = feed(rig, 4_000, 500, 0);
+    world.runFor(2 * SECONDS);
+
+    var holders = tiles(rig).stream().flatMap(tile -> tile.replicas().stream()).toList();
+    for (String machine : rig.cluster().machines()) {
+      long held =
+          rig.cluster().on(machine).stream().map(Member::name).filter(holders::contains).count();
+      assertTrue(held >= 4, () -> machine + " has " + held + " of 36 replicas");
+    }
+    finish(fleet);
+  }
+
+  @Test
   void aSmallFirstWriteMakesOneTile() {
     Rig rig = start(16);
     Fleet fleet = feed(rig, 20, 20, 0);
