@@ -90,7 +90,8 @@ confined a late tile to its own dataset. The one trim point remains: a chunk hol
 ## The crowd
 
 A third of the fleet and half of the queries move into one district, on 30 machines at 10 x. These runs had one to five minutes of history, and
-were stopped before their checks. The run in [scaling](../docs/scaling.md) is the checked one.
+were stopped before their checks. A checked run of ten minutes refused a tenth: three in ten in the first minute, hardly any in the fourth, and more again as the window filled.
+With a machine of its largest tile lost too, it refused 18%, and no acknowledgement took over 2.4 s.
 
 | change | queries refused | then |
 | --- | --- | --- |
@@ -108,6 +109,17 @@ compared the newcomer, with its share, against the replicas after one more reade
 as the window fills. With the feed that is all of 120 cores. Larger pieces would meet fewer nodes and scan longer edges, and more replicas would write the rows more often;
 by arithmetic neither gains. With ten minutes of history the closed tile has 50 million rows, and its readers took two minutes to arrive.
 
+**One replica of three did most of the work.** `sim --drill crowd_cost --nodes 30 --scale 10` showed a node twice as busy as the median. A share's replica
+was chosen by the west edge of its box, so that a saved box keeps its cache. But a box that covers that side of a tile is clipped to the tile's own edge, which is the same for all.
+
+| a query of over two shares goes by | busy: median node, busiest | reads a second | writes that carry them |
+| --- | --- | --- | --- |
+| its box | 107%, 216% | 60,400 | 38,500 |
+| its gateway's number | 116%, 136% | 61,300 | 28,800 |
+
+The drill flatters the gain, since its searches take no time, and real gateways also avoid a replica once it has a queue. It also prices every share as a whole search, and sends queries to any node.
+The change has not run on real machines, and the median says that the crowd still does not fit.
+
 ## A thousand small nodes
 
 The first cold start into 1 x stored an eighth of the feed, and did not recover in two minutes. It had three causes.
@@ -118,14 +130,59 @@ The first cold start into 1 x stored an eighth of the feed, and did not recover 
 - **A cut's size was the cluster's limit after all.** It was 7 pages and a third of one for each stream, and a small node's page is 256 KiB. A backlog drained at 480,000 rows a second, and 3 x
   collapsed with the tiles 75 ms behind. With three pages for each stream, a backlog drained at 1.27 million, and 3 x was held.
 
-The first minute is still lost: the dataset's one first tile is on three cold nodes of 512 MiB. At 3 x the layer stayed at 12 tiles, where 30 are wanted, because small
-nodes wait 120 looks before they believe an even overload. That is the likely cause of the p99 of 240 and more.
+On 25 machines of eight cores, that build's cold start into 1 x and 6,000 queries a second missed 81,000 of them. Then 1 x, 2 x and 3 x had a p99 of 101, 156, and 239 to 823.
+With a machine destroyed at 3 x, the others missed none, at a p99 of 436. We blamed the dataset's one first tile, and a layer that stayed at 12 tiles where 30 were wanted. **Both guesses were wrong.**
+
+### With both mended
+
+564ed22e drew 12 first tiles from the first write, and gave a feed of new rows more tiles after 12 looks, not 120. It ran as 1,000 nodes on 50 machines of four cores, with a new dataset for each load.
+
+| load | what happened | check |
+| --- | --- | --- |
+| a cold start into 1 x | 47 million of 64 million rows were stored after 160 s, and then 380,000 to 520,000 a second. Nearly all replicas lagged by under 0.5 s. Cuts came 8 to 13 times a second, and 30,000 retries a second were refused | stopped: `bench` begins its queries once its first requests are acknowledged, and they never all were |
+| then straight into 3 x | about 1.1 million rows a second, and the same | stopped after 47 s |
+| then 6,000 queries a second and a feed that rose in steps of 16 s: 1 x | about 60,000 queries missed while 36 cold holders compiled; level after 50 s | 213 exact, 95 within bounds, none wrong, for this row and those below |
+| 2 x; 3 x, on 12 tiles | **p99 101; 79, none missed.** Acknowledgements' p99 was 639 and 397. The history was a minute | |
+| 3 x, from 10 s after 30 tiles were planned | **nearly every query missed and writes all but stopped**, for the two minutes until the load ended. A search took 15 to 40 ms. Dials to nodes went unanswered 15,000 times, and the ledger had new elections | |
+| a machine paused, 14 s into that | no figure of its own | |
+
+So 12 tiles were enough, and **cold holders are the cause**: a small node that has held no tile has compiled none of the store. Credit waits for most replicas of every tile, so one tile with two
+cold replicas holds up all writes, and the retries then starve the compilers. Every full layer would have done the same.
+
+| change | evidence |
+| --- | --- |
+| The earlier redraw is taken back | the run above |
+| Two replicas of each new tile go to nodes of the last layer, where nodes are small. The balancer spreads them later, one replica at a time | only that the simulation places them so |
+| Small nodes' streams are sized for 100,000 rows a second, not 200,000 | Only admitted rows count towards more streams, and three with slow cuts store about what they are sized for. With 60 ms on each message, the simulation stored 384,000 of an offered 800,000, as the machines did. It now stores 912,000, and gains on its backlog |
+| The 12 first tiles stay | They spare a hand-over from a swamped tile. No run has shown a gain |
+
+84 nodes on six machines then started cold into 0.3 x with these changes, and did not catch up in 160 s. With `--warm-up 30s` they were behind as well when stopped after 47 s. Neither run came to its queries.
+All 36 holders lay on three of the machines, because a first tile weighed an eighth of any other new one against a voter. That is mended, but was not run again.
 
 ## The simulation with measured costs
 
 `sim --drill cost` prices what each node does. For 30 nodes at 10 x it gave 60% busy, with queries sent in turn; the machines were at 50% with queries sent to the holders.
+At 50 x on 1,000 nodes the shuffle sends about 300,000 messages a second, where direct pushes would be over 2 million by arithmetic.
 
-At 50 x on 1,000 nodes the shuffle sent 280,000 messages a second, where direct pushes would be over 2 million by arithmetic. The median node was 13 to 21% busy, and the leader 37 to 39%.
-**The busiest was 95 to 144%, in three runs, so the target of 70% is not shown.** The drill never met a settled map in the time that it could be given. Two runs
-were measured while a layer was being filled, with about 200,000 pulls a second and as many probes. Each new replica pulls what it missed from every stream, so that term is
-holders times streams, once for each layer. In the third, queries still met the few large tiles of the ramp. Which nodes were the busiest was not looked into.
+The busiest node was at first 95 to 144% busy, and the map never settled. We blamed pulls. **It was the checker.** Each request carries a marker, and new markers lie side by side. In requests of ten rows that
+each stand for a hundred, they were 2 million rows a second in one tile, which the leader kept trying to divide. They now lie among the cars.
+
+| 50 x on 1,000 nodes, 500 tiles | busy: median node, leader, busiest | pulls |
+| --- | --- | --- |
+| a settled map | 14%, 38%, 54% | 0 |
+| the second after a new layer is planned | 17%, 38%, 56% | 11,000 |
+| the next, when queries meet both layers | 21%, 40%, 59% | 1 |
+
+No query was refused, and 107 answers equalled a scan. The busiest node relays both the ledger and slices: 18 points of its 54 are fresh-cut rounds, and 16 are entries and slices.
+
+A new layer had cost 146,000 to 149,000 pulls. A chunk that was routed before the plan counts as touching every new tile, but brings it no slice, so each replica pulled from every stream.
+On a large cluster the hand-over now begins 200 ms later, after those chunks' cuts. The drill's layers also take over further ahead than they did, so on 16 nodes that change was timed alone: 118 pulls became 9.
+Keeping the slices that are pushed during a hand-over would probably remove the rest, and was not built.
+
+## What is left
+
+- A cold start of many small nodes, and their change of layer, on the present build. Each holder compiles for about 30 s of a core. A planned replica could warm up on a stand-in first.
+- 3 x on 1,000 nodes within 200 ms while a machine dies.
+- The most load on 50 machines has never run. By the roofline, 30 x needs 185 of their 200 cores, so about 20 x may hold. 45 machines held 15 x, and a feed of 8 million rows a second for 20 s at a p99 of 64.
+- A new dataset that started straight into 7.5 x on 15 machines refused queries for 40 s. Into 15 x on 45, it did for a minute, after two of catching up. Neither was repeated with 12 first tiles.
+- The crowd needs fewer messages or cheaper searches, and 10 x on 15 machines a cheaper row.

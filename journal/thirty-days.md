@@ -116,6 +116,18 @@ A burst of 2,000 queries at once, or the runs of 144, also made the first pass a
 The projection has the trees and rows of 720 hours. It flatters, since nearly equal boxes share the processors' caches and no file has to be mapped. It is also harsh, since a few replicas do all the work.
 On one thread, a box over 810 linked tiles took 258 ms, and 1.4 s at worst of 100, mapping included.
 
+### The cold p99
+
+`DaysBench -Dstep=cold-month` asked 200 new boxes of 1-5 km of twelve aged tiles each, four at a time on four cores of a virtual machine. Those files were dropped from the page cache, and unmapped, before each four.
+A tile read 1.0 MB on average and 2.7 at p99. Its share of the time was 1.7 ms, and 4.0 at p99. Scaled to a node's part of 810 tiles:
+
+| nodes | 12 | 18 | 30 | 60 |
+| --- | --- | --- | --- | --- |
+| mean, p99 in ms | 117, 269 | 78, 179 | 47, 107 | 23, 53 |
+
+So the target holds from 18 nodes on, and is missed on the 12 that the disks would need. This leaves out the network, the feed and uneven placement, and the host may have cached the disk. The 18 real nodes took 115 for a
+mean box, against 78 here, so their p99 may be 260. The limit is reads: 840 MB for a mean box, with four searches at a time on a node. Totals for whole days would cut that, and were not built.
+
 ## A restart, against 0.3.1
 
 Three machines of four cores, idle, with 456 million readings. The builds ran alternately, and each machine was killed in turn. Seconds until `/readyz`:
