@@ -143,7 +143,7 @@ With a machine destroyed at 3 x, the others missed none, at a p99 of 436. We bla
 | then straight into 3 x | about 1.1 million rows a second, and the same | stopped after 47 s |
 | then 6,000 queries a second and a feed that rose in steps of 16 s: 1 x | about 60,000 queries missed while 36 cold holders compiled; level after 50 s | 213 exact, 95 within bounds, none wrong, for this row and those below |
 | 2 x; 3 x, on 12 tiles | **p99 101; 79, none missed.** Acknowledgements' p99 was 639 and 397. The history was a minute | |
-| 3 x, from 10 s after 30 tiles were planned | **nearly every query missed and writes all but stopped**, for the two minutes until the load ended. A search took 15 to 40 ms. Dials to nodes went unanswered 15,000 times, and the ledger had new elections | |
+| 3 x, from 10 s after 30 tiles were planned | **nearly every query missed and writes all but stopped**, for the two minutes until the load ended. A search took 15 to 40 ms. Dials to nodes went unanswered about 16,000 times, and the ledger had new elections | |
 | a machine paused, 14 s into that | no figure of its own | |
 
 So 12 tiles were enough, and **cold holders are the cause**: a small node that has held no tile has compiled none of the store. Credit waits for most replicas of every tile, so one tile with two
