@@ -54,11 +54,20 @@ public final class Drills {
     ROADS,
     PAGES,
     CROWD,
-    ONE_DISTRICT;
+    ONE_DISTRICT,
+    CRASHING_WORKERS;
 
     public boolean needsLocalCluster() {
       return switch (this) {
-        case KILL, PAUSE, EMPTY, ROLLING_RESTART, SLOW, FULL_DISK, SECOND_RESTART, POWER_LOSS ->
+        case KILL,
+            PAUSE,
+            EMPTY,
+            ROLLING_RESTART,
+            SLOW,
+            FULL_DISK,
+            SECOND_RESTART,
+            POWER_LOSS,
+            CRASHING_WORKERS ->
             true;
         default -> false;
       };
@@ -156,6 +165,7 @@ public final class Drills {
           List.of(
               step(drill.toString(), queries -> crowd(queries, drill == Drill.ONE_DISTRICT)),
               step("crowded", Step.Event.waiting(settings.time())));
+      case CRASHING_WORKERS -> List.of(step(drill.toString(), _ -> crashWorkers()));
     };
   }
 
@@ -226,6 +236,12 @@ public final class Drills {
     long startNanos = Clock.nanos();
     Thread.sleep(settings.time());
     return recovery(queries, startNanos);
+  }
+
+  /** Every node's merge worker feeds one district, whose cells split while the nodes crash. */
+  private String crashWorkers() throws IOException, InterruptedException {
+    run.crowd(true);
+    return run.meeting().leads() ? faults().crashEach() : "";
   }
 
   private static String recovery(Queries queries, long startNanos) {

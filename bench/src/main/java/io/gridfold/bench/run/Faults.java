@@ -9,6 +9,7 @@ import io.gridfold.bench.load.Traffic;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 
@@ -52,6 +53,24 @@ record Faults(LocalCluster cluster, Traffic traffic, Api api, Drills.Settings se
     }
     Thread.sleep(settings.time());
     return "ready after " + String.join(", ", readySeconds) + " s";
+  }
+
+  /** Kills each node in turn and starts it again. The next follows as soon as it is ready. */
+  String crashEach() throws IOException, InterruptedException {
+    var readySeconds = new DoubleSummaryStatistics();
+    for (int node = 0; node < cluster.size(); node++) {
+      traffic.trouble();
+      traffic.balancer().takeAway(node);
+      cluster.kill(node);
+      cluster.restart(node);
+      readySeconds.accept(awaitReady(node));
+    }
+    Thread.sleep(CALM);
+    return "%d crashes, each ready after %s to %s s"
+        .formatted(
+            readySeconds.getCount(),
+            Lines.number(readySeconds.getMin()),
+            Lines.number(readySeconds.getMax()));
   }
 
   /** Lets a node run and stand still by turns. */
