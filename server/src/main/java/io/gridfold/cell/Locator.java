@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Selection;
 import java.lang.foreign.MemorySegment;
@@ -32,6 +33,13 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
 
   /** The keys of a run with the number 0, in order. It reads the whole run. */
   public static LongSupplier keysOf(Run run) {
+    int[] hashes = hashesOf(run);
+    Arrays.sort(hashes);
+    var sorted = Arrays.stream(hashes).iterator();
+    return () -> sorted.hasNext() ? key(sorted.nextInt()) : END;
+  }
+
+  static int[] hashesOf(Run run) {
     int[] hashes = new int[run.rows()];
     int[] sensorHashes = run.sensors().hashes();
     var leaves = new Leaves(run, run.bounds(), Selection.ALL);
@@ -47,10 +55,9 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
         hashes[size++] =
             Hashes.reading(sensorHashes[(int) codes[row]], times[row], place, values[row]);
       }
+      Turn.giveWay();
     }
-    Arrays.sort(hashes);
-    var sorted = Arrays.stream(hashes).iterator();
-    return () -> sorted.hasNext() ? key(sorted.nextInt()) : END;
+    return hashes;
   }
 
   private static long key(int hash) {

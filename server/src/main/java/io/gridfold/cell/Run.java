@@ -56,6 +56,9 @@ public final class Run implements Part {
 
   private volatile @Nullable Filter filter;
 
+  /** Only the disk job uses it. */
+  private boolean filterRestored;
+
   /** Set once, before the run is shared. With none, 0, the run's totals are not remembered. */
   private long firstSlabNumber;
 
@@ -249,9 +252,24 @@ public final class Run implements Part {
     lookUps.set(0);
   }
 
+  /**
+   * Whether searching its cells for repeats has cost about as much as making its filter again
+   * would. That is done only once, so that filters cannot displace each other for ever.
+   */
+  public boolean wantsFilter() {
+    return filter == null && !filterRestored && lookUps.get() > rows;
+  }
+
+  public void restoreFilter() {
+    filterRestored = true;
+    var restored = new Filter(rows);
+    restored.addAndFlag(Locator.hashesOf(this), new boolean[rows]);
+    setFilter(restored);
+  }
+
   /** Whether looking for repeats has cost about as much as giving it a {@link Locator} would. */
   public boolean wantsLocator() {
-    return lookUps.get() > 4L * rows;
+    return lookUps.get() > (filter == null ? 4L : 12L) * rows;
   }
 
   @Override

@@ -16,13 +16,13 @@ public enum HeapShare {
   /** Rows on their way from a gateway to a tile. */
   WRITE_QUEUES(32),
   /** The tails that slow exports keep after they have been sealed. */
-  EXPORTS(40),
+  EXPORTS(32),
   /** Queries that this node has taken from clients. */
   OPEN_QUERIES(16),
   /** Searches that wait for a core. */
   WAITING_SEARCHES(16),
   /** The segments' Bloom filters. */
-  FILTERS(8),
+  FILTERS(18),
   /** The totals that are remembered for segments. */
   REMEMBERED_TOTALS(8),
   /** Slices that replicas read from the buffer. */

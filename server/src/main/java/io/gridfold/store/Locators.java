@@ -91,8 +91,16 @@ final class Locators {
     }
   }
 
-  /** Makes or merges a locator, and says whether it has. */
+  /** Makes a filter or a locator, or merges two, and says whether it has. */
   boolean tend(List<Segment> segments, Folder folder, Filters filters) {
+    // A backlog in order of time passes each segment once, and a filter is far quicker to ask.
+    for (Segment segment : segments) {
+      if (segment.run().wantsFilter()) {
+        segment.run().restoreFilter();
+        filters.admit(segment.run());
+        return true;
+      }
+    }
     if (groups.isEmpty() && segments.stream().noneMatch(segment -> segment.run().wantsLocator())) {
       return false;
     }

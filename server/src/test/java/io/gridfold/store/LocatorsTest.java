@@ -85,7 +85,7 @@ class LocatorsTest {
   @Test
   void damagedLocatorsHideNoRepeatAndAreMadeAgain() {
     for (int trial = 0; trial < 6; trial++) {
-      load(15);
+      load(45);
       for (byte[] file : locatorFiles()) {
         file[rig.random.nextInt(file.length)] ^= (byte) (1 << rig.random.nextInt(8));
       }
@@ -93,7 +93,7 @@ class LocatorsTest {
       if (trial % 2 == 0) {
         resendAll();
       }
-      load(10);
+      load(30);
       resendAll();
       assertTrue(locatorFiles().size() > made);
     }
@@ -126,6 +126,26 @@ class LocatorsTest {
       rig.checkpoint();
     }
     assertEquals(List.of(), locatorFiles());
+  }
+
+  /** A restart has dropped the segments' filters. */
+  @Test
+  void aBacklogInOrderOfTimeGetsFiltersBackAndNoLocator() {
+    for (String fleet : List.of("live", "backlog")) {
+      for (int round = 0; round < 30; round++) {
+        for (int i = 0; i < 80; i++) {
+          sent.add(new Reading(fleet + i, 100L * round + i, i, i, 1));
+          rig.add(List.of(sent.getLast()));
+          if (i % 40 == 39) {
+            rig.checkpoint();
+          }
+        }
+      }
+      rig.restart();
+      rig.store = rig.stores.open("tile", rig.damage::add);
+    }
+    assertEquals(List.of(), locatorFiles());
+    resendAll();
   }
 
   @Test
