@@ -89,9 +89,8 @@ final class Coverage {
     return rowsSinceCovered > shape.mostHeadRows();
   }
 
-  /** Whether its heads are so large that they are slow to search and to copy. */
-  boolean hasLargeHeads() {
-    return lanes.headRows() > shape.mostHeadRows() / 2;
+  long headRows() {
+    return lanes.headRows();
   }
 
   /** Takes new rows, and uses their buffers up. */

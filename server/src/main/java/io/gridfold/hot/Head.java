@@ -105,23 +105,73 @@ final class Head {
   }
 
   /** A head with the rows from a time on, in which each part has room to grow as it did here. */
-  Head from(long fromMillis, BuildScratch scratch) {
+  Head from(long fromMillis) {
     var next = new Head(splits, depth);
     Arrays.setAll(next.rooms, part -> count(part) + count(part) / 8 + 8);
     next.pack();
-    next.addRouted(read(fromMillis, Box.FOREVER, scratch.second), scratch);
+    Columns to = next.columns;
+    int free = to.size;
+    for (int part = 0; part < rooms.length; part++) {
+      int start = (int) parts[WORDS * part + START];
+      to.size = (int) next.parts[WORDS * part + START];
+      to.append(columns, start, start + count(part), fromMillis, Box.FOREVER);
+      next.summarise(part, to.size);
+    }
+    to.size = free;
+    if (next.rows > 0) {
+      next.cover();
+    }
     return next;
   }
 
-  void add(Columns added, BuildScratch scratch) {
-    splits.route(added, depth);
-    addRouted(added, scratch);
+  /** Takes the rows that have been put in an empty part's range, up to one. */
+  private void summarise(int part, int end) {
+    int at = WORDS * part;
+    int start = (int) parts[at + START];
+    Columns own = columns;
+    int west = Integer.MAX_VALUE;
+    int east = Integer.MIN_VALUE;
+    int south = Integer.MAX_VALUE;
+    int north = Integer.MIN_VALUE;
+    for (int row = start; row < end; row++) {
+      west = Math.min(west, own.lons[row]);
+      east = Math.max(east, own.lons[row]);
+      south = Math.min(south, own.lats[row]);
+      north = Math.max(north, own.lats[row]);
+    }
+    long sum = 0;
+    long highHalves = 0;
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    long first = Box.FOREVER;
+    long last = 0;
+    for (int row = start; row < end; row++) {
+      sum += own.values[row];
+      highHalves += own.values[row] >> 32;
+      min = Math.min(min, own.values[row]);
+      max = Math.max(max, own.values[row]);
+      first = Math.min(first, own.times[row]);
+      last = Math.max(last, own.times[row]);
+    }
+    sides[4 * part] = west;
+    sides[4 * part + 1] = east;
+    sides[4 * part + 2] = south;
+    sides[4 * part + 3] = north;
+    parts[at + COUNT] = (long) end - start;
+    parts[at + SUM] = sum;
+    parts[at + HIGH_HALVES] = highHalves;
+    parts[at + MIN] = min;
+    parts[at + MAX] = max;
+    parts[at + FIRST_MILLIS] = first;
+    parts[at + LAST_MILLIS] = last;
+    rows += end - start;
   }
 
-  private void addRouted(Columns added, BuildScratch scratch) {
+  void add(Columns added, BuildScratch scratch) {
     if (added.size == 0) {
       return;
     }
+    splits.route(added, depth);
     int[] counts = scratch.sort.count(added.nodes, 0, added.size, 0, depth);
     makeRoom(counts);
     long seen = 0;
@@ -135,13 +185,18 @@ final class Head {
     scratch.lines.seen += seen;
 
     append(added);
+    rows += added.size;
+    cover();
+  }
+
+  /** Widens its times and bounds to those of the parts. */
+  private void cover() {
     for (int part = 0; part < rooms.length; part++) {
       firstMillis = Math.min(firstMillis, parts[WORDS * part + FIRST_MILLIS]);
       lastMillis = Math.max(lastMillis, parts[WORDS * part + LAST_MILLIS]);
       bounds.cover(
           part, sides[4 * part], sides[4 * part + 1], sides[4 * part + 2], sides[4 * part + 3]);
     }
-    rows += added.size;
     view = null;
   }
 

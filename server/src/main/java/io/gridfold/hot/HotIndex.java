@@ -72,16 +72,14 @@ public final class HotIndex {
       covered.add(scratch.first.set(rows, next, Math.min(until, next + stride)), scratch);
       report();
       while (covered.closedBins() <= mostBins
-          && (covered.closeBin(scratch)
+          && ((memory.mustShrink(this) && covered.dropOldest(scratch))
+              || covered.closeBin(scratch)
               || (mustCloseEarly(covered) && covered.closeEarly(scratch)))) {
         report();
-        while (memory.mustShrink(this) && covered.dropOldest(scratch)) {
-          report();
-        }
       }
       if (covered.closedBins() > mostBins
           || covered.isLost()
-          || covered.hasLargeHeads()
+          || covered.headRows() > shape.mostHeadRows()
           || memory.mustEnd(this)) {
         end();
         return;
@@ -89,8 +87,9 @@ public final class HotIndex {
     }
   }
 
+  /** Large heads are slow to search and to copy. */
   private boolean mustCloseEarly(Coverage covered) {
-    return covered.hasLargeHeads() || memory.mustCloseEarly(this);
+    return covered.headRows() > shape.mostHeadRows() / 2 || memory.mustCloseEarly(this);
   }
 
   /**

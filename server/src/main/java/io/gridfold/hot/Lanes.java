@@ -58,14 +58,12 @@ final class Lanes {
       open.get(lane).take(rows, scratch);
     }
     if (open.getLast().head().rows() > shape.mostStrayRows()) {
-      if (open.size() == MOST) {
-        end(idlest(), scratch);
+      if (open.size() < MOST || endIdlest(scratch)) {
+        addLane();
       }
-      addLane();
     } else if (rowsSinceReview > shape.mostHeadRows() / 2) {
-      while (!late().isEmpty() && idlest().takenLately() < rowsSinceReview / IDLE_ONE_IN) {
-        end(idlest(), scratch);
-      }
+      long idleRows = rowsSinceReview / IDLE_ONE_IN;
+      while (!late().isEmpty() && idlest().takenLately() < idleRows && endIdlest(scratch)) {}
       open.forEach(Slabs::fadeTaken);
       rowsSinceReview = 0;
     }
@@ -76,7 +74,10 @@ final class Lanes {
     boolean any = onTime.closeIfRoom(onTime.recent.settledMillis(), scratch);
     for (Slabs lane : late()) {
       // The front of late rows wavers, and their lag still grows in an index's first minutes.
-      any |= lane.closeIfRoom(lane.recent.settledMillis() - lane.recent.lagMillis() / 3, scratch);
+      long settledMillis = lane.recent.settledMillis() - lane.recent.lagMillis() / 3;
+      // Each bin copies the head, so a backlog's lane must not wait for its stragglers.
+      boolean large = lane.head().rows() > shape.mostHeadRows() / 16;
+      any |= lane.closeIfRoom(large ? Box.FOREVER : settledMillis, scratch);
     }
     return any;
   }
@@ -95,11 +96,7 @@ final class Lanes {
       return (closedMillis == 0 || fullest.head().firstMillis() - closedMillis < shape.spanMillis())
           && fullest.closeIfRoom(Box.FOREVER, scratch);
     }
-    if (late().isEmpty()) {
-      return false;
-    }
-    end(idlest(), scratch);
-    return true;
+    return !late().isEmpty() && endIdlest(scratch);
   }
 
   /** The lanes between the first and the last. */
@@ -115,9 +112,16 @@ final class Lanes {
     open.add(new Slabs(shape.forLateRows(), memory, readers, STRAY_ONE_IN));
   }
 
-  private void end(Slabs lane, BuildScratch scratch) {
+  /** Says whether the pool had room for that lane's last rows. If not, the lane goes on. */
+  private boolean endIdlest(BuildScratch scratch) {
+    Slabs lane = idlest();
+    while (lane.closeIfRoom(Box.FOREVER, scratch)) {}
+    if (lane.head().rows() > 0) {
+      return false;
+    }
     lane.closeAll(scratch);
     open.remove(lane);
     onEnded.accept(lane);
+    return true;
   }
 }

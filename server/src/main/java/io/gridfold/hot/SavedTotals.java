@@ -24,13 +24,18 @@ final class SavedTotals {
 
   private final boolean wide;
   private final int entryWords;
-  private final int words;
-  private int filled;
+  private volatile int words;
+  private long filledWords;
 
   SavedTotals(int boxes, int bins, ValueCode code) {
     slots = new long[boxes][];
     wide = code.isWide();
     entryWords = wide ? HIGH_HALVES : HIGH_HALVES - 1;
+    limit(bins);
+  }
+
+  /** The slab will have no more bins than this. Disorder makes many slabs of only a few. */
+  void limit(int bins) {
     words = 1 + entryWords * binEntry(bins);
   }
 
@@ -43,7 +48,7 @@ final class SavedTotals {
   }
 
   long bytes() {
-    return (long) Long.BYTES * (slots.length + (long) words * filled);
+    return (long) Long.BYTES * (slots.length + filledWords);
   }
 
   /** Brings in a box's groups, and returns a number to keep. */
@@ -60,8 +65,9 @@ final class SavedTotals {
   long[] of(SavedBox box) {
     long[] own = slots[box.slot];
     if (own == null || own[0] != box.serial) {
-      filled += own == null ? 1 : 0;
+      filledWords -= own == null ? 0 : own.length;
       own = new long[words];
+      filledWords += own.length;
       own[0] = box.serial;
       slots[box.slot] = own;
     }

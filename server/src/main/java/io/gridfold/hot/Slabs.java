@@ -111,7 +111,7 @@ final class Slabs {
     boolean added = writer.add(rows, scratch);
     if (added) {
       recent.noteBin(rows.size);
-      head = head.from(untilMillis, scratch);
+      head = head.from(untilMillis);
       writer.noteWritten(memory.tick());
       closedUntilMillis = untilMillis;
       closedBins++;

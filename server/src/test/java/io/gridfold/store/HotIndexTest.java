@@ -256,6 +256,19 @@ class HotIndexTest {
     rig.verify();
   }
 
+  /** Lanes end while the pool is full, and their last rows must wait for room. */
+  @Test
+  void aFullPoolAmidDisorderCostsOnlyTheOldestBins() {
+    start(Habit.SENT_AGAIN, 256, 50_000, 4_000_000, FOR_EVER, 1);
+    add(1_000);
+    for (int i = 0; i < 300; i++) {
+      add(1_000);
+      assertTrue(hotFromMillis() < feed.nowMillis() - 20_000);
+    }
+    assertTrue(hotFromMillis() > LiveFeed.START_MILLIS + 100_000);
+    rig.verify();
+  }
+
   @Test
   void aBacklogsLaneLetsGoOfItsHeadOnceTheBacklogIsIn() {
     start(Habit.NONE, 1_024, 40, PLENTY, FOR_EVER, 1);
@@ -269,7 +282,7 @@ class HotIndexTest {
               .toList());
       add(50);
     }
-    assertTrue(((Version) rig.store.current()).hot().headRows() > calm + 10_000);
+    assertTrue(((Version) rig.store.current()).hot().headRows() > calm + 3_000);
     add(400_000);
     assertTrue(((Version) rig.store.current()).hot().headRows() < calm + 2_000);
     rig.verify();
