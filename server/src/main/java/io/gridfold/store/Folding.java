@@ -54,8 +54,10 @@ final class Folding {
 
   /** Says whether the index has more to do. */
   private boolean fold(Version version) {
-    version.forEachUnfolded((tail, first) -> index.add(tail.contents(), first, tail.rows()));
-    contents.folded(index.version(), version.unfoldedRows());
+    version.forEachUnfolded((tail, first) -> {
+      index.add(tail.contents(), first, tail.rows());
+      contents.folded(index.version(), tail.rows() - first);
+    });
     version.pieces().keepUp(version);
     TileStore.Size size = version.size();
     try {

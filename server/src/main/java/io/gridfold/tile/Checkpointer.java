@@ -20,6 +20,9 @@ import java.util.function.LongConsumer;
  * filling, and at once when they take too much memory. Owned by the main loop.
  */
 final class Checkpointer {
+  /** Seals that keep up stay under this {@link #fill}. */
+  static final double EASY_FILL = 0.7;
+
   private static final int AT_ONCE = 4;
 
   /** Unfolded rows may come to one for so many bytes of the share. */
@@ -37,6 +40,9 @@ final class Checkpointer {
   private long unfoldedRows;
   private long retryAtNanos;
   private boolean foldingPaused;
+
+  /** From a drill's pause until its rows have been folded and sealed. */
+  private boolean backlogged;
 
   Checkpointer(Context context, Tiles tiles, Stores stores) {
     this.stores = stores;
@@ -60,11 +66,11 @@ final class Checkpointer {
   private long shareBytes() {
     Tuning tuning = context.tuning();
     return tuning.bytesFor(HeapShare.UNSEALED_ROWS)
-        + (foldingPaused ? tuning.bytesFor(HeapShare.BUILDS) : 0);
+        + (backlogged ? tuning.bytesFor(HeapShare.BUILDS) : 0);
   }
 
   private boolean hasTooManyTails() {
-    return unfoldedRows >= shareBytes() / BYTES_AN_UNFOLDED_ROW && !foldingPaused;
+    return unfoldedRows >= shareBytes() / BYTES_AN_UNFOLDED_ROW && !backlogged;
   }
 
   /** Counts slices that are about to be added, until the next tick measures them. */
@@ -78,12 +84,17 @@ final class Checkpointer {
    * before it has to stop applying. A drill's backlog does not count.
    */
   double fill() {
-    double bytes = Math.max(1.2 * memoryBytes, 2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows);
-    return foldingPaused ? 0 : bytes / shareBytes();
+    return backlogged ? 0 : usualFill();
+  }
+
+  private double usualFill() {
+    return Math.max(1.2 * memoryBytes, 2.0 * BYTES_AN_UNFOLDED_ROW * unfoldedRows)
+        / context.tuning().bytesFor(HeapShare.UNSEALED_ROWS);
   }
 
   void pauseFolding(boolean paused) {
     foldingPaused = paused;
+    backlogged |= paused;
     stores.pauseFolding(paused);
   }
 
@@ -129,6 +140,7 @@ final class Checkpointer {
       }
     }
     memoryGauge.accept(memoryBytes);
+    backlogged &= foldingPaused || usualFill() > EASY_FILL;
     stores.hurryBuilds(memoryBytes > shareBytes() / 5 * 3);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
