@@ -26,7 +26,8 @@ public final class BatchGap {
   private static final double MEAN_NANOS = (double) Tuning.SECONDS;
 
   private final Context context;
-  private double share;
+  private double searching;
+  private double adding;
   private long countedAtNanos;
 
   public BatchGap(Context context) {
@@ -36,15 +37,21 @@ public final class BatchGap {
 
   /** Takes the time that searches, and adding rows to tiles, have taken since the last call. */
   public void onWork(long searchingNanos, long addingNanos) {
-    long nanos = searchingNanos + ADDING_WEIGHT * addingNanos;
     int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
-    share *= StrictMath.exp((double) (countedAtNanos - context.nowNanos()) / MEAN_NANOS);
-    share += (double) nanos / MEAN_NANOS / Math.max(1, cores);
+    double kept = StrictMath.exp((double) (countedAtNanos - context.nowNanos()) / MEAN_NANOS);
+    searching = kept * searching + (double) searchingNanos / MEAN_NANOS / Math.max(1, cores);
+    adding = kept * adding + (double) addingNanos / MEAN_NANOS / Math.max(1, cores);
     countedAtNanos = context.nowNanos();
+  }
+
+  /** Whether searches have lately taken a share of the cores that is worth the name. */
+  public boolean isSearching() {
+    return searching > EASY_SHARE / 100;
   }
 
   /** The gap, which is never under the one that the cluster's size calls for. */
   public long nanos(long leastNanos) {
+    double share = searching + ADDING_WEIGHT * adding;
     double busy = Math.min(1, (share - EASY_SHARE) / (BUSY_SHARE - EASY_SHARE));
     return Math.max(leastNanos, (long) (busy * MOST_NANOS));
   }

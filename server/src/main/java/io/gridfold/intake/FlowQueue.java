@@ -34,6 +34,7 @@ final class FlowQueue {
     private final TileSet tiles;
     private final long sinceNanos = context.nowNanos();
     private long cut;
+    private long cutAtNanos;
 
     private Debt(Append append) {
       bytes = append.bulkBytes();
@@ -43,6 +44,7 @@ final class FlowQueue {
     /** Says whether the flow is overloaded. */
     boolean onCommitted(long byCut) {
       cut = byCut;
+      cutAtNanos = context.nowNanos();
       memory.add(-bytes);
       uncommitted--;
       committedAtNanos = context.nowNanos();
@@ -159,7 +161,12 @@ final class FlowQueue {
   void settle(TileProgress progress) {
     while (debts.peek() instanceof Debt debt
         && debt.cut > 0
-        && progress.hasApplied(debt.tiles, debt.cut, flow.urgency())) {
+        && progress.hasApplied(
+            debt.tiles,
+            debt.cut,
+            context.nowNanos() - debt.cutAtNanos,
+            flow.urgency(),
+            isOverloaded())) {
       debts.remove();
       credit.earn(debt.bytes, context.nowNanos() - debt.sinceNanos, context.nowNanos());
     }

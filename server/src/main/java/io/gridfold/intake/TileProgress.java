@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far tiles' replicas have applied the cuts, as they tell a stream's writer when it asks. A
  * majority speaks for a tile, so a slow replica is left behind like a dead one. Writes that are not
- * live also wait for the others while those are nearly as quick, or a long backfill would leave one
- * so far behind that it had to be copied afresh. Owned by the main loop.
+ * live, or are overloaded, also wait for the others while those are nearly as quick, or a long
+ * backfill would leave one so far behind that it had to be copied afresh. Owned by the main loop.
  */
 final class TileProgress {
   private static final long LEAVE_BEHIND_NANOS = Tuning.SECONDS;
@@ -43,6 +43,7 @@ final class TileProgress {
     /** For the other tiles, why there is no such cut. */
     final Map<Integer, Long> excuses = new HashMap<>();
 
+    long holdNanos;
     long historyAtNanos;
     boolean leftBehind;
     int unanswered;
@@ -105,6 +106,7 @@ final class TileProgress {
     long now = context.nowNanos();
     Holder holder = holders.computeIfAbsent(from, _ -> new Holder());
     holder.unanswered = 0;
+    holder.holdNanos = progress.holdNanos();
     Set<Urgency> served = EnumSet.noneOf(Urgency.class);
     served.addAll(progress.roomFor());
     if (served.contains(Urgency.LATE) && Math.abs(now - holder.historyAtNanos) > TRICKLE_NANOS) {
@@ -127,24 +129,28 @@ final class TileProgress {
     holder.leftBehind = !prompt || (holder.leftBehind && !progress.level());
   }
 
-  /** Whether all these tiles have applied the cut, and have room for more of this urgency. */
-  boolean hasApplied(TileSet tiles, long cut, Urgency urgency) {
+  /**
+   * Whether all these tiles have applied a cut of some age, and have room for more of this urgency.
+   */
+  boolean hasApplied(TileSet tiles, long cut, long ageNanos, Urgency urgency, boolean overloaded) {
     var ids = new BitSet();
     tiles.addTo(ids);
     var lacking = new ArrayList<Holder>();
     for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
-      if (serving(id) instanceof Tile tile && !hasMajority(tile, cut, urgency, lacking)) {
+      if (serving(id) instanceof Tile tile && !hasMajority(tile, cut, ageNanos, urgency, lacking)) {
         return false;
       }
     }
-    return urgency == Urgency.LIVE || lacking.stream().noneMatch(one -> isAwaited(one, cut));
+    return (urgency == Urgency.LIVE && !overloaded)
+        || lacking.stream().noneMatch(one -> isAwaited(one, cut));
   }
 
   /**
    * Replicas that are down, or have yet to get the tile, have no say. Nor have those that are
    * catching up after a start, unless all are.
    */
-  private boolean hasMajority(Tile tile, long cut, Urgency urgency, List<Holder> lacking) {
+  private boolean hasMajority(
+      Tile tile, long cut, long ageNanos, Urgency urgency, List<Holder> lacking) {
     int applied = 0;
     int behind = 0;
     int catchingUp = 0;
@@ -153,6 +159,9 @@ final class TileProgress {
       long excuse = holder.excuses.getOrDefault(tile.id(), 0L);
       if (!context.map().isUp(node) || excuse == Progress.ABSENT) {
         continue;
+      }
+      if (ageNanos < holder.holdNanos) {
+        return false;
       }
       if (holder.cuts.getOrDefault(tile.id(), Map.of()).getOrDefault(urgency, 0L) >= cut) {
         applied++;

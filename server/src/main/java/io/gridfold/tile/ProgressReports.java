@@ -43,6 +43,6 @@ public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crow
               : follower.hasCaughtUp() ? follower.appliedThrough() : Progress.CATCHING_UP;
       level &= follower != null && follower.isCurrent();
     }
-    context.send(from, new Progress(ask, cuts, roomFor, level));
+    context.send(from, new Progress(ask, cuts, roomFor, tiles.pace().holdNanos(), level));
   }
 }

@@ -62,6 +62,7 @@ public final class Tiles {
   private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
   private final BatchGap batchGap;
+  private final FeedPace pace;
   private long seenCut;
   private long seenMapCut;
 
@@ -84,6 +85,7 @@ public final class Tiles {
             "gridfold_awake_tiles",
             "Tile replicas that are written, read, moved or looked at just now.");
     batchGap = new BatchGap(context);
+    pace = new FeedPace(context);
     inbox = new SliceInbox(context, this, puller, memory);
     damageCounter =
         context.counter("gridfold_damaged_tiles_total", "Tile replicas that were found damaged.");
@@ -92,7 +94,7 @@ public final class Tiles {
     host =
         new Follower.Host(
             checkpointer::hasRoom,
-            checkpointer::onAdding,
+            ((LongConsumer) checkpointer::onAdding).andThen(pace::onAdding),
             new Bundler(context.env()),
             this::onApplied,
             lagTimer);
@@ -104,6 +106,10 @@ public final class Tiles {
 
   public BatchGap batchGap() {
     return batchGap;
+  }
+
+  FeedPace pace() {
+    return pace;
   }
 
   Checkpointer checkpointer() {
@@ -451,5 +457,13 @@ public final class Tiles {
     inbox.recount(followers);
     batchGap.onWork(
         awake.stream().mapToLong(Replica::newQueryNanos).sum(), host.bundler().newWorkNanos());
+    pace.tick(
+        batchGap.isSearching(),
+        followers.stream()
+            .filter(Follower::hasCaughtUp)
+            .mapToLong(Follower::behindNanos)
+            .max()
+            .orElse(0),
+        checkpointer.fill());
   }
 }

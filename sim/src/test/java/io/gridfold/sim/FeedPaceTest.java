@@ -1,0 +1,87 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.sim.client.Client.Scrutiny;
+import io.gridfold.sim.fault.SlowSearches;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Tiles could add any number of rows, but the feed and the queries share the cores. */
+class FeedPaceTest {
+  /** Beside so many rows, 2,000 queries a second take all that is left of the cores. */
+  private static final int LIMIT_ROWS_PER_SECOND = 10_000;
+
+  private final Scene scene = new Scene(1, Feed.settings(), 3);
+  private final List<Long> queryMillis = new ArrayList<>();
+  private long searchNanos = MILLIS;
+  private double rowsPerSecond;
+
+  @Test
+  void aFloodOfRowsGetsWhatTheQueriesLeave() {
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    scene.world.setSearchCost((_, _) -> searchNanos);
+    var feed = new Feed(scene.rig, "d", scene.nodes(), 2 * LIMIT_ROWS_PER_SECOND, 0);
+    askBeside(feed, 4);
+    feed.startCounting();
+    queryMillis.clear();
+    askBeside(feed, 8);
+    assertTrue(feed.acknowledgedRows() >= 0.9 * 8 * LIMIT_ROWS_PER_SECOND, feed::toString);
+    queryMillis.sort(null);
+    assertTrue(queryMillis.getLast() < Long.MAX_VALUE, "a query was refused");
+    long p99 = queryMillis.get(queryMillis.size() * 99 / 100);
+    assertTrue(p99 <= 200, () -> "the queries' p99 was " + p99);
+  }
+
+  @Test
+  void aFloodOfQueriesLeavesTheFeedItsUsualRate() {
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    var feed = new Feed(scene.rig, "d", scene.nodes(), LIMIT_ROWS_PER_SECOND, 0);
+    scene.world.runFor(20 * SECONDS);
+    feed.startCounting();
+    SlowSearches.start(scene.world, Integer.MAX_VALUE, 4 * MILLIS);
+    ask(4_000, 5_000);
+    assertTrue(queryMillis.contains(Long.MAX_VALUE), "no query was refused");
+    assertEquals(0, feed.refused(), feed::toString);
+    assertTrue(feed.millis(0.99) <= 100, feed::toString);
+  }
+
+  /** A search takes a millisecond of whatever the last half second's rows have left. */
+  private void askBeside(Feed feed, int seconds) {
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      long before = feed.acknowledgedRows();
+      ask(2_000, 100);
+      rowsPerSecond += (10.0 * (feed.acknowledgedRows() - before) - rowsPerSecond) / 5;
+      double left = 1 - rowsPerSecond / LIMIT_ROWS_PER_SECOND * 2 / 3;
+      searchNanos = (long) (MILLIS / Math.max(0.21, left));
+    }
+  }
+
+  private void ask(int perSecond, int millis) {
+    List<Buckets> corner = List.of(Buckets.of(new Box(0, 1, 0, 1, 0, Box.FOREVER)));
+    for (int i = 0; i < perSecond * millis / 1_000; i++) {
+      long askedAtNanos = scene.world.nowNanos();
+      scene
+          .rig
+          .client()
+          .aggregate(
+              scene.rig.anyNode(),
+              scene.dataset,
+              corner,
+              Scrutiny.CUT_ONLY,
+              _ -> {},
+              answered ->
+                  queryMillis.add(
+                      answered
+                          ? (scene.world.nowNanos() - askedAtNanos) / MILLIS
+                          : Long.MAX_VALUE));
+      scene.world.runFor(SECONDS / perSecond);
+    }
+  }
+}
