@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * full as an orderly feed's. One thread uses it at a time.
  */
 final class Lanes {
-  static final int MOST = 12;
+  static final int MOST = 16;
 
   private static final int LATE_ONE_IN = 25;
   private static final int STRAY_ONE_IN = 200;
@@ -60,13 +60,19 @@ final class Lanes {
     if (open.getLast().head().rows() > shape.mostStrayRows()) {
       if (open.size() < MOST || endIdlest(scratch)) {
         addLane();
+        beginCounting();
       }
     } else if (rowsSinceReview > shape.mostHeadRows() / 2) {
       long idleRows = rowsSinceReview / IDLE_ONE_IN;
       while (!late().isEmpty() && idlest().takenLately() < idleRows && endIdlest(scratch)) {}
-      open.forEach(Slabs::fadeTaken);
-      rowsSinceReview = 0;
+      beginCounting();
     }
+  }
+
+  /** All lanes count from the same moment, or the newest would always seem the idlest. */
+  private void beginCounting() {
+    open.forEach(Slabs::forgetTaken);
+    rowsSinceReview = 0;
   }
 
   /** Closes a bin in each lane where one is due, and says whether there was anything to do. */
@@ -89,14 +95,12 @@ final class Lanes {
   boolean closeEarly(BuildScratch scratch) {
     Slabs fullest =
         Collections.max(
-            open.subList(0, open.size() - 1), Comparator.comparingDouble(Slabs::headBins));
-    if (fullest.headBins() >= 1) {
-      // Following misdated rows far into the future would drop the present.
-      long closedMillis = onTime.closedUntilMillis();
-      return (closedMillis == 0 || fullest.head().firstMillis() - closedMillis < shape.spanMillis())
-          && fullest.closeIfRoom(Box.FOREVER, scratch);
-    }
-    return !late().isEmpty() && endIdlest(scratch);
+            open.subList(0, open.size() - 1), Comparator.comparingInt(lane -> lane.head().rows()));
+    // Following misdated rows far into the future would drop the present.
+    long closedMillis = onTime.closedUntilMillis();
+    return fullest.head().rows() > shape.mostStrayRows()
+        && (closedMillis == 0 || fullest.head().firstMillis() - closedMillis < shape.spanMillis())
+        && fullest.closeIfRoom(Box.FOREVER, scratch);
   }
 
   /** The lanes between the first and the last. */

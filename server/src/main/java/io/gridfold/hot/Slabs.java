@@ -50,19 +50,13 @@ final class Slabs {
     return head;
   }
 
-  /** How many full bins the head's rows would make. */
-  double headBins() {
-    return (double) head.rows()
-        / (open == null ? shape.binRows() : shape.binRows(open.slab.binBits));
-  }
-
-  /** The rows that it has taken, of which each {@link #fadeTaken} forgets half. */
+  /** The rows that it has taken since {@link #forgetTaken}. */
   long takenLately() {
     return takenLately;
   }
 
-  void fadeTaken() {
-    takenLately /= 2;
+  void forgetTaken() {
+    takenLately = 0;
   }
 
   long poolBytes() {
@@ -112,6 +106,10 @@ final class Slabs {
     if (added) {
       recent.noteBin(rows.size);
       head = head.from(untilMillis);
+      if (settledMillis == Box.FOREVER && head.rows() < rows.size) {
+        // Most of its room was for that bin, and the next may go to another lane.
+        head = head.from(0);
+      }
       writer.noteWritten(memory.tick());
       closedUntilMillis = untilMillis;
       closedBins++;
@@ -201,7 +199,10 @@ final class Slabs {
     }
     int binBits = Bins.STEP_BITS;
     int rows = rowsByBits[binBits];
+    // A bin that closes before its time must not take the whole head, and the feed's next seconds.
+    int enough = settledMillis == Box.FOREVER ? all.size / 3 : Integer.MAX_VALUE;
     while (10L * rows < 7L * shape.binRows(binBits)
+        && rows <= enough
         && binBits < mostBinBits
         && rowsByBits[binBits + 1] < 2 * shape.binRows(binBits) + HotShape.PART_ROWS
         && fromMillis + (1L << binBits) <= settledMillis) {
