@@ -83,3 +83,5 @@ knows only the HTTP API, so it warms whichever index and request path there are.
 The price is that a node is away for longer, also after a power loss, when nobody serves meanwhile. The transport between
 nodes and TLS are not warmed. Small nodes warm up only at their first start and for 4 s, and a cold start of hundreds
 of them was not run again.
+
+A restart has since come to spend only 5 s on the stand-in, and then [rehearses real searches](coming-back.md).

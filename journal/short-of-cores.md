@@ -71,8 +71,7 @@ The kernel's priorities were needed after all, as were [five mechanisms for writ
 
 ## What is left
 
-- **A restarted node is slow for a minute.** It compiles, catches up and rebuilds its hot index at once. In a rolling restart with 750 million
-  readings, the third node left while the other two still did so, and they fell seconds behind. `/readyz` does not wait for the index.
+- **A restarted node was slow for a minute.** It now [rehearses](coming-back.md) before it is ready.
 - **A feed that resumes ten minutes behind ends the hot index**, and searches then cost 3.7 ms. Credits do not leave the queries enough.
 - **Forty merge workers that crash while a cell splits** were tried only in the simulation.
 - **A node at its limit answers late.** We blamed a queue in the sockets, [wrongly](why-healthy-nodes-refused.md#a-flood-of-queries). It waits 300 ms before it sheds, and passing queries on costs it more than it saves.
