@@ -101,7 +101,6 @@ All of these are single runs on a machine with more work than cores, and the loa
 | 5 million readings a second offered, to nodes that got 7.6 of their 12 cores | 1.29 million stored, as in that run's bulk load. But query p99 was 4.5 s, and a search took 26 times as long as usual |
 | a slow node, and then a power loss, with that flood's backlog still to send and 2 cores in all for the nodes | most queries were missed, and it was not level 45 s after the restart |
 
-The second is open. Credits bound the rows that are not applied, but those that are not yet indexed only by memory, at 1.5 million a node. Queries
-may have been scanning them. Giving no credit back for a tile whose index is half a second behind is untried.
+The second is [answered by holding credit while queries wait](floods-of-rows.md#the-pace).
 
 The server did not get smaller. The change to credits removed 963 lines and added 1,547, which include the slow leader, the disk's reserve and the memory account.

@@ -73,7 +73,8 @@ One node of four cores, all of its CPU for a row in µs, in the third round of `
 | 50,000 | 0.3.1 | 0.8 | 1.2 | 2.1 | 1.2 | 3.1 |
 | | this | 0.7 | 1.4 | 1.0 | 1.0 | 1.1 |
 
-Tiny requests were dearer than in 0.3.1 in that run, and why was not sought.
+Tiny requests are dearer than in 0.3.1. In one later pair of runs, side by side on a busy machine, 240,000 requests of 8 rows made as many cuts in both.
+The extra CPU was the optimising compiler's (48 s for 21), the foreground pool's (22 for 11), and the main loop's and Raft's (52 for 39). HTTP took the same. It was not traced further.
 
 ## What lost, or was not built
 
@@ -101,5 +102,6 @@ Tiny requests were dearer than in 0.3.1 in that run, and why was not sought.
 An acknowledgement waits for two syncs in turn, on a disk whose own p99 was 5 to 10 ms, so 15 ms was not reached. At Kestrel's load over half of the CPU
 follows the cuts, and no method has more than 2% of it.
 
-A jump from 0.4 to 3 million in one step fell into the state below, where steps of 2.4 and 3 had not. Far past the limit, clients send refused rows again many seconds late. No head can hold such disorder, so the index ends, and queries scan up to a million
-rows of tails in each tile. The stored rate then falls to between a third and nine tenths of the limit, and queries take seconds. **0.3.1 kept its queries near 200 ms there.**
+Far past the limit the index used to end, and queries took seconds. [Floods of rows](floods-of-rows.md) has what came of that.
+
+No rate has been measured over two turns of the hot index.
