@@ -19,24 +19,22 @@ final class SavedTotals {
   private static final int BEST = 3;
   private static final int HIGH_HALVES = 5;
 
+  /** A flood's lanes make many slabs with no more bins than this, whose arrays are short. */
+  private static final int FEW_BINS = 16;
+
   /** The first word is the serial number of the box. */
   private final long[] @Nullable [] slots;
 
   private final boolean wide;
   private final int entryWords;
-  private volatile int words;
+  private final int mostBins;
   private long filledWords;
 
   SavedTotals(int boxes, int bins, ValueCode code) {
     slots = new long[boxes][];
     wide = code.isWide();
     entryWords = wide ? HIGH_HALVES : HIGH_HALVES - 1;
-    limit(bins);
-  }
-
-  /** The slab will have no more bins than this. Disorder makes many slabs of only a few. */
-  void limit(int bins) {
-    words = 1 + entryWords * binEntry(bins);
+    mostBins = bins;
   }
 
   static int groupEntry(int group) {
@@ -62,9 +60,11 @@ final class SavedTotals {
     return seen;
   }
 
-  long[] of(SavedBox box) {
+  /** A box that outgrows its array learns those bins again, since a copy could tear an entry. */
+  long[] of(SavedBox box, int bins) {
     long[] own = slots[box.slot];
-    if (own == null || own[0] != box.serial) {
+    int words = 1 + entryWords * binEntry(bins <= FEW_BINS ? FEW_BINS : mostBins);
+    if (own == null || own[0] != box.serial || own.length < words) {
       filledWords -= own == null ? 0 : own.length;
       own = new long[words];
       filledWords += own.length;

@@ -48,7 +48,7 @@ final class SlabSearch {
     if (!question.begins(span, untilMillis)) {
       return;
     }
-    long[] saved = box == null ? null : slab.saved.of(box);
+    long[] saved = box == null ? null : slab.saved.of(box, view.bins());
     for (boolean found = false; question.begins(span, untilMillis); ) {
       int firstSpan = span;
       span = plan(view, question, saved, span);

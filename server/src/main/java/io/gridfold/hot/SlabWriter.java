@@ -153,7 +153,6 @@ final class SlabWriter {
   /** Takes no more bins, and gives back the room that its leaves kept for them. */
   void finish() {
     finished = true;
-    slab.saved.limit(bins);
     trim(0);
   }
 
