@@ -85,6 +85,6 @@ and never reached the drill, so **it has not run at full size**. Ten nodes at 20
 
 - The writers' least credit still carries about 0.85 million readings a second at the longest hold, so a very slow replica cannot be spared more.
 - The pace answers only once queries have waited, so a flood's first seconds are slow.
-- After a minute of growing disorder, lanes and their slabs fill the index's share of the heap, and its oldest bins are dropped while most of the pool is free.
+- After a minute of growing disorder, lanes and their slabs fill the index's share of the heap, and its oldest bins are dropped while most of the pool is free. Most of that is saved boxes, which now take a quarter as much in a slab of up to 16 bins. The drill was not run again.
 - 5 to 10% of a flood's rows are stored twice and found to be repeats.
 - A feed that stays wholly before the index's range still ends it, even while queries use it.
