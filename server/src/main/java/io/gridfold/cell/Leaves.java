@@ -35,9 +35,14 @@ final class Leaves {
     pending.push(new Pending(run.slabs(), slab));
   }
 
+  /** Whether no cell is left to visit. It does not read the run's file. */
+  boolean isDone() {
+    return pending.isEmpty();
+  }
+
   /** The next leaf, valid until the next call, or null after the last. */
   @Nullable Leaf next() {
-    while (!pending.isEmpty()) {
+    while (!isDone()) {
       Pending next = pending.pop();
       int children = next.siblings().children(next.cell());
       if (children == 0) {

@@ -298,7 +298,9 @@ public final class Run implements Part {
   public Iterator<Rows> scanNear(Box box, Selection selection) {
     var leaves = new Leaves(this, box, selection);
     var sensor = new Dictionary.Reader();
-    sensors().announce();
+    if (!leaves.isDone()) {
+      sensors().announce();
+    }
     return Stream.generate(leaves::next)
         .takeWhile(Objects::nonNull)
         .map(leaf -> rowsIn(Objects.requireNonNull(leaf), box, sensor))

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,7 @@ import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +54,14 @@ class UnreadSegmentsTest {
     rig.store.current().aggregate(Box.ALL, Buckets.of(Box.ALL), totals);
     assertEquals(rig.held.size(), totals.count(0));
     assertThrows(DamagedFileException.class, rig::verify);
+  }
+
+  @Test
+  void aScanReadsNoSegmentOutsideItsBox() {
+    segments().forEach(path -> Arrays.fill(rig.disk.bytes(path), (byte) 0));
+    reopen();
+    long after = rig.held.stream().mapToLong(Reading::time).max().orElseThrow() + 1;
+    assertNull(rig.store.current().scan(Box.ALL.during(after, Box.FOREVER), Selection.ALL).next(1));
   }
 
   @Test
