@@ -101,6 +101,20 @@ class LocatorsTest {
     rig.verify();
   }
 
+  /** No new segment comes, whose locator could pass for one that was made again. */
+  @Test
+  void segmentsWhoseLocatorsAreDamagedGetNewOnes() {
+    load(60);
+    locatorFiles().forEach(file -> Arrays.fill(file, (byte) 0));
+    int made = locatorFiles().size();
+    for (int round = 0; round < 3; round++) {
+      resendAll();
+      rig.checkpoint();
+    }
+    assertTrue(locatorFiles().size() > made + 40, locatorFiles().size() - made + " were made");
+    resendAll();
+  }
+
   @Test
   void idleLocatorsAreDroppedAndRepeatsAreStillFound() {
     load(40);
