@@ -48,3 +48,35 @@ the name that it writes to, no error names another dataset, and homes are kept f
 | `WarmUpProgressTest` removed | It came and went with catching up before warming up. `EarlyClientsTest` has what remains |
 | Planted bugs of tokens, slabs and damage, refitted | Each plants the same fault in the new code |
 | Seeds side by side, renames, new fields and constructors | No assertion changed |
+
+## The last changes
+
+Someone who wrote none of them read the server's changes since 63716062, and every changed test. No wrong total, lost row, unsafe read
+or endless wait for readiness was found.
+
+| found | mend |
+| --- | --- |
+| An export mapped every segment of a tile and fetched its sensors, whatever box it asked for | It skips the segments outside its box. `UnreadSegmentsTest` failed before |
+| No test of locators noticed a damaged one that was never replaced, since new segments' locators passed for it. That was so before, too | A test with no new segments, and a planted bug |
+| A planted read of dropped slabs crashed the test's JVM, which counted as a broken trial | `DroppingTest` catches it by an assertion |
+
+| run | result |
+| --- | --- |
+| 241 stores with every kind of disorder, small pools, up to one allocation in ten refused, and a reader on another thread | 13,339 sets of questions equalled brute force, across 55,571 refused allocations and 449 trims of stripes |
+| 3,150 seeds, 150 of them with a crowd | None failed |
+| 60 planted bugs, of the hot index and of every changed class | All are caught, with the mend above |
+
+| changed test | verdict |
+| --- | --- |
+| Every fourth seed replaces a node | Stricter |
+| The hot index's bound is 31/32 of its pool | As strict: it is the new limit, and the test fails without that limit |
+| A backlog's lane needs 3,000 rows, not 10,000 | As strict: it fails if idle lanes never end |
+| Damaged locators get three times the rows | As strict: it fails if damage hides a repeat |
+| The cost drill has no witness | As strict: 201 answers still equal a scan. Its limit now holds in three phases, though for another workload |
+| A restart's warm-up lasts 5 s | It follows the default |
+| Two tests of new layers were removed | They came and went with their rule |
+
+Two things were seen in the code, not tested, and left:
+
+- A group's first bin that is tried again may take another block for its extremes. The spare one stays until its slab goes.
+- After a drill has paused folding, tails keep the builds' share of the heap until seals draw level. A flood could prolong that.
