@@ -31,7 +31,7 @@ The pages were followed at 1d97f2a9 on one machine, with other ports and folders
 | 0.3.1 | its examples; and its folders, secrets, config files and backup after `kill -9` |
 
 Of 0.3.1's examples, these differ, and each is a step in the changelog: the reply's `expired`, `bootstrap`, the right to export, and
-`retention` asking first. `useradd`, the systemd unit and `mvn install` were not run, nor was Kafka with TLS, which `KafkaTlsIT` covers.
+`retention` asking first. The release's build, `local` and both versions' examples of the API were repeated at 5a5c7242. `useradd`, the systemd unit and `mvn install` were not run, nor was Kafka with TLS, which `KafkaTlsIT` covers.
 
 | found | then |
 | --- | --- |
@@ -39,7 +39,7 @@ Of 0.3.1's examples, these differ, and each is a step in the changelog: the repl
 | the status said "1 tiles" | mended |
 | the example of a restore, typed as it stood, was refused, since it named no second cluster | the manual was mended |
 | `backup` says that it replaces a file, and only then refuses to | left; the file is safe |
-| **`chaos --seed 7 --faults hard-case,roll-back --seconds 30` broke `queries-go-on`** | One query of 3,377 got 429 after 3.1 s, just after a rolled-back node had returned. The machine's load average was 58 on 32 cores, and healthy nodes' medians were up to 1.7 s. So it was probably short of CPU, which is not proved. It was not run again |
+| **`chaos --seed 7 --faults hard-case,roll-back --seconds 30` broke `queries-go-on`** | One query of 3,377 got 429 after 3.1 s, just after a rolled-back node had returned. The machine's load average was 58 on 32 cores, and healthy nodes' medians were up to 1.7 s. So it was probably short of CPU, which is not proved. At 5a5c7242, after [other mends](why-healthy-nodes-refused.md) and at a load average of 39, it was run once more, and passed with 1,978 queries judged. That does not show the cause |
 
 ## Switches that are off
 
