@@ -87,10 +87,6 @@ public final class Arrivals {
     return rows;
   }
 
-  Box bounds() {
-    return bounds;
-  }
-
   int[] hashes() {
     return hashes;
   }

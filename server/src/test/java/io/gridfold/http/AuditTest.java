@@ -82,14 +82,14 @@ class AuditTest {
 
   @Test
   void aDeletionIsLoggedThoughItsClientHasGoneOrItsOutcomeIsUnknown() throws Exception {
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     try (RawClient client = node.connect()) {
       client.send("DELETE " + SPEED + " HTTP/1.1\r\nAuthorization: Bearer ops" + PAD + "\r\n\r\n");
       TestNode.eventually("it is asked", () -> !node.service.held.isEmpty());
       node.server.use(Tokens.parse(List.of("admin new" + PAD + " name=new")));
       client.drain();
     }
-    node.service.authenticator.complete(null);
+    node.service.gate.complete(null);
     TestNode.eventually("it is logged", () -> !lines(BY_OPS + "asked to delete").isEmpty());
     node.service.refusal = new Refusal(Refusal.Reason.UNAVAILABLE, "no majority");
     node.send("DELETE", "/v1/datasets/jams", "", as("new")).refused(503, "majority");

@@ -28,13 +28,13 @@ class ConnectionTest {
 
   @Test
   void answersPipelinedRequestsInOrder() throws Exception {
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     try (RawClient client = node.connect()) {
       client.post(LENGTH).send(BODY);
       for (int i = 0; i < 300; i++) {
         client.get(SPEED + "/aggregate?from=" + Instant.ofEpochMilli(i)).get("/nothing" + i);
       }
-      node.service.authenticator.complete(null);
+      node.service.gate.complete(null);
       client.reply().ok();
       for (int i = 0; i < 300; i++) {
         JsonNode window = client.reply().ok().at("/windows/0");
@@ -98,7 +98,7 @@ class ConnectionTest {
 
   @Test
   void cancelsAQueryButNotAWriteWhenTheClientGoes() throws Exception {
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     try (RawClient writer = node.connect()) {
       writer.post(LENGTH).send(BODY);
       eventually("the write arrives", () -> node.service.held.size() == 1);
@@ -112,17 +112,17 @@ class ConnectionTest {
     eventually("the query is cancelled", () -> node.service.held.getLast().isCancelled());
     assertFalse(node.service.held.getFirst().isDone());
     assertTrue(node.server.memoryInUseBytes() > 0);
-    node.service.authenticator.complete(null);
+    node.service.gate.complete(null);
     eventually("all memory is free", () -> node.server.memoryInUseBytes() == 0);
   }
 
   @Test
   void answersAClientThatShutsItsSendingSide() throws Exception {
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     try (RawClient client = node.connect()) {
       client.post(LENGTH).send(BODY).get(SPEED + "/aggregate").get(SPEED + "/readings").endInput();
       eventually("the write arrives", () -> node.service.held.size() == 1);
-      node.service.authenticator.complete(null);
+      node.service.gate.complete(null);
       assertEquals(1, client.reply().ok().get("accepted").asInt());
       assertEquals(1, client.reply().ok().at("/windows/0/count").asInt());
       assertEquals(200, client.reply().status());
@@ -130,13 +130,13 @@ class ConnectionTest {
       assertEquals("", client.chunk());
       assertEquals(0, client.drain());
     }
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     try (RawClient late = node.connect()) {
       late.post(LENGTH).send(BODY);
       Thread.sleep(Connection.HALF_CLOSE.multipliedBy(2));
       late.endInput();
       Thread.sleep(Connection.HALF_CLOSE);
-      node.service.authenticator.complete(null);
+      node.service.gate.complete(null);
       late.reply().ok();
     }
     eventually("all are closed", () -> node.server.openConnections() == 0);
@@ -174,7 +174,7 @@ class ConnectionTest {
   void refusesWritesWhileItsMemoryIsFull() throws Exception {
     String rows = "a,1799136000000,1,2,3\n".repeat(7500);
     node.write(rows.repeat(32)).refused(413, "--memory");
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     var waiting = new ArrayList<RawClient>();
     for (int i = 0; i < 5; i++) {
       waiting.add(
@@ -184,7 +184,7 @@ class ConnectionTest {
       eventually("the write arrives", () -> node.service.held.size() == waiting.size());
     }
     node.write(rows).refused(429, "memory");
-    node.service.authenticator.complete(null);
+    node.service.gate.complete(null);
     for (RawClient client : waiting) {
       client.reply().ok();
       client.close();
@@ -248,7 +248,7 @@ class ConnectionTest {
 
   @Test
   void finishesARequestInFlightWhenItCloses() throws Exception {
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     CompletableFuture<Void> closed;
     try (RawClient busy = node.connect();
         RawClient idle = node.connect()) {
@@ -257,7 +257,7 @@ class ConnectionTest {
       eventually("the write arrives", () -> node.service.held.size() == 1);
       closed = CompletableFuture.runAsync(node.server::close, task -> new Thread(task).start());
       assertEquals(0, idle.drain());
-      node.service.authenticator.complete(null);
+      node.service.gate.complete(null);
       busy.reply().ok();
     }
     closed.join();

@@ -51,7 +51,7 @@ final class MemoryService implements Service {
   volatile long tokensDigest;
   volatile Refusal refusal;
   volatile String overloaded = "";
-  volatile CompletableFuture<Void> authenticator = CompletableFuture.completedFuture(null);
+  volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   volatile int failingPage = -1;
   volatile int exportRepeats = 1;
   private final Map<String, Long> retention = new HashMap<>();
@@ -59,7 +59,7 @@ final class MemoryService implements Service {
 
   private <T> CompletableFuture<T> answer(Supplier<T> work) {
     CompletableFuture<T> future =
-        authenticator.thenApplyAsync(_ -> {
+        gate.thenApplyAsync(_ -> {
           if (refusal != null) {
             throw refusal;
           }
@@ -67,7 +67,7 @@ final class MemoryService implements Service {
             return work.get();
           }
         });
-    if (!authenticator.isDone()) {
+    if (!gate.isDone()) {
       held.add(future);
     }
     return future;

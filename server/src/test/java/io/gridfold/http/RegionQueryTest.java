@@ -282,7 +282,7 @@ class RegionQueryTest {
       for (int events = 0; !client.chunk().contains("\"sum\":333"); events++) {
         assertTrue(events < 1000, "the write never showed");
       }
-      node.service.authenticator = new CompletableFuture<>();
+      node.service.gate = new CompletableFuture<>();
       eventually("a tick waits", () -> !node.service.held.isEmpty());
     }
     eventually("its query is cancelled", () -> node.service.held.getFirst().isCancelled());

@@ -72,9 +72,9 @@ class StreamTest {
     try (RawClient first = node.connect();
         RawClient late = node.connect()) {
       first.get(WATCH).reply();
-      node.service.authenticator = new CompletableFuture<>();
+      node.service.gate = new CompletableFuture<>();
       eventually("a tick", () -> !node.service.held.isEmpty());
-      node.service.authenticator = CompletableFuture.completedFuture(null);
+      node.service.gate = CompletableFuture.completedFuture(null);
       late.get(WATCH).reply();
       assertTrue(late.chunk().contains("\"cut\":2,"));
 
@@ -107,7 +107,7 @@ class StreamTest {
       assertEquals(200, clients.getLast().get(WATCH).reply().status());
     }
     node.get(WATCH).refused(429, "20 watches");
-    node.service.authenticator = new CompletableFuture<>();
+    node.service.gate = new CompletableFuture<>();
     eventually("a tick", () -> !node.service.held.isEmpty());
     node.get("/healthz").ok();
     for (RawClient client : clients) {
@@ -115,7 +115,7 @@ class StreamTest {
     }
     eventually("the tick's query is cancelled", () -> node.service.held.getFirst().isCancelled());
     assertEquals(1, node.service.held.size());
-    node.service.authenticator.complete(null);
+    node.service.gate.complete(null);
     try (RawClient client = node.connect()) {
       assertEquals(200, client.get(WATCH).reply().status());
     }

@@ -182,7 +182,7 @@ final class TestNode implements AutoCloseable {
 
   @Override
   public void close() {
-    service.authenticator.complete(null);
+    service.gate.complete(null);
     server.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
