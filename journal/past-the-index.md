@@ -29,7 +29,15 @@ So the reach and the disk's figures mean more than the latencies.
 At first another replica stood in once the keeper would begin 25 ms later. On busy nodes that was most of the time, which filled every cache again. It is now 80 ms,
 which still passes over a machine with 100 ms of delay. Reads fell from 147 to 90 MB/s, together with the trimming.
 
-[The benchmarks](../docs/benchmarks.md) have the fleets on a quiet machine.
+On a quiet machine, at 5c7b0295, [fresh fleets](../docs/benchmarks.md#other-fleets-and-a-crowd) then held 1.0 to 1.9 times what 0.3.1 did. The three that had lost were not run again there.
+The one that gained nothing has series that reach back 23 minutes, and cheap queries otherwise.
+
+## A feed five times as fast
+
+At 2 million readings a second the index holds four minutes, and the page cache less than one. Searches then push out the newest segments, in which late rows
+and repeats are looked for. Each such look waits for about three pages in turn, on the thread that adds rows, and the feed fell to 1.3 million. Three nodes shared
+one disk, at 50,000 reads a second. Announcing a leaf's blocks there, and a smaller index at such rates, are the next things to try. Runs of 0.3.1 and of
+`--memory 8g` were spoiled by other work on the machine.
 
 ## Not built
 

@@ -75,4 +75,4 @@ The kernel's priorities were needed after all, as were [five mechanisms for writ
 - **A feed that resumes ten minutes behind** is slowed for the queries now, and [is not level in five minutes](floods-of-rows.md).
 - **Forty merge workers that crash while a cell splits** were tried at full size only in the simulation.
 - **A node at its limit answers late.** We blamed a queue in the sockets, [wrongly](why-healthy-nodes-refused.md#a-flood-of-queries). It waits 300 ms before it sheds, and passing queries on costs it more than it saves.
-- **Reads of mapped files take the disk's read-ahead**, which was 8 MiB. A working set just over the page cache then costs far too much.
+- **Reads of mapped files take the disk's read-ahead**, which was 8 MiB. A working set just over the page cache then costs far too much. [That is mended](past-the-index.md).
