@@ -56,8 +56,8 @@ public final class QueryGateway {
       this.deadlineNanos = deadlineNanos;
       long buckets = 0;
       for (Buckets part : question.parts()) {
-        // A piece comes packed.
-        buckets += part.asked() == null ? part.count() : part.count() / 8;
+        // A piece comes packed, in about 8 bytes a cell, and its request holds a lease besides.
+        buckets += part.asked() == null ? part.count() : part.count() / 16;
       }
       bytes = 8_192 + 128 * buckets;
     }
