@@ -4,8 +4,9 @@ A reader who wrote none of the server listed the promises after founding, names,
 changed, gave `chaos` the faults that it lacked, and ran them. No run on 0.4.0 lost a reading or gave a wrong or stale
 answer. Two replaced checks were weaker than the old ones, and were tightened. Every run is listed. One failed on an export's first line,
 which was then mended in the server. A second reader repeated the runs at d2997fd, where they passed. **One at 753ca1a broke two
-promises of service after a power loss**, though no answer was wrong. A third reader repeated it twice. The cluster now heals, but
-**`queries-go-on` still breaks on three machines of 4 cores, and a restarted pair can take over 30 seconds.**
+promises of service after a power loss**, though no answer was wrong. A third reader repeated it twice. The cluster then healed, but
+`queries-go-on` still broke on three machines of 4 cores, and a restarted pair took over 30 seconds. A fourth ran both seeds [at 70b9d7b3](#both-seeds-at-70b9d7b3).
+Seed 332 passed. **Seed 331 broke `queries-go-on` with four time-outs while its client was short of cores, so that seed has still never passed.**
 
 ## The promises, and what covers each
 
@@ -196,6 +197,66 @@ These records also bear on the [rules for overload](../docs/contributing/load.md
 | a query whose replicas are only busy gets 429 | **doubtful:** with the full disk, 524 of the 1,189 were 503, though two replicas were up |
 | an overloaded flow gets 429, which stores nothing and has `Retry-After` | yes |
 | bursts, the budget for asking again, late writes giving way, the share of the heap | not tried: a record does not show them |
+
+## Both seeds at 70b9d7b3
+
+A fourth reader ran each seed once, after [the last mends](why-healthy-nodes-refused.md), on three machines of 4 cores with `--memory 6g`. The load and the faults' times
+were as recorded, to within a second. A node owed service except from its own fault until its `/readyz` gave 200. The partition parted only the servers, so clients reached
+the cut-off node. That is stricter than the lost packets of the run before, since an answer could now arrive. **Seed 331's client had 4 cores, where earlier ones had 8.** Seed 332's had 8.
+
+| | seed 331: **failed** | seed 332: passed |
+| --- | --- | --- |
+| acknowledged readings, none lost | 101,054,518 | 94,569,246 |
+| answers that were exact, undecided, wrong | 418,853, 1, 0 | 490,401, 0, 0 |
+| queries that the client held back | 39,774, of which 33,541 before second 22 | 7,234, in seconds 1-7 |
+| writes that failed at a node that owed them | 23 | none |
+| `saved-data-is-never-lost` | 0 of 102,386 | 0 of 95,689 |
+| `acknowledged-writes-are-seen` | 0 of 9,076,372 | 0 of 10,535,366 |
+| `answers-are-exact` | 0 of 69,523,739 | 0 of 55,377,100 |
+| `once-seen-always-seen` | 0 of 1,156,378 | 0 of 382 |
+| `equal-cuts-give-equal-answers` | 0 of 471 | 0 of 439 |
+| `cuts-never-go-back` | 0 of 529,922 | 0 of 594,519 |
+| `one-cluster-answers` | 0 of 3 | 0 of 3 |
+| `refused-writes-store-nothing` | 0 of 760,713 | 0 of 824,385 |
+| `bad-rows-are-named` | 0 of 925 | 0 of 977 |
+| `not-found-is-fresh` | 0 of 4,117 | 0 of 115 |
+| `deletion-happens-at-a-cut` | 0 of 9,174 | 0 of 4,299 |
+| `retention-happens-at-a-cut` | 0 of 15,638 | 0 of 10,488 |
+| `expired-rows-are-counted` | 0 of 2,919 | 0 of 2,539 |
+| `dropped-rows-stay-dropped` | 0 of 1,865 | 0 of 1,900 |
+| `replies-are-well-formed` | 0 of 710,164 | 0 of 591,886 |
+| `cut-off-nodes-refuse` | 0 of 3,230 | not tried |
+| `refusals-take-five-seconds-at-most` | 0 of 1,889 | not tried |
+| `queries-go-on` | **4 of 353,824** | 0 of 417,590 |
+| `writes-go-on` | 0 of 85,718 | 0 of 112,077 |
+| `nodes-stay-up` | 0 of 1 | 0 of 1 |
+| `the-cluster-heals` | 0 of 1 | 0 of 1 |
+| `the-run-proves-something` | 0 of 1 | 0 of 1 |
+
+| seed | second | what | seen |
+| --- | --- | --- | --- |
+| 331 | 2-21 | the load begins | **4 queries and 8 writes got no reply in time**, and the median query took 3.3 s |
+| | 39-54 | the leader is cut off | from the first moment it answered none of 3,579 requests, and none waited over 4.3 s. The others failed no query or write. It gave 15 writes a 429 just after it was ready again |
+| | 89 | it loses power, for 85 s | the others failed no query or write. It served from 51 s after its start, but **was still not ready after 70 s**, when the next fault came |
+| | 126 | a second loses power, and starts 2 s later | the third served fully 10 s after that start. The restarted one **served after 29.2 s, of the 30 promised, and was ready after 32** |
+| | 244 | power loss of all | writes were taken 14 s after the start. Most queries got 503 for 10 to 20 s more, and some until 44 s. **Ready after 42 to 47 s**; no query failed after that |
+| 332 | 60-120 | the leader gets 100 ms of delay, 5% loss and 20 disk operations a second | another led within a second. No query or write failed; the others' p99 was at most 219 ms in any 15 s. Six exports through the slow node broke, as they may |
+| | 165-226 | another's disk is full to its last byte | no query or write failed |
+
+**The four time-outs were very probably the client's.** From second 2 to 19 its cores were 99 to 100% busy, and until second 14 the nodes' were 6 to 52% busy. The record has no reply at all
+from 10.5 to 13.8 s. The four queries went to three nodes, and all ended within a millisecond of each other. The verdict stands, and the seed was not run again. The nodes also got
+less load than was asked for in those seconds. Even 8 cores are full for the first 6 s, since the client warms up only over TLS.
+
+**A returning node is slow to be ready, and that excuses it for longer.** In seed 331 one node owed nothing from second 89 to 294. It copied tiles until second 229 and never logged the end
+of its [rehearsal](coming-back.md), which may take two minutes. After the power loss of all, readiness took 28 to 39 s at c70517f, on other machines. The pair's 30 s is kept for serving, with under a second to spare,
+and missed if it means `/readyz`. No check behind `--url` judges either.
+
+These runs do not cover:
+
+- `one-process-has-a-name`, `backups-hold-one-cut` and `full-disks-refuse-writes`;
+- pauses, one-way partitions, wrong clocks, a failed fsync, and lost, old or damaged disks;
+- joins, drains, a restart before the absent member is dropped, and TLS;
+- the number of copies in P1, and merge workers that crash alone in P3. A power loss shows only that the readings survive.
 
 ## A rolling upgrade from 0.3.1 to 66ba75b
 
