@@ -27,6 +27,7 @@ final class LastHeartbeats {
   private static final class Known {
     @Nullable Heartbeat beat;
     long heardAtNanos;
+    long wholeAtNanos;
     long loadsAtNanos;
     Set<Integer> lacking = Set.of();
     Set<Integer> behind = Set.of();
@@ -83,6 +84,7 @@ final class LastHeartbeats {
     }
     known.beat = beat;
     known.heardAtNanos = watchedNanos;
+    known.wholeAtNanos = beat.whole() ? watchedNanos : known.wholeAtNanos;
     known.lacking = new HashSet<>(beat.holdings().lacking());
     known.behind = new HashSet<>(beat.holdings().behind());
     known.verified = new HashSet<>(beat.holdings().verified());
@@ -135,6 +137,13 @@ final class LastHeartbeats {
 
   boolean isFull(NodeId node) {
     return freeBytes(node) < context.tuning().reserveBytes();
+  }
+
+  /** Whether the node has lacked some of the buffer or the ledger for longer than a sync takes. */
+  boolean lacksItsShare(NodeId node) {
+    return last(node) instanceof Heartbeat beat
+        && !beat.whole()
+        && known(node).heardAtNanos - known(node).wholeAtNanos > context.tuning().downNanos();
   }
 
   /** Whether the node has lately said that its files and the buffer hold all of the tile. */
@@ -229,6 +238,7 @@ final class LastHeartbeats {
         _ -> {
           var known = new Known();
           known.heardAtNanos = watchedNanos;
+          known.wholeAtNanos = watchedNanos;
           return known;
         });
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,10 +135,12 @@ final class StatusBuilder {
     return map.header().voters().current().contains(node) && (!fresh || raftVoters.contains(node));
   }
 
-  private static String whileUp(NodeInfo node, @Nullable Heartbeat beat) {
+  private String whileUp(NodeInfo node, @Nullable Heartbeat beat) {
     return node.drain() != NodeInfo.Drain.NONE
         ? "draining"
-        : beat != null && beat.ready() ? "up" : "catching_up";
+        : beat != null && beat.ready() && !heartbeats.lacksItsShare(node.id())
+            ? "up"
+            : "catching_up";
   }
 
   private TileStatus tile(Tile tile) {
@@ -185,6 +188,7 @@ final class StatusBuilder {
                 "The disk of "
                     + node.id()
                     + " is nearly full, so it takes no new readings. Make room, set a retention, or drain it."));
+    warnings.addAll(lacking());
     List<NodeId> older = Upgrade.below(Feature.LEVEL, map, heartbeats);
     if (!older.isEmpty()) {
       warnings.add(
@@ -237,21 +241,31 @@ final class StatusBuilder {
     return warnings;
   }
 
+  private List<String> lacking() {
+    return naming(
+        heartbeats::lacksItsShare,
+        "These nodes lack some of their share of the intake buffer or the ledger: %s. Until they have fetched it, acknowledged readings may have too few copies.");
+  }
+
   private List<String> checking() {
+    return naming(
+        node -> heartbeats.last(node) instanceof Heartbeat beat && beat.holdings().unchecked() > 0,
+        "These nodes serve, but are still checking their files after a start: %s. A replica is healthy once it is checked.");
+  }
+
+  /** The sentence with the first of the running nodes that it is true of, if there are any. */
+  private List<String> naming(Predicate<NodeId> isTrueOf, String sentence) {
     List<NodeId> nodes =
         map.nodes().stream()
             .filter(NodeInfo::isUp)
             .map(NodeInfo::id)
-            .filter(node ->
-                heartbeats.last(node) instanceof Heartbeat beat && beat.holdings().unchecked() > 0)
+            .filter(isTrueOf)
             .sorted()
             .limit(10)
             .toList();
     return nodes.isEmpty()
         ? List.of()
-        : List.of(
-            "These nodes serve, but are still checking their files after a start: %s. A replica is healthy once it is checked."
-                .formatted(String.join(", ", names(nodes))));
+        : List.of(sentence.replace("%s", String.join(", ", names(nodes))));
   }
 
   private List<String> missingVoters() {

@@ -66,6 +66,12 @@ public interface Disk {
   /** Deletes a file, or a folder with all that it holds, if it exists. */
   void delete(String path);
 
+  /**
+   * Makes durable what a read of this file now gives, by writing that again in place. A sync alone
+   * would not do: after one has failed, the page cache shows bytes that the disk will never get.
+   */
+  void persist(String path);
+
   /** Makes the names in this folder, and the path to it, durable. The root is {@code ""}. */
   void syncFolder(String folder);
 

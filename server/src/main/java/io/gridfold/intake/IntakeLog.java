@@ -14,8 +14,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -43,6 +45,9 @@ public final class IntakeLog {
   /** The files that are being checked whole. */
   private final Set<String> suspects = new HashSet<>();
 
+  /** The files of earlier starts whose bytes may be only in the page cache. */
+  private final TreeSet<String> unsynced = new TreeSet<>();
+
   private final LongConsumer syncTimer;
   private final DamageReports damage;
   private final LogScrubber scrubber;
@@ -53,6 +58,7 @@ public final class IntakeLog {
   private boolean writing;
   private long damageCount;
   private boolean scrubbing;
+  private boolean persisting;
 
   /** The newest file that has lost a chunk. It may have been deleted, so it gets no more. */
   private long damagedFile = -1;
@@ -79,6 +85,7 @@ public final class IntakeLog {
             },
             found -> {
               found.forEach(this::index);
+              unsynced.addAll(found.keySet());
               nextFile = found.isEmpty() ? 0 : LogFile.number(found.lastKey()) + 1;
               done.run();
             });
@@ -116,7 +123,45 @@ public final class IntakeLog {
   }
 
   boolean isDurable(ChunkKey key) {
-    return places.containsKey(key);
+    return places.get(key) instanceof Place place && !unsynced.contains(place.path());
+  }
+
+  /**
+   * Makes the files of earlier starts durable, one after the other. Until then their chunks can be
+   * read, but count as no copy. If the disk has no room even for that, call it again.
+   */
+  void persistFound() {
+    if (persisting || unsynced.isEmpty()) {
+      return;
+    }
+    persisting = true;
+    String path = unsynced.first();
+    List<Place> found = List.copyOf(Objects.requireNonNull(files.get(path)));
+    context
+        .loop()
+        .offload(
+            context.env().io(),
+            () -> persist(path, found),
+            lost -> {
+              persisting = false;
+              lost.ifPresent(some -> {
+                some.forEach(this::onDamage);
+                unsynced.remove(path);
+                persistFound();
+              });
+            });
+  }
+
+  /** The records that the page cache has dropped since the scan. Empty if the disk was full. */
+  private Optional<List<Place>> persist(String path, List<Place> found) {
+    try {
+      disk.persist(path);
+      return Optional.of(broken(found));
+    } catch (DamagedFileException _) {
+      return Optional.of(found);
+    } catch (DiskFullException _) {
+      return Optional.empty();
+    }
   }
 
   /** Goes up whenever a chunk that was held turns out to be lost. */
@@ -129,7 +174,7 @@ public final class IntakeLog {
    * behind.
    */
   void append(ChunkKey key, Chunk chunk, Runnable synced) {
-    if (places.containsKey(key)) {
+    if (isDurable(key)) {
       synced.run();
     } else if (syncing.containsKey(key)) {
       syncing.get(key).add(synced);
@@ -186,6 +231,7 @@ public final class IntakeLog {
       List<Place> held = Objects.requireNonNull(files.get(path));
       if (held.reversed().stream().noneMatch(place -> needed.test(place.key()))) {
         files.remove(path);
+        unsynced.remove(path);
         held.forEach(place -> places.remove(place.key(), place));
         LogFile open = file != null && file.path().equals(path) ? file : null;
         file = open == null ? file : null;
@@ -216,12 +262,11 @@ public final class IntakeLog {
   }
 
   private void check(List<Place> some, Consumer<List<Place>> onLost) {
-    context
-        .loop()
-        .offload(
-            context.env().background(),
-            () -> some.stream().filter(place -> !LogFile.isWhole(disk, place)).toList(),
-            onLost);
+    context.loop().offload(context.env().background(), () -> broken(some), onLost);
+  }
+
+  private List<Place> broken(List<Place> some) {
+    return some.stream().filter(place -> !LogFile.isWhole(disk, place)).toList();
   }
 
   private @Nullable Chunk readOrForget(Place place) {
@@ -290,7 +335,7 @@ public final class IntakeLog {
               }
               for (ChunkKey key : batch.keySet()) {
                 List<Runnable> waiters = Objects.requireNonNull(syncing.remove(key));
-                if (places.containsKey(key)) {
+                if (isDurable(key)) {
                   waiters.forEach(Runnable::run);
                 }
               }

@@ -53,14 +53,14 @@ public final class IntakeReplica {
   public void start() {
     check();
     context.loop().every(CHECK_NANOS, this::check);
-    context
-        .loop()
-        .every(
-            Tuning.SECONDS,
-            () -> {
-              log.collect(this::isNeeded);
-              log.scrub();
-            });
+    tidy();
+    context.loop().every(Tuning.SECONDS, this::tidy);
+  }
+
+  private void tidy() {
+    log.collect(this::isNeeded);
+    log.persistFound();
+    log.scrub();
   }
 
   /** Whether the last check found every chunk that this node should hold. */

@@ -92,6 +92,8 @@ public final class Node {
 
   /** A node must know its folder's cluster before it says a word to any peer. */
   private Admission.Remembered remember() {
+    // An earlier process may have ended between renaming these files and syncing their names.
+    env.disk().syncFolder("");
     Identity identity = Identity.read(env.disk());
     return new Admission.Remembered(
         identity == null ? 0 : identity.clusterId(), Start.read(env.disk()));

@@ -21,7 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A {@link Disk} on a real folder. It holds no mutable state, so any thread may call it. */
+/** A {@link Disk} on a real folder. Any thread may call it. */
 public final class FileDisk implements Disk {
   /**
    * The JDK copies a heap buffer through a direct one of the same size, which each thread then
@@ -31,6 +31,7 @@ public final class FileDisk implements Disk {
 
   private final Path root;
   private final Consumer<Output> onCreated;
+  private volatile boolean rootIsDurable;
 
   /** Creates the folder if it does not exist. */
   public FileDisk(Path root) {
@@ -135,20 +136,52 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void persist(String path) {
+    try (var output =
+        new FileOutput(path, writing(path, () -> FileChannel.open(root.resolve(path), WRITE)))) {
+      long size = size(path);
+      for (long at = 0; at < size; at += STEP_BYTES) {
+        output.append(ByteBuffer.wrap(read(path, at, (int) Math.min(STEP_BYTES, size - at))));
+      }
+      output.sync();
+    }
+  }
+
+  @Override
   public void syncFolder(String folder) {
-    Path top = root.getParent() == null ? root : root.getParent();
-    for (Path at = root.resolve(folder); at != null && at.startsWith(top); at = at.getParent()) {
-      // The root's own name lives in its parent, which a service account may not be able to read.
-      if (at.equals(top) && !Files.isReadable(top)) {
-        return;
+    try {
+      for (Path at = root.resolve(folder); at != null && at.startsWith(root); at = at.getParent()) {
+        syncNames(at);
       }
-      try (FileChannel names = FileChannel.open(at)) {
-        names.force(true);
-      } catch (NoSuchFileException deleted) {
-        // Syncing the folders above it makes its absence durable.
-      } catch (IOException e) {
-        throw failed(folder, e);
+      if (!rootIsDurable) {
+        syncPathToRoot();
+        rootIsDurable = true;
       }
+    } catch (NoSuchFileException deleted) {
+      // The root itself is gone, which the next read or write finds.
+    } catch (IOException e) {
+      throw failed(folder, e);
+    }
+  }
+
+  /** This process or an earlier one may have made any of those folders, up to the mount point. */
+  private void syncPathToRoot() throws IOException {
+    Object device = Files.getAttribute(root, "unix:dev");
+    for (Path at = root.getParent();
+        at != null && device.equals(Files.getAttribute(at, "unix:dev"));
+        at = at.getParent()) {
+      // A service account may be kept from reading them.
+      if (Files.isReadable(at)) {
+        syncNames(at);
+      }
+    }
+  }
+
+  private static void syncNames(Path folder) throws IOException {
+    try (FileChannel names = FileChannel.open(folder)) {
+      names.force(true);
+    } catch (NoSuchFileException deleted) {
+      // Syncing the folders above it makes its absence durable.
     }
   }
 

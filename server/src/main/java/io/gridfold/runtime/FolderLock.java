@@ -127,6 +127,7 @@ public final class FolderLock implements Closeable {
     } else if (!parts[2].equals(owner)) {
       throw new IOException(folder + " belongs to " + parts[2] + ", not to " + owner);
     }
+    file.force(false);
   }
 
   private static String line(String owner) {

@@ -39,6 +39,7 @@ class FileDiskTest {
     byte[] bytes = new byte[3_000_001];
     new Random(1).nextBytes(bytes);
     write("a/b/file", bytes);
+    disk.persist("a/b/file");
     disk.syncFolder("a/b");
     assertEquals(bytes.length, disk.size("a/b/file"));
     assertArrayEquals(bytes, disk.map("a/b/file").toArray(JAVA_BYTE));

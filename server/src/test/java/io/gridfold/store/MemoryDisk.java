@@ -132,6 +132,11 @@ final class MemoryDisk implements Disk {
   }
 
   @Override
+  public void persist(String path) {
+    throw new UnsupportedOperationException("a store syncs only the files that it writes");
+  }
+
+  @Override
   public synchronized void syncFolder(String folder) {
     step();
     durable.subMap(folder + "/", folder + "0").clear();

@@ -77,6 +77,11 @@ record FailingDisk(Disk disk) implements Disk {
   }
 
   @Override
+  public void persist(String path) {
+    throw refused("write", path);
+  }
+
+  @Override
   public void syncFolder(String folder) {
     throw refused("sync", folder);
   }

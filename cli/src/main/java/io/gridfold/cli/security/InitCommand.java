@@ -72,6 +72,11 @@ public final class InitCommand implements Callable<Integer> {
     Path certificate = secrets.file(SecurityFolder.AUTHORITY);
     Path key = secrets.file(AUTHORITY_KEY);
     if (!Files.exists(certificate)) {
+      if (Files.exists(key)) {
+        throw new IOException(
+            "%s is missing, but its key is there. Copy it back from a node's folder, or delete %s to make a new authority, which no present node or client trusts"
+                .formatted(certificate, key));
+      }
       Authority fresh = Authority.create();
       write(key, fresh.pem().key());
       write(certificate, fresh.pem().certificate());

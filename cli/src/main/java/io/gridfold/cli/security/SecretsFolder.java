@@ -4,6 +4,7 @@ import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
 import io.gridfold.http.Tokens;
+import io.gridfold.runtime.FileDisk;
 import io.gridfold.runtime.SecurityFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,10 +79,20 @@ final class SecretsFolder {
     write(file, String.join("\n", lines) + "\n");
   }
 
+  /** Replaces the file, durably. */
   static void write(Path file, String text) throws IOException {
     Path folder =
         Files.createDirectories(file.resolveSibling(""), asFileAttribute(fromString("rwx------")));
     Path draft = Files.createTempFile(folder, "", ".new", asFileAttribute(fromString("rw-------")));
-    Files.move(Files.writeString(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
+    var disk = new FileDisk(folder);
+    disk.persist(Files.writeString(draft, text).getFileName().toString());
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    disk.syncFolder("");
+  }
+
+  /** Deletes a file of this folder, durably. */
+  void delete(Path file) throws IOException {
+    Files.delete(file);
+    new FileDisk(dir).syncFolder("");
   }
 }

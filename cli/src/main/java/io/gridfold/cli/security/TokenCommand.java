@@ -109,7 +109,7 @@ public final class TokenCommand {
     for (var list : remaining.entrySet()) {
       SecretsFolder.write(list.getKey(), list.getValue());
     }
-    Files.delete(file);
+    secrets.delete(file);
     System.out.printf("Deleted %s. It still works on a node until that has its new list:%n", file);
     sayWhatToCopy(lists);
   }

@@ -21,24 +21,20 @@ class SyncsIT {
   private static final int ROUNDS = 3;
   private static final int WRITES_PER_ROUND = 4;
 
+  private static Path top;
   private static Path folder;
   private static List<SystemCall> calls;
 
   @BeforeAll
   static void traceWritesAndCheckpoints(@TempDir Path dir) throws Exception {
     Path trace = dir.resolve("trace");
-    try (var cluster = TestCluster.start(dir.toRealPath(), 1, "--set", "checkpoint=1s")) {
+    top = dir.toRealPath();
+    try (var cluster =
+        TestCluster.start(
+            Files.createDirectories(top.resolve("a/b")), 1, "--set", "checkpoint=1s")) {
       folder = Path.of(cluster.node(0).dir());
       cluster.kill(0);
-      var command =
-          new ProcessBuilder(
-              "strace",
-              "--follow-forks",
-              "--seccomp-bpf",
-              "--decode-fds=path",
-              "--string-limit=400",
-              "--output=" + trace,
-              "--trace=/write|^send|f(data)?sync|^rename|^unlink|^open");
+      ProcessBuilder command = strace(trace);
       command.command().addAll(cluster.node(0).command());
       Process strace = Gridfold.start(command, cluster.log(0));
       try {
@@ -140,6 +136,74 @@ class SyncsIT {
               .orElse(Integer.MAX_VALUE);
       requireSync(parent.toString(), rename.ended(), next);
     }
+  }
+
+  /** The process before was killed, so these may have been only in the page cache. */
+  @Test
+  void whatAStartFindsIsMadeDurableBeforeTheNodeIsReady() {
+    int ready =
+        require(
+                0,
+                Integer.MAX_VALUE,
+                "a 200",
+                call -> call.isWrite() && call.arguments().contains("HTTP/1.1 200"))
+            .began();
+    requireSync(folder.resolve("lock").toString(), 0, ready);
+    for (Path above = folder; above.startsWith(top); above = above.getParent()) {
+      requireSync(above.toString(), 0, ready);
+    }
+  }
+
+  @Test
+  void secretsAreSyncedWithTheirFolders(@TempDir Path dir) throws Exception {
+    Path secrets = dir.toRealPath().resolve("new/secrets");
+    List<SystemCall> init = traced(dir, "init", "--dir", secrets, "a=a.example");
+    List<SystemCall> renames = init.stream().filter(SystemCall::isRename).toList();
+    assertEquals(10, renames.size());
+    for (SystemCall rename : renames) {
+      assertTrue(isSynced(init, Path.of(rename.path()), 0, rename.began()), rename::toString);
+      for (Path above = Path.of(rename.path()).getParent();
+          above.startsWith(dir.toRealPath());
+          above = above.getParent()) {
+        assertTrue(isSynced(init, above, rename.ended(), Integer.MAX_VALUE), above.toString());
+      }
+    }
+
+    List<SystemCall> revoke = traced(dir, "token", "revoke", "read", "--dir", secrets);
+    SystemCall deletion =
+        revoke.stream()
+            .filter(call -> call.isUnlink() && call.arguments().contains("read.token"))
+            .findAny()
+            .orElseThrow();
+    assertTrue(isSynced(revoke, secrets, deletion.ended(), Integer.MAX_VALUE));
+  }
+
+  private static List<SystemCall> traced(Path dir, Object... arguments) throws Exception {
+    Path trace = dir.resolve("trace");
+    ProcessBuilder command = strace(trace);
+    command.command().addAll(Gridfold.command(arguments).command());
+    Gridfold.run(command, "").succeeded();
+    return SystemCall.parse(Files.readAllLines(trace));
+  }
+
+  private static ProcessBuilder strace(Path output) {
+    return new ProcessBuilder(
+        "strace",
+        "--follow-forks",
+        "--seccomp-bpf",
+        "--decode-fds=path",
+        "--string-limit=400",
+        "--output=" + output,
+        "--trace=/write|^send|f(data)?sync|^rename|^unlink|^open");
+  }
+
+  private static boolean isSynced(List<SystemCall> trace, Path path, int after, int before) {
+    return trace.stream()
+        .anyMatch(call ->
+            call.isSync()
+                && call.path().equals(path.toString())
+                && call.began() > after
+                && call.ended() < before);
   }
 
   private static void requireWhole(String path, SystemCall before) {

@@ -50,6 +50,14 @@ class SecretsFolderTest {
   }
 
   @Test
+  void theAuthoritysKeyIsNeverReplaced() throws IOException {
+    String key = read("ca.key");
+    Files.delete(dir.resolve("ca.pem"));
+    assertTrue(run(new InitCommand(), "c=c.example").contains("ca.pem is missing"));
+    assertEquals(key, read("ca.key"));
+  }
+
+  @Test
   void aRevokedTokenStaysOutThroughRenewalAndGrowth() throws IOException {
     String revoked = read("read.token").strip();
     String certificate = read("nodes/a/node.pem");

@@ -60,6 +60,9 @@ final class DurableDisk implements Disk {
   public void delete(String path) {}
 
   @Override
+  public void persist(String path) {}
+
+  @Override
   public void syncFolder(String folder) {}
 
   @Override

@@ -68,16 +68,7 @@ final class ProcessDisk implements Disk {
       @Override
       public void sync() {
         stepWhileOpen(Step.SYNC);
-        try {
-          disk.sync(file);
-        } catch (UncheckedIOException failed) {
-          process.submit(
-              STOP_NANOS,
-              () ->
-                  process.world.fail(
-                      new AssertionError(process.host + " survived a failed sync", failed)));
-          throw failed;
-        }
+        syncOrStop(file);
       }
 
       @Override
@@ -93,6 +84,26 @@ final class ProcessDisk implements Disk {
         }
       }
     };
+  }
+
+  private void syncOrStop(SimFile file) {
+    try {
+      disk.sync(file);
+    } catch (UncheckedIOException failed) {
+      process.submit(
+          STOP_NANOS,
+          () ->
+              process.world.fail(
+                  new AssertionError(process.host + " survived a failed sync", failed)));
+      throw failed;
+    }
+  }
+
+  @Override
+  public void persist(String path) {
+    SimFile file = existing(path);
+    step(Step.SYNC);
+    syncOrStop(file);
   }
 
   @Override

@@ -163,8 +163,10 @@ public final class SimDisk {
     if (failsNextSync) {
       world.trace(() -> "FAILED SYNC on " + host);
       failsNextSync = false;
-
-      file.tear(world.random());
+      // Otherwise the page cache goes on showing bytes that the disk will never get.
+      if (world.chance(0.5)) {
+        file.tear(world.random());
+      }
       throw new UncheckedIOException(new FailedSync());
     }
     if (onSync != null) {
