@@ -293,7 +293,9 @@ final class Exchange {
     reply(
         HttpResponseStatus.valueOf(error.code.status),
         Json.TYPE,
-        error.toJson(InfluxWrites.isTargetOf(request)));
+        InfluxWrites.isTargetOf(request)
+            ? InfluxWrites.errorJson(request.uri(), error)
+            : error.toJson());
   }
 
   /** Ends a reply that has begun, so that it cannot be taken for whole. */

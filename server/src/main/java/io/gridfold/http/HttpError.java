@@ -102,22 +102,17 @@ final class HttpError extends RuntimeException {
   }
 
   byte[] toJson() {
-    return toJson(false);
+    return Json.object(this::writeMember);
   }
 
-  /** InfluxDB's clients look for the code and the message at the top, so those get them twice. */
-  byte[] toJson(boolean forInflux) {
-    return Json.object(out -> {
-      if (forInflux) {
-        describe(out);
-      }
-      out.writeObjectPropertyStart("error");
-      describe(out);
-      out.writeEndObject();
-    });
+  /** Writes the member {@code error} of a reply. */
+  void writeMember(JsonGenerator out) {
+    out.writeObjectPropertyStart("error");
+    describe(out);
+    out.writeEndObject();
   }
 
-  private void describe(JsonGenerator out) {
+  void describe(JsonGenerator out) {
     out.writeStringProperty("code", code.word());
     out.writeStringProperty("message", getMessage());
     if (line > 0) {

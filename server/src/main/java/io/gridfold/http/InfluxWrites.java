@@ -20,22 +20,55 @@ final class InfluxWrites {
   private static final List<String> READ =
       List.of("precision", "sensor", "lat", "lon", "value", "constant");
 
-  /** Clients send the others unasked, and they mean nothing here. */
-  static final List<String> V1_PARAMETERS = parameters("db", "rp", "consistency", "u", "p");
+  /** Clients send these unasked, and they mean nothing here. */
+  private static final List<String> IGNORED =
+      List.of("org", "orgID", "rp", "consistency", "u", "p");
 
-  static final List<String> V2_PARAMETERS = parameters("bucket", "org", "orgID", "consistency");
+  static final List<String> V1_PARAMETERS = parameters("db");
+  static final List<String> V2_PARAMETERS = parameters("bucket");
 
   private static final String TOKEN = "Token ";
   private static final String BASIC = "Basic ";
 
   private InfluxWrites() {}
 
-  private static List<String> parameters(String... own) {
-    return Stream.concat(Stream.of(own), READ.stream()).toList();
+  private static List<String> parameters(String dataset) {
+    return Stream.of(List.of(dataset), IGNORED, READ).flatMap(List::stream).toList();
   }
 
   static boolean isTargetOf(HttpRequest request) {
     return request.uri().startsWith(V1_PATH + "?") || request.uri().startsWith(V2_PATH + "?");
+  }
+
+  /**
+   * The body of a refusal on either path. Version 2's clients look for the code and the message at
+   * the top, and version 1's for a text in {@code error}.
+   */
+  static byte[] errorJson(String uri, HttpError error) {
+    return Json.object(out -> {
+      error.describe(out);
+      if (uri.startsWith(V1_PATH)) {
+        out.writeStringProperty("error", leadingWords(error.code) + error.getMessage());
+      } else {
+        error.writeMember(out);
+      }
+    });
+  }
+
+  /**
+   * Version 1's Java client heeds no status. It sends a batch again, and holds back all later ones,
+   * unless the text has one of InfluxDB's phrases for a lasting refusal.
+   */
+  private static String leadingWords(HttpError.Code code) {
+    if (code == HttpError.Code.EXPIRED) {
+      return ""; // Its message has the phrase.
+    }
+    return switch (code.status) {
+      case 401, 403 -> "authorization failed: ";
+      case 404 -> "database not found: ";
+      case 408, 409, 429 -> "";
+      default -> code.status < 500 ? "unable to parse: " : "";
+    };
   }
 
   /** The token in either version's Authorization header. Version 1 has it as the password. */

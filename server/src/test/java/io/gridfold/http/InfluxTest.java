@@ -1,6 +1,7 @@
 package io.gridfold.http;
 
 import static io.gridfold.http.TestNode.SPEED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,8 +17,12 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.influxdb.BatchOptions;
+import org.influxdb.InfluxDB;
 import org.influxdb.InfluxDBException;
 import org.influxdb.InfluxDBFactory;
 import org.influxdb.dto.BatchPoints;
@@ -87,6 +92,62 @@ class InfluxTest {
     }
   }
 
+  /** A batch that it takes to be worth a retry stands before all later ones, for good. */
+  @Test
+  void theBatchingClientOfVersion1GoesOnAfterALastingRefusal() {
+    var refusals = new CopyOnWriteArrayList<String>();
+    try (var client = InfluxDBFactory.connect(node.url(), "anybody", WRITER)) {
+      client.setDatabase("speed");
+      client.enableBatch(
+          BatchOptions.DEFAULTS
+              .flushDuration(600_000)
+              .exceptionHandler((_, refusal) -> refusals.add(refusal.getMessage())));
+      node.service.expiredRows = 1;
+      flush(client, "slow", 52);
+      node.service.expiredRows = 0;
+      flush(client, "astray", 91);
+      flush(client, "sound", 52);
+
+      assertTrue(stored().toString().contains("sound"), stored().toString());
+      assertEquals(2, refusals.size(), refusals.toString());
+      assertTrue(refusals.get(0).startsWith("partial write"), refusals.toString());
+      assertTrue(refusals.get(1).contains("line 1: lat"), refusals.toString());
+    }
+  }
+
+  private static void flush(InfluxDB client, String sensor, double lat) {
+    client.write(
+        org.influxdb.dto.Point.measurement("cars")
+            .time(MILLIS, TimeUnit.MILLISECONDS)
+            .tag("sensor", sensor)
+            .addField("lat", lat)
+            .addField("lon", 13.4)
+            .addField("speed", 47)
+            .build());
+    client.flush();
+  }
+
+  @Test
+  void theClientOfVersion1RetriesOnlyWhatMayPass() {
+    for (HttpError.Code code : HttpError.Code.values()) {
+      if (code != HttpError.Code.EXPIRED) {
+        byte[] body = InfluxWrites.errorJson("/write?db=speed", new HttpError(code, "why"));
+        var seen = InfluxDBException.buildExceptionForErrorState(new String(body, UTF_8));
+        boolean passing = Set.of(408, 409, 429, 500, 503).contains(code.status);
+        assertEquals(passing, seen.isRetryWorth(), code.word());
+        assertTrue(seen.getMessage().endsWith("why"), seen.getMessage());
+      }
+    }
+  }
+
+  @Test
+  void bothPathsIgnoreTheSameParameters() {
+    for (String path : List.of("/write?db=speed", "/api/v2/write?bucket=speed")) {
+      String ignored = "&org=a&orgID=b&rp=c&consistency=all&u=d&p=e";
+      assertEquals(204, post(path + ignored, LINE, "Token " + WRITER).status(), path);
+    }
+  }
+
   @Test
   void theClientOfVersion2() {
     try (var client =
@@ -139,6 +200,12 @@ class InfluxTest {
     post("/write?db=speed&on_error=skip", other, token).refused(400, "unknown parameter");
     post("/write?db=speed", other + "\nm,id=w lat=91,lon=2,value=3 " + MILLIS + "000000", token)
         .refused(400, "line 2: lat");
+    var old = post("/write?db=speed", other, "Token unknown");
+    assertEquals(401, old.status());
+    assertEquals("unauthorized", old.json().get("code").asString());
+    assertEquals(
+        "authorization failed: " + old.json().get("message").asString(),
+        old.json().get("error").asString());
     assertEquals(1, stored().size());
   }
 

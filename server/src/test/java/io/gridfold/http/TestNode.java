@@ -66,8 +66,10 @@ final class TestNode implements AutoCloseable {
 
     void refused(int expectedStatus, String words) {
       assertEquals(expectedStatus, status, text());
-      assertTrue(json().at("/error/code").isString(), text());
-      assertTrue(json().at("/error/message").asString().contains(words), text());
+      // On InfluxDB 1's path, error is text.
+      var error = json().path("error").isString() ? json() : json().path("error");
+      assertTrue(error.path("code").isString(), text());
+      assertTrue(error.path("message").asString().contains(words), text());
     }
   }
 
