@@ -104,8 +104,8 @@ public interface Consensus {
    */
   CompletableFuture<Boolean> propose(byte[] command);
 
-  /** Gives the lead to another voter that has caught up, if this node leads and there is one. */
-  void handOver();
+  /** Gives the lead to one of these that is a voter and has caught up, if this node leads. */
+  void handOver(List<NodeId> wanted);
 
   /**
    * On the leader, moves the group toward these 1 to 3 voters, one safe step at a time, each

@@ -162,10 +162,10 @@ final class Member implements RaftLoop.Listener, Transport {
     loop.execute(() -> voterChanges.want(voters, maySwap));
   }
 
-  void handOver() {
+  void handOver(List<NodeId> wanted) {
     loop.execute(() -> {
       if (self.equals(leader())) {
-        voterChanges.handOver(guard.known());
+        voterChanges.handOver(guard.known(), wanted);
       }
     });
   }

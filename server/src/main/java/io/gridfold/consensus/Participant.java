@@ -223,8 +223,8 @@ final class Participant implements Consensus {
   }
 
   @Override
-  public void handOver() {
-    ifAwake(Member::handOver);
+  public void handOver(List<NodeId> wanted) {
+    ifAwake(awake -> awake.handOver(wanted));
   }
 
   private void ifAwake(Consumer<Member> call) {

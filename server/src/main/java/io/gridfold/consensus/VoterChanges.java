@@ -58,9 +58,10 @@ final class VoterChanges {
     }
   }
 
-  /** Gives the lead to a voter that has caught up, unless the group is changing. */
-  void handOver(Group group) {
-    List<NodeId> heirs = only(group.voters(), v -> !v.equals(self) && ready(v, group));
+  /** Gives the lead to a wanted voter that has caught up, unless the group is changing. */
+  void handOver(Group group, List<NodeId> candidates) {
+    List<NodeId> heirs =
+        only(candidates, v -> group.voters().contains(v) && !v.equals(self) && ready(v, group));
     if (raft.getStatus() == RaftNodeStatus.ACTIVE
         && raft.state().leadershipTransferState() == null
         && group.swap() == null

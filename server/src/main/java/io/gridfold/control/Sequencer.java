@@ -162,7 +162,7 @@ public final class Sequencer {
               if (committed && slowLeader.shouldHandOver(context.nowNanos() - proposedAtNanos)) {
                 LOG.info(
                     "{} commits slowly, and offers the ledger's lead to another", context.self());
-                consensus.handOver();
+                consensus.handOver(voters);
               }
               if (controller != null && (controller.isDue() || !reports.nextChunks().isEmpty())) {
                 wake();
