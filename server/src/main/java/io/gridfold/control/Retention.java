@@ -18,8 +18,6 @@ import java.util.function.LongSupplier;
  * when it is ahead of its retention, as after the clocks have come back.
  */
 final class Retention implements Policy {
-  private static final int MOST_SPEED = 2;
-
   /** While it catches up, a horizon moves as soon as it may go this far, or a whole step. */
   private static final long CATCH_UP_MILLIS = 10_000;
 
@@ -89,9 +87,11 @@ final class Retention implements Policy {
     long now = runningNanos.getAsLong();
     long sinceNanos =
         unchanged.computeIfAbsent(dataset.id(), _ -> new Unchanged(dataset, now)).sinceNanos;
-    long allowedMillis = MOST_SPEED * (now - sinceNanos) / Tuning.MILLIS;
     long lagMillis = clocks.lowestHorizon(dataset.retentionMillis()) - dataset.horizonMillis();
     long stepMillis = stepMillis(dataset);
+    // Its own step, and some catching up. Time for which it has stood still earns it no more.
+    long stoodMillis = (now - sinceNanos) / Tuning.MILLIS;
+    long allowedMillis = Math.min(stoodMillis, stepMillis) + Math.min(stoodMillis, CATCH_UP_MILLIS);
     if (lagMillis >= stepMillis && allowedMillis >= Math.min(stepMillis, CATCH_UP_MILLIS)) {
       long horizonMillis = dataset.horizonMillis() + Math.min(lagMillis, allowedMillis);
       moves.raise(dataset, dataset.retentionMillis(), horizonMillis);

@@ -1,5 +1,7 @@
 package io.gridfold.sim;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -98,6 +100,20 @@ class RetentionTest {
     assertFalse(lags());
     assertEquals(0, write(2).expired());
     assertEquals(3, count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, 30 * DAY})
+  void aJumpOfAllClocksMakesNoLeapAfterTheHorizonHasStoodStill(long retentionMillis) {
+    retain(retentionMillis);
+    gateway.host().skewWallClock(-DAY);
+    world.runFor(700 * SECONDS);
+    long before = horizon();
+    skewAllClocks(365 * DAY);
+    world.runFor(3 * SECONDS);
+    long stepMillis = Math.clamp(retentionMillis / 100, 1_000, 600_000);
+    assertTrue(horizon() > before);
+    assertTrue(horizon() - before <= stepMillis + 16_000, horizon() - before + " ms");
   }
 
   @Test
