@@ -33,7 +33,8 @@ public final class RetentionCommand implements Callable<Integer> {
     // No reading is from before 1970, and no query may end there.
     if (!retention.isForever() && retention.millis() < System.currentTimeMillis()) {
       var atRisk = ReadingsAtRisk.of(client, Query.of(dataset).with("to", "now-" + age));
-      if (retention.isShorterThan(atRisk.retention()) && !atRisk.isNone()) {
+      // A longer retention drops readings too, if the horizon lags.
+      if (!atRisk.isNone()) {
         confirmation.require(
             "This drops %s of %s for good: all that are older than %s."
                 .formatted(atRisk.inWords(), dataset, retention));

@@ -66,10 +66,6 @@ public record Retention(long millis) {
     return millis == 0;
   }
 
-  public boolean isShorterThan(Retention other) {
-    return !isForever() && (other.isForever() || millis < other.millis);
-  }
-
   /** In words, to follow "for": "6 minutes", or "ever". */
   @Override
   public String toString() {

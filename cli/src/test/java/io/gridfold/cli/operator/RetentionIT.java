@@ -1,5 +1,6 @@
 package io.gridfold.cli.operator;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.gridfold.cli.fixture.Gridfold;
@@ -54,6 +55,32 @@ class RetentionIT {
         Gridfold.run("restore", file, "--url", cluster.urls()).succeeded();
         assertEquals(2 + 4 + 32, sum(cluster), file.toString());
         Gridfold.run("delete", "noise", "--yes", "--url", cluster.urls()).succeeded();
+      }
+    }
+  }
+
+  @Test
+  void aLongerRetentionAsksBeforeItDropsWhatAnOutageHasSpared() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1)) {
+      write(cluster, "a,%d,48,11,1\n".formatted(System.currentTimeMillis()));
+      retain(cluster, "1h");
+      cluster.kill(0);
+      // The node wakes to a clock that is a day on, as after an outage.
+      var command = new ProcessBuilder("faketime", "-m", "--exclude-monotonic", "-f", "+1d");
+      command.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+      command.command().addAll(cluster.node(0).command());
+      Process node = Gridfold.start(command, cluster.log(0));
+      try {
+        Gridfold.await("the node to serve", () -> cluster.get(0, "/readyz").statusCode() == 200);
+        for (String age : new String[] {"1h", "2h"}) {
+          var result = Gridfold.run("retention", "noise", age, "--url", cluster.urls());
+          assertEquals(1, result.status(), result.out());
+          assertTrue((result.out() + result.err()).contains("This drops 1 reading of noise"));
+          assertEquals(1, sum(cluster));
+        }
+      } finally {
+        node.descendants().forEach(ProcessHandle::destroyForcibly);
+        node.waitFor();
       }
     }
   }
