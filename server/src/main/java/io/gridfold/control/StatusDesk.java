@@ -40,9 +40,18 @@ public final class StatusDesk {
                         : builder(new LastHeartbeats(context)).withoutLeader(ownWarnings)));
   }
 
+  /** A leader that has been replaced may not know it, so the status needs a fresh cut. */
   public void onAsk(NodeId from, AskStatus ask) {
-    if (sequencer.controller() instanceof Controller leading) {
-      context.send(from, new TellStatus(ask.call(), builder(leading.heartbeats).asLeader(from)));
+    context.freshness().fresh(_ -> tell(from, ask));
+  }
+
+  private void tell(NodeId to, AskStatus ask) {
+    if (sequencer.controller() instanceof Controller leading
+        && context.self().equals(context.view().leader())) {
+      ClusterStatus status = builder(leading.heartbeats).asLeader(to);
+      context
+          .freshness()
+          .confirm(status.cut(), () -> context.send(to, new TellStatus(ask.call(), status)));
     }
   }
 

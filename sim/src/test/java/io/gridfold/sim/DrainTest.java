@@ -64,6 +64,23 @@ class DrainTest {
   }
 
   @Test
+  void aDrainedNodeThatWasTakenBackCanStillBeDeleted() {
+    start(4, 4);
+    Member leaver = node(3);
+    drain(leaver);
+    rig.health().await(() -> rig.health().shows(leaver, "drained"), "the drain goes on");
+    node(0).host().pause();
+    world.runFor(8 * SECONDS);
+    assertTrue(rig.health().shows(leaver, "draining"));
+    write("new");
+
+    rig.cluster().remove(leaver);
+    node(0).host().resume();
+    write("newer");
+    checkHealed();
+  }
+
+  @Test
   void aNewTileGetsThreeLiveCopiesBeforeTheLostNodeIsGivenUp() {
     start(4, 4, Settings.tiny().with("giveUpNanos", 600 * SECONDS));
     drain(node(3));

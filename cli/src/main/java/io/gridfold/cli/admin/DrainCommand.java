@@ -33,24 +33,27 @@ public final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Gridfold client = cluster.connect();
-    client.request(cancel ? "DELETE" : "POST", "/v1/nodes/" + Names.check(name) + "/drain", null);
+    String path = "/v1/nodes/" + Names.check(name) + "/drain";
+    long cut = client.request(cancel ? "DELETE" : "POST", path, null).path("cut").asLong();
     if (cancel) {
       System.out.println(name + " stays in the cluster. Keep it running.");
       return 0;
     }
     System.out.println("Draining " + name + ". This goes on if you stop this command.");
     if (!noWait) {
-      if (!await(client)) {
+      if (!await(client, cut)) {
         System.err.println("The drain of " + name + " was cancelled. Keep it running.");
         return 1;
       }
       System.out.println(name + " is drained. Stop it, and delete its folder.");
+      System.out.println(
+          "Until it stops, it takes copies again if another node fails. So if you wait, run this command again first.");
     }
     return 0;
   }
 
   /** Says whether the drain ended, and not by being cancelled. */
-  private boolean await(Gridfold client) throws InterruptedException {
+  private boolean await(Gridfold client, long beganAtCut) throws InterruptedException {
     for (String shown = ""; ; Thread.sleep(POLL_MILLIS)) {
       String progress;
       try {
@@ -60,10 +63,11 @@ public final class DrainCommand implements Callable<Integer> {
             status.nodes().stream()
                 .filter(node -> node.name().equals(name) && !node.health().equals("drained"))
                 .findAny();
-        if (status.fresh() && left.isEmpty()) {
+        boolean current = status.fresh() && status.cut() >= beganAtCut;
+        if (current && left.isEmpty()) {
           return true;
         }
-        if (status.fresh() && left.orElseThrow().health().equals("up")) {
+        if (current && left.orElseThrow().health().equals("up")) {
           return false;
         }
         progress =
