@@ -5,7 +5,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The calls of a {@link Service} that change the cluster. */
 public interface Changes {
-  /** Stands for the admin cut of a client that names none, whose changes are never outdated. */
+  /**
+   * Stands for the admin cut of a client that names none, whose changes are outdated only if they
+   * may have lain at a node that stood still.
+   */
   long ANY_ADMIN_CUT = Long.MAX_VALUE;
 
   /** Stores one or more rows atomically, creating the dataset if needed. */

@@ -178,7 +178,7 @@ public final class WriteGateway {
             write.mayBeAdded()
                 ? new Refusal(
                     Reason.UNAVAILABLE, "an admin command ran during the write; send it again")
-                : AdminCommands.outdated());
+                : AdminCommands.outdated(write.seenAdminCut()));
   }
 
   private void acknowledge(Batch batch, long cut, long earliestCut) {

@@ -43,6 +43,7 @@ public final class AdminCommands {
   private final Context context;
   private final List<Pending> pending = new ArrayList<>();
   private final Pacer sender;
+  private final Stalls stalls;
   private volatile long lastCut;
 
   /** No earlier than the last command that deleted a dataset or let a horizon fall. */
@@ -53,6 +54,7 @@ public final class AdminCommands {
     lastCut = context.map().header().commandCut();
     reopenedCut = lastCut;
     sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
+    stalls = new Stalls(context, this::lastCut);
     context.view().onAdvance(this::onAdvance);
   }
 
@@ -101,7 +103,7 @@ public final class AdminCommands {
   /** Whether a write that was sent after this cut might by now bring back dropped rows. */
   public boolean isOutdatedWrite(long seenAdminCut) {
     noteCommands();
-    return reopenedCut > seenAdminCut;
+    return reopenedCut > stalls.seenBy(seenAdminCut);
   }
 
   /** A snapshot does not say which commands it skipped, so any may have been a deletion. */
@@ -118,7 +120,14 @@ public final class AdminCommands {
     }
   }
 
-  public static Refusal outdated() {
+  /** A client that names no admin cut knows nothing of 409, but sends again after a 503. */
+  public static Refusal outdated(long seenAdminCut) {
+    if (seenAdminCut == Changes.ANY_ADMIN_CUT) {
+      return new Refusal(
+          Reason.UNAVAILABLE,
+          "this node has just stood still, and an admin command has run since; if the request"
+              + " still stands, send it again");
+    }
     return new Refusal(
         Reason.OUTDATED,
         "an admin command has run since the request's Gridfold-Admin-Cut; if the request still"
@@ -139,8 +148,8 @@ public final class AdminCommands {
         done,
         () -> {
           noteCommands();
-          if (lastCut > seenAdminCut) {
-            done.completeExceptionally(outdated());
+          if (lastCut > stalls.seenBy(seenAdminCut)) {
+            done.completeExceptionally(outdated(seenAdminCut));
           } else {
             start(
                 new AdminCommand(kind, name, retentionMillis, List.of(), context.view().cut()),
@@ -201,7 +210,8 @@ public final class AdminCommands {
   }
 
   private boolean refuseIfOutdated(Pending one) {
-    return isOutdatedWrite(one.writerSaw) && one.done.completeExceptionally(outdated());
+    return isOutdatedWrite(one.writerSaw)
+        && one.done.completeExceptionally(outdated(one.writerSaw));
   }
 
   /** Looks at a new entry that ran commands, and says whether that ends this one. */

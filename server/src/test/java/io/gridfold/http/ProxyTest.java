@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,6 +136,38 @@ class ProxyTest {
       assertEquals(": keep-alive", lines.readLine());
     } finally {
       watch.destroy();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "PUT"})
+  void theExampleSendsAChangePastNodesThatAreDown(String method) throws Exception {
+    startProxy(true);
+    node.write(ROW).ok();
+    String[] options =
+        method.equals("PUT")
+            ? new String[] {"-XPUT", "--data-binary", "{\"retention\":\"1d\"}"}
+            : new String[] {"-XDELETE"};
+    String path = method.equals("PUT") ? SPEED + "/retention" : SPEED;
+    assertTrue(Programs.output(curl(path, options)).contains("\"cut\""));
+  }
+
+  /** The first node takes the request and stays silent, as a paused one does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "PUT", "POST"})
+  void theExampleNeverRepeatsAChangeThatHasReachedANode(String method) throws Exception {
+    try (var paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      startProxy(
+          Files.readString(Path.of("../deploy/nginx.conf"))
+              .replace("127.0.0.1:8400", "127.0.0.1:" + paused.getLocalPort())
+              .replace("proxy_connect_timeout", "proxy_read_timeout 1s; proxy_connect_timeout"));
+      node.write(ROW).ok();
+      List<String> before = List.copyOf(node.service.calls);
+      String path = method.equals("POST") ? "/v1/nodes/d/drain" : SPEED;
+      String status =
+          Programs.output(curl(path, "-X" + method, "--no-fail", "-o", "reply", "-w%{http_code}"));
+      assertEquals(method.equals("POST") ? "504" : "503", status);
+      assertEquals(before, node.service.calls);
     }
   }
 

@@ -179,6 +179,55 @@ class AdminCommandsTest {
     assertEquals(UNTOUCHED, datasetsLater());
   }
 
+  @Test
+  void aDeletionThatLayAtAPausedNodeDoesNotRunAfterItsCopyHas() {
+    var late = lieAtPausedNode(node -> node.delete("noise"));
+    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> node.write("noise", oneRow())).join();
+    wakeAndAssertRefused(late);
+    assertEquals(1, count());
+  }
+
+  @Test
+  void aRetentionThatLayAtAPausedNodeDoesNotUndoALaterOne() {
+    var late = lieAtPausedNode(node -> node.setRetention("noise", 60_000));
+    await(quick, node -> node.setRetention("noise", 0)).join();
+    wakeAndAssertRefused(late);
+    assertEquals(UNTOUCHED, datasetsLater());
+    await(slow, node -> node.setRetention("noise", 60_000)).join();
+  }
+
+  @Test
+  void aWriteThatLayAtAPausedNodeDoesNotBringADeletedDatasetBack() {
+    var late = lieAtPausedNode(node -> node.write("noise", oneRow()));
+    await(quick, node -> node.delete("noise")).join();
+    wakeAndAssertRefused(late);
+    assertEquals(List.of(), datasetsLater());
+  }
+
+  @Test
+  void whatLayAtAPausedNodeGoesOnIfNoCommandHasOvertakenIt() {
+    var late = lieAtPausedNode(node -> node.write("noise", oneRow()));
+    slow.host().resume();
+    world.runFor(5 * SECONDS);
+    late.join();
+    assertEquals(1, count());
+  }
+
+  private <T> CompletableFuture<T> lieAtPausedNode(Function<Service, CompletableFuture<T>> call) {
+    world.runFor(SECONDS);
+    slow.host().pause();
+    CompletableFuture<T> done = call.apply(slow.service().orElseThrow());
+    world.runFor(10 * SECONDS);
+    return done;
+  }
+
+  private void wakeAndAssertRefused(CompletableFuture<?> late) {
+    slow.host().resume();
+    world.runFor(5 * SECONDS);
+    assertEquals(Refusal.Reason.UNAVAILABLE, ((Refusal) late.exceptionNow()).reason());
+  }
+
   /** For the next half second it hears nothing, as if it were paused. */
   private void holdUpSlowNode() {
     long until = world.nowNanos() + 500 * MILLIS;
