@@ -1,8 +1,8 @@
 package io.gridfold.client;
 
-import io.gridfold.client.RejectedReadingsException.Rejection;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,8 +11,9 @@ import java.util.stream.IntStream;
 record BatchSender(Gridfold cluster, String dataset) {
   private static final String EXPIRED = "it is past the dataset's retention";
 
-  List<Rejection> send(List<Reading> batch) {
-    var rejections = new ArrayList<Rejection>();
+  /** Gives the reason for each reading that is not stored, by its place in the batch. */
+  Map<Integer, String> send(List<Reading> batch) {
+    var rejections = new LinkedHashMap<Integer, String>();
     var bad = new BitSet();
     long expired = 0;
     // A reply lists 100 bad rows at most, so the rest of the batch goes again to learn the others.
@@ -22,7 +23,7 @@ record BatchSender(Gridfold cluster, String dataset) {
       for (WriteResult.BadRow error : result.errors()) {
         int index = from + (int) error.line() - 1;
         bad.set(index);
-        rejections.add(new Rejection(batch.get(index), error.message()));
+        rejections.put(index, error.message());
       }
       from = result.rejected() > result.errors().size() ? bad.length() : batch.size();
     }
@@ -30,10 +31,10 @@ record BatchSender(Gridfold cluster, String dataset) {
     if (expired > 0) {
       IntStream.range(0, batch.size())
           .filter(index -> !bad.get(index))
-          .mapToObj(batch::get)
-          .sorted(Comparator.comparing(Reading::time))
+          .boxed()
+          .sorted(Comparator.comparing(index -> batch.get(index).time()))
           .limit(expired)
-          .forEach(reading -> rejections.add(new Rejection(reading, EXPIRED)));
+          .forEach(index -> rejections.put(index, EXPIRED));
     }
     return rejections;
   }

@@ -1,5 +1,6 @@
 package io.gridfold.client;
 
+import io.gridfold.client.RejectedReadingsException.Rejection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,8 @@ public final class BatchWriter implements AutoCloseable {
    * @param maxInFlight with this many batches unacknowledged, {@link #add} waits
    * @param onRejected told of each reading that is bad or past the retention, and why, on a sending
    *     thread; the others are stored. It may add readings. If it throws, as the default does, the
-   *     next flush throws {@link RejectedReadingsException}
+   *     next flush throws {@link RejectedReadingsException}, and so does the next flush of the
+   *     thread that added the reading
    */
   public record Settings(
       int batchRows, Duration linger, int maxInFlight, BiConsumer<Reading, String> onRejected) {
@@ -60,19 +62,20 @@ public final class BatchWriter implements AutoCloseable {
     }
   }
 
+  private record Added(Reading reading, Rejections.Account adder) {}
+
   private final BatchSender sender;
   private final Settings settings;
   private final Rejections rejections;
   private final ExecutorService threads = Executors.newCachedThreadPool(Transport::daemon);
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Transport::daemon);
-  private final List<Reading> waiting = new ArrayList<>();
+  private final List<Added> waiting = new ArrayList<>();
 
   /** How many of the waiting readings go as soon as they can, even in a batch that is not full. */
   private int due;
 
   private int inFlight;
-  private int flushing;
   private boolean closed;
   private @Nullable Throwable failure;
 
@@ -88,16 +91,17 @@ public final class BatchWriter implements AutoCloseable {
   /** Waits while the cluster is behind, or another thread flushes. */
   public synchronized void add(Reading reading) {
     Objects.requireNonNull(reading, "the reading is null");
+    var added = new Added(reading, rejections.account());
     if (rejections.isListening()) {
       // It must not wait, since its own batch holds one of the places.
-      waiting.add(reading);
+      waiting.add(added);
       return;
     }
-    await(() -> flushing == 0);
+    await(() -> !rejections.isAnyFlushing());
     if (closed) {
       throw new IllegalStateException("the writer is closed");
     }
-    waiting.add(reading);
+    waiting.add(added);
     dispatch();
     await(() -> waiting.size() < settings.batchRows());
   }
@@ -109,15 +113,15 @@ public final class BatchWriter implements AutoCloseable {
    */
   public synchronized void flush() {
     refuseListener();
-    flushing++;
+    rejections.beginFlush();
     try {
       dispatch();
       await(this::isIdle);
+      rejections.throwIfAny();
     } finally {
-      flushing--;
+      rejections.endFlush();
       notifyAll();
     }
-    rejections.throwIfAny();
   }
 
   /** Flushes, and ends the writer's threads. If it is interrupted, call it again. */
@@ -160,14 +164,14 @@ public final class BatchWriter implements AutoCloseable {
   }
 
   private void dispatch() {
-    if (closed || flushing > 0) {
+    if (closed || rejections.isAnyFlushing()) {
       due = waiting.size();
     }
     while (failure == null
         && inFlight < settings.maxInFlight()
         && (due > 0 || waiting.size() >= settings.batchRows())) {
-      List<Reading> head = waiting.subList(0, Math.min(waiting.size(), settings.batchRows()));
-      List<Reading> batch = List.copyOf(head);
+      List<Added> head = waiting.subList(0, Math.min(waiting.size(), settings.batchRows()));
+      List<Added> batch = List.copyOf(head);
       threads.execute(() -> send(batch));
       head.clear();
       due = Math.max(0, due - batch.size());
@@ -179,11 +183,12 @@ public final class BatchWriter implements AutoCloseable {
     }
   }
 
-  private void send(List<Reading> batch) {
+  private void send(List<Added> batch) {
     try {
-      sender.send(batch).forEach(rejections::report);
+      List<Reading> readings = batch.stream().map(Added::reading).toList();
+      sender.send(readings).forEach((index, why) -> rejections.report(new Rejection(readings.get(index), why), batch.get(index).adder()));
       ended(null);
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       ended(e);
     }
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -215,6 +216,108 @@ class BatchWriterTest {
           .forEach(CompletableFuture::join);
     }
     assertEquals(800, stored.size());
+  }
+
+  @Test
+  void aThreadLearnsOfItsRejectedReadingThoughAnotherFlushedFirst() {
+    try (BatchWriter writer = client.writer("speed")) {
+      writer.add(bad(0));
+      assertEquals(List.of(bad(0)), inAnotherThread(() -> rejectedAtFlush(writer)).join());
+      assertEquals(List.of(), inAnotherThread(() -> rejectedAtFlush(writer)).join());
+      writer.add(bad(1));
+      assertEquals(List.of(bad(0), bad(1)), rejectedAtFlush(writer));
+      assertEquals(List.of(), rejectedAtFlush(writer));
+    }
+  }
+
+  @Test
+  void aMendedReadingBelongsToTheThreadThatAddedTheBadOne() {
+    var writer = new AtomicReference<BatchWriter>();
+    Settings mendingBadly =
+        Settings.DEFAULTS.withOnRejected((reading, why) -> {
+          if (reading.equals(bad(1))) {
+            throw new IllegalStateException(why);
+          }
+          writer.get().add(bad(1));
+        });
+    writer.set(client.writer("speed", mendingBadly));
+    writer.get().add(bad(0));
+    assertEquals(List.of(bad(1)), inAnotherThread(() -> rejectedAtFlush(writer.get())).join());
+    assertEquals(List.of(bad(1)), rejectedAtFlush(writer.get()));
+    writer.get().close();
+  }
+
+  @Test
+  void everyFlushThatWaitedForARejectedReadingThrows() throws InterruptedException {
+    gate = new CountDownLatch(1);
+    BatchWriter writer = client.writer("speed", lingering(1000, 1));
+    writer.add(bad(0));
+    var flushes = new ArrayList<CompletableFuture<List<Reading>>>();
+    for (int n = 0; n < 3; n++) {
+      var thread = new CompletableFuture<Thread>();
+      flushes.add(
+          inAnotherThread(() -> {
+            thread.complete(Thread.currentThread());
+            return rejectedAtFlush(writer);
+          }));
+      while (thread.join().getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+    }
+    gate.countDown();
+    flushes.forEach(flush -> assertEquals(List.of(bad(0)), flush.join()));
+    assertEquals(1, assertThrows(RejectedReadingsException.class, writer::close).count());
+  }
+
+  /** A listener in Kotlin or Scala may throw one. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aListenersCheckedExceptionIsReportedLikeAnyOther() {
+    var full = new IOException("disk full");
+    Settings settings = Settings.DEFAULTS.withOnRejected((reading, why) -> raise(full));
+    try (BatchWriter writer = client.writer("speed", settings)) {
+      writer.add(bad(0));
+      assertEquals(full, assertThrows(RejectedReadingsException.class, writer::flush).getCause());
+      writer.add(good(0));
+    }
+    assertEquals(1, stored.size());
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCheckedExceptionOfOnRetryFailsTheWriter() throws IOException {
+    var full = new IOException("disk full");
+    try (var busy = new StubNode(StubNode.reply(503, "{}"))) {
+      BatchWriter writer =
+          Gridfold.at(List.of(busy.url())).onRetry(failure -> raise(full)).build().writer("speed");
+      var failure =
+          assertThrows(
+              GridfoldException.class,
+              () -> {
+                writer.add(good(0));
+                writer.close();
+              });
+      assertEquals(full, failure.getCause());
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void raise(Throwable thrown) throws T {
+    throw (T) thrown;
+  }
+
+  private static <T> CompletableFuture<T> inAnotherThread(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, task -> new Thread(task).start());
+  }
+
+  private static List<Reading> rejectedAtFlush(BatchWriter writer) {
+    try {
+      writer.flush();
+      return List.of();
+    } catch (RejectedReadingsException e) {
+      assertEquals(e.rejections().size(), e.count());
+      return e.rejections().stream().map(Rejection::reading).toList();
+    }
   }
 
   private static Settings lingering(int batchRows, int maxInFlight) {
