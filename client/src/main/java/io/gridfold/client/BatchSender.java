@@ -1,10 +1,10 @@
 package io.gridfold.client;
 
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Stores a batch's good readings, and works out which ones were not stored. Immutable. */

@@ -186,7 +186,10 @@ public final class BatchWriter implements AutoCloseable {
   private void send(List<Added> batch) {
     try {
       List<Reading> readings = batch.stream().map(Added::reading).toList();
-      sender.send(readings).forEach((index, why) -> rejections.report(new Rejection(readings.get(index), why), batch.get(index).adder()));
+      sender
+          .send(readings)
+          .forEach((index, why) ->
+              rejections.report(new Rejection(readings.get(index), why), batch.get(index).adder()));
       ended(null);
     } catch (Throwable e) {
       ended(e);

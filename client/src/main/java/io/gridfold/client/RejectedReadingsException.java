@@ -24,8 +24,10 @@ public final class RejectedReadingsException extends GridfoldException {
     this.rejections = List.copyOf(rejections);
   }
 
-  /** How many readings were not stored since the last flush, with any that this thread added
-   * before it and has not been told of. */
+  /**
+   * How many readings were not stored since the last flush, with any that this thread added before
+   * it and has not been told of.
+   */
   public long count() {
     return count;
   }

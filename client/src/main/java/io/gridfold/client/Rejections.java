@@ -45,7 +45,10 @@ final class Rejections {
 
   private final BiConsumer<Reading, String> listener;
   private final ThreadLocal<Account> accounts = ThreadLocal.withInitial(Account::new);
+
+  @SuppressWarnings("ThreadLocalUsage") // one writer's listener may use another writer
   private final ThreadLocal<@Nullable Account> listeningFor = new ThreadLocal<>();
+
   private final Set<Account> flushing = new HashSet<>();
   private Tally unreported = new Tally();
   private long reports;

@@ -48,6 +48,20 @@ final class CsvLines {
     return line.startsWith("#") && (line.length() == 1 || SEPARATORS.indexOf(line.charAt(1)) < 0);
   }
 
+  /**
+   * Whether a line has the cells of a row, with a number or a time among them. If it starts with
+   * {@code #}, that belongs to its first cell, unless it is a note padded with empty cells.
+   */
+  static boolean isLikeRow(String line, int leastCells) {
+    List<String> cells = pieces(line).stream().map(String::strip).toList();
+    boolean note =
+        line.startsWith("# ") && cells.stream().filter(cell -> !cell.isEmpty()).count() < 3;
+    return !note
+        && cells.size() >= leastCells
+        && cells.stream()
+            .anyMatch(cell -> isNumber(cell) || (holdsTime(cell) && Times.isDigit(cell.charAt(0))));
+  }
+
   static boolean hasDigit(String text) {
     for (int at = 0; at < text.length(); at++) {
       if (Times.isDigit(text.charAt(at))) {

@@ -104,7 +104,9 @@ final class CsvTop {
   }
 
   private void takeAsHeader(String line) {
-    if (commented != null && commented.fits(cells(line, commented.separator()))) {
+    if (commented != null
+        && (commented.fits(cells(line, commented.separator()))
+            || (CsvLines.isComment(line) && isLikeRow(line)))) {
       layout = commented;
       return;
     }
@@ -173,7 +175,7 @@ final class CsvTop {
         }
       }
     }
-    if (!line.startsWith("#")) {
+    if (!line.startsWith("#") || isLikeRow(line)) {
       layout = widest;
       miss(0, "the cells must be separated by commas, semicolons or tabs", line);
     }
@@ -212,8 +214,12 @@ final class CsvTop {
         : null;
   }
 
+  private boolean isLikeRow(String line) {
+    return CsvLines.isLikeRow(line, Math.min(4, Integer.bitCount(options.neededFields())));
+  }
+
   private void miss(int missing, String fault, String line) {
-    boolean comment = CsvLines.isComment(line);
+    boolean comment = CsvLines.isComment(line) && !isLikeRow(line);
     Miss nearest = comment ? nearestComment : nearestMiss;
     if (nearest == null || missing < nearest.missing) {
       String shown = BadInputException.printable(line.replace('\t', ' '), 200);

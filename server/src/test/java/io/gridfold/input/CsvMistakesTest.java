@@ -82,6 +82,28 @@ class CsvMistakesTest {
     assertRefused(3, "second header", CSV, HEAD + ONE + second + TWO, SKIP);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#17," + TIME + ",M41,48.2,16.3,7\n",
+        "#17," + TIME + ",,,7\n",
+        "#17," + TIME + ",,,\n",
+        "# 17,yesterday,,,7\n"
+      })
+  void aBadFirstRowWhoseSensorStartsWithAHashIsNoComment(String bad) {
+    assertEquals(2, Inputs.parse(CSV, Inputs.utf8(bad + bad), COLUMNS, SKIP).rejected());
+    for (Parsed parsed :
+        List.of(
+            Inputs.parse(CSV, Inputs.utf8("# a, b\n" + bad + ONE + TWO), COLUMNS, SKIP),
+            Inputs.parse(CSV, Inputs.utf8("#" + HEAD + bad + ONE + TWO), SKIP))) {
+      assertEquals(BOTH, Inputs.show(parsed.rows()));
+      assertEquals(1, parsed.rejected());
+    }
+    assertRefused(1, "no header", CSV, bad + bad, SKIP);
+    assertEquals(BOTH, read(CSV, bad + HEAD + ONE + TWO), "above a plain header");
+    assertEquals(BOTH, read(CSV, "# Saved," + TIME + ",,,\n" + ONE + TWO, COLUMNS));
+  }
+
   @Test
   void aHeaderThatIsGluedToTheLastRowIsNoticed() {
     assertRefused(2, "second header", CSV, HEAD + ONE.strip() + HEAD + TWO, SKIP);

@@ -1,0 +1,16 @@
+# Bad rows whose sensor starts with `#` passed as comments
+
+**Found by** an independent test of the Kafka ingest.
+
+**How it showed.** With sensors such as `#17` and a column missing from `--columns`, the ingest reported 0 readings and 0 bad
+records, and committed the whole topic. The corrected run read nothing.
+
+**Cause.** Above the first row, `CsvTop` took every `#` line for a comment unless its position was a pair of numbers. That
+also dropped first rows with no position, in any CSV with `columns=` or a `#` header, and all of an input with neither.
+
+**Fix.** A `#` line with a row's number of cells, one of them a number or a time, is a row, and so is reported if it is bad.
+A note that a spreadsheet padded, such as `# Saved,2027-02-03,,,`, is still a comment, and so is any `#` line above a plain header.
+
+**Cost.** With `columns=`, or below a `#` header, a comment of four or more cells with a bare number among them is now a bad row.
+
+**Test.** `CsvMistakesTest.aBadFirstRowWhoseSensorStartsWithAHashIsNoComment`.
