@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 /** Readings as UTF-8 CSV that {@link Input} reads back unchanged: the header, then any pages. */
 public final class CsvExport {
   private static final int MAX_ROW_BYTES =
-      2 * Rows.MAX_SENSOR_BYTES + Times.MAX_CHARS + 3 * Decimals.MAX_CHARS + 8;
+      2 * Rows.MAX_SENSOR_BYTES + Times.MAX_CHARS + 3 * Decimals.MAX_CHARS + 10;
 
   private static final byte BYTE_ORDER_MARK_START = (byte) 0xef;
 
@@ -42,13 +42,22 @@ public final class CsvExport {
     for (int row = 0; row < rows.size(); row++) {
       out.reserve(MAX_ROW_BYTES);
       int offset = rows.sensorOffsets()[row];
+      boolean likeRows = false;
       if (isPlain(rows.sensorBytes(), offset, rows.sensorLength(row))) {
         out.put(rows.sensorBytes(), offset, rows.sensorLength(row));
       } else {
-        byte[] cell = cell(rows.sensor(row)).getBytes(StandardCharsets.UTF_8);
+        String sensor = rows.sensor(row);
+        byte[] cell = cell(sensor).getBytes(StandardCharsets.UTF_8);
         out.put(cell, 0, cell.length);
+        likeRows = sensor.contains(",") && (sensor.contains("\n") || sensor.contains("\r"));
       }
-      Times.write(out.put(','), rows.timeMillis()[row]);
+      if (likeRows) {
+        // Quotes around the time show a reader that those around the sensor are not stray.
+        Times.write(out.put(',').put('"'), rows.timeMillis()[row]);
+        out.put('"');
+      } else {
+        Times.write(out.put(','), rows.timeMillis()[row]);
+      }
       Decimals.write(out.put(','), rows.latE7()[row], Decimals.DEGREE_SCALE);
       Decimals.write(out.put(','), rows.lonE7()[row], Decimals.DEGREE_SCALE);
       Decimals.write(out.put(','), rows.valueE6()[row], Decimals.VALUE_SCALE);

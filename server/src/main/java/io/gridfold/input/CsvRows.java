@@ -8,7 +8,6 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private static final int NUMBERS = Field.LAT.bit() | Field.LON.bit() | Field.VALUE.bit();
 
   private static final char BYTE_ORDER_MARK = '\ufeff';
-  private static final int SHORTEST_ROW_CHARS = 16;
 
   private final CsvLayout layout;
   private final boolean hasHeader;
@@ -22,6 +21,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private int chars;
   private boolean afterWholeNumber;
   private boolean maybeSplitNumber;
+  private boolean hidesRows;
 
   CsvRows(CsvLayout layout, InputOptions options, RowDraft draft, long linesLeftOut) {
     this.linesLeftOut = linesLeftOut;
@@ -46,6 +46,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     chars = 0;
     afterWholeNumber = false;
     maybeSplitNumber = false;
+    hidesRows = false;
   }
 
   @Override
@@ -77,7 +78,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   private void addCell(int fields, char[] text, int from, int until, boolean quoted) {
     if (quoted) {
-      refuseSwallowedRows(text, from, until);
+      // Had a stray quote opened the row, the quotes of the hidden row's time would have closed it.
+      hidesRows &= cells != 2 || fields != Field.TIME.bit();
+      hidesRows |= StrayQuotes.hideRows(layout, cells - 1, text, from, until);
     }
     int first = RowDraft.skipBlanks(text, from, until);
     if (first < until) {
@@ -113,26 +116,11 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     addCell(fields, cell.toCharArray(), 0, cell.length(), quoted);
   }
 
-  /** Two stray quotes, such as ditto marks, make one valid cell of all the rows between them. */
-  private void refuseSwallowedRows(char[] text, int from, int until) {
-    int at = until - from < SHORTEST_ROW_CHARS ? until : from;
-    while (at < until && text[at] != '\n' && text[at] != '\r') {
-      at++;
-    }
-    if (at < until
-        && new String(text, at, until - at)
-            .lines()
-            .anyMatch(inner ->
-                CsvLines.holdsTime(inner)
-                    && layout.fits(CsvLines.cells(inner, layout.separator())))) {
-      throw new BadInputException(
-          "a quote that opens here is closed on a later line, and would hide the rows between;"
-              + " write a cell of one quote as four");
-    }
-  }
-
   /** Ends the record that FastCSV has just given. */
   void endRow() {
+    if (hidesRows) {
+      throw new BadInputException(InputFormat.CSV, line, StrayQuotes.FAULT);
+    }
     boolean wrongWidth =
         cells < layout.named() || (cells > layout.fields().length && !extraIsHarmless());
     if (joinsTime && !wrongWidth) {

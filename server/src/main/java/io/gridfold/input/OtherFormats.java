@@ -30,6 +30,9 @@ final class OtherFormats {
     new Mark(0, Backup.MAGIC, "a Gridfold backup; load it with `gridfold restore`")
   };
 
+  /** Its sensors may spell any mark. */
+  private static final Mark EXPORT = new Mark(0, CsvExport.HEADER + "\n", "an export");
+
   private static final class Mark {
     private final int offset;
     private final byte[] bytes;
@@ -53,6 +56,9 @@ final class OtherFormats {
 
   /** Throws {@link BadInputException} if an input that starts so is not text in its format. */
   static void refuse(InputFormat format, byte[] head) {
+    if (EXPORT.isIn(head)) {
+      return;
+    }
     for (Mark mark : MARKS) {
       if (mark.isIn(head)) {
         throw new BadInputException("this is " + mark.name);

@@ -42,6 +42,17 @@ class RoundTripTest {
   }
 
   @Example
+  void aSensorMaySpellTheMarkOfAnotherFormat() {
+    for (int length = 1; length <= 58; length++) {
+      var rows = new RowsBuilder(0);
+      for (int row = 0; row < 5; row++) {
+        rows.add(row < 2 ? "a".repeat(60) : "a".repeat(length) + "ustar\0", 0, 0, 0, 0);
+      }
+      exportThenWriteIsTheIdentity(rows.build());
+    }
+  }
+
+  @Example
   void anExportHoldsNoFormula() {
     assertEquals(
         "'=a,1970-01-01T00:00:00.005Z,-0.0000001,0.0000002,1.234\n",
@@ -147,6 +158,23 @@ class RoundTripTest {
                 .ofMinLength(1)
                 .ofMaxLength(5),
             Arbitraries.strings().withChars("'=").ofLength(64),
+            Arbitraries.of(
+                    "\n",
+                    "\r\n",
+                    ",",
+                    "\"",
+                    "b",
+                    "08:00",
+                    ",52.5,13.4",
+                    ",1",
+                    "'",
+                    "ustar\0",
+                    ",2024-03-05T08:01:00.000Z,1,2,3")
+                .list()
+                .ofMinSize(1)
+                .ofMaxSize(7)
+                .map(parts -> String.join("", parts))
+                .filter(name -> name.length() <= Rows.MAX_SENSOR_BYTES),
             Arbitraries.of("7", "007", "\ud83d\ude97", "sensor"));
     return Combinators.combine(
             sensors,

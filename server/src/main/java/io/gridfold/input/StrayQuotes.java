@@ -1,0 +1,63 @@
+package io.gridfold.input;
+
+import io.gridfold.reading.Rows;
+import java.util.List;
+
+/**
+ * Two stray quotes in CSV, such as ditto marks, make one valid cell of all that lies between them.
+ * This tells such a cell from a note of several lines, or from a sensor with a line end.
+ */
+final class StrayQuotes {
+  static final String FAULT =
+      "a quote that opens here is closed on a later line, and would hide the rows between;"
+          + " write a cell of one quote as four";
+
+  private static final int SHORTEST_DATE_CHARS = 8;
+
+  private StrayQuotes() {}
+
+  /** Whether the text of a quoted cell holds whole rows, or the halves of two. */
+  static boolean hideRows(CsvLayout layout, int column, char[] text, int from, int until) {
+    int at = from;
+    while (at < until && text[at] != '\n' && text[at] != '\r') {
+      at++;
+    }
+    if (at == until) {
+      return false;
+    }
+    String cell = new String(text, from, until - from);
+    String first = cell.substring(0, at - from);
+    String last = cell.substring(Math.max(cell.lastIndexOf('\n'), cell.lastIndexOf('\r')) + 1);
+    boolean endsItsRow = column + cells(layout, first).size() >= layout.named();
+    if (endsItsRow
+        && cells(layout, last).size() == column + 1
+        && showsData(layout, column, last + first)) {
+      return true;
+    }
+    // Nearly any short text is a legal sensor, and exports have it as it is.
+    boolean mayBeSensor =
+        column == layout.column(Field.SENSOR) && cell.length() <= Rows.MAX_SENSOR_BYTES + 1;
+    return (endsItsRow || !mayBeSensor)
+        && cell.lines()
+            .skip(1)
+            .anyMatch(line -> CsvLines.holdsTime(line) && layout.fits(cells(layout, line)));
+  }
+
+  /**
+   * Judges the start of one row joined to the rest of another. Either may be a bad row, so a date
+   * is enough. So is a position, unless all that shows is a list in the last column.
+   */
+  private static boolean showsData(CsvLayout layout, int column, String line) {
+    List<String> cells = cells(layout, line);
+    String time = cells.get(Math.max(layout.column(Field.TIME), layout.column(Field.DATE))).strip();
+    return (time.length() >= SHORTEST_DATE_CHARS
+            && Times.isDigit(time.charAt(0))
+            && CsvLines.holdsTime(time))
+        || (layout.fits(cells) && (column + 1 < layout.named() || CsvLines.holdsTime(line)));
+  }
+
+  /** A quote that is left in the text was two, which stand for an empty cell. */
+  private static List<String> cells(CsvLayout layout, String line) {
+    return CsvLines.cells(line.replace("\"", ""), layout.separator());
+  }
+}

@@ -1,0 +1,70 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.InputFormat.CSV;
+import static io.gridfold.input.Inputs.assertRefused;
+import static io.gridfold.input.Inputs.read;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stray quotes in any column are refused, and a note of several lines in any column loads. */
+class StrayQuotesTest {
+  private static final String SKIP = "on_error=skip";
+  private static final String HEAD = "sensor,time,lat,lon,value";
+  private static final String ONE = "car-1,2024-03-05T08:01:00.000Z,52.2,13.4,20";
+  private static final String TWO = "car-2,2024-03-05T08:02:00.000Z,52.3,13.4,30";
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void neighbouringRowsAreNotSpliced(int column) {
+    String head = with(HEAD, column, "note");
+    for (String first : List.of(ONE, ONE.replace("52.2,13.4", ","))) {
+      for (String[] notes : new String[][] {{"\"", "\""}, {"\"slow", "rim 17\""}}) {
+        String csv = head + with(first, column, notes[0]) + with(TWO, column, notes[1]);
+        assertRefused(2, "hide the rows", CSV, csv, SKIP);
+        assertRefused(2, "hide the rows", CSV, csv.replace(',', '\t').replace("\n", "\r\n"), SKIP);
+      }
+    }
+  }
+
+  @Test
+  void dittoMarksDoNotBecomeASensor() {
+    String rows = (ONE + "\n" + TWO + "\n").replaceAll("car-.", "\"");
+    assertRefused(2, "hide the rows", CSV, HEAD + "\n" + rows, SKIP);
+    assertRefused(2, "hide the rows", CSV, HEAD + "\n\",1e12,1,2,3\n\",1e12,1,2,4\n", SKIP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aNoteOfSeveralLinesLoads(int column) {
+    for (String note :
+        List.of(
+            "late,\nsince 04:00, wet",
+            "cold, wet, dark, slow, late, full\nand so, on, and, on, and, on",
+            "delays:\nA1, 08:00, A2, 09:00, A3, 10:00",
+            "counts\n1,2,3,4,5,6",
+            "\n")) {
+      assertEquals(
+          read(CSV, HEAD + "\n" + ONE),
+          read(CSV, with(HEAD, column, "note") + with(ONE, column, '"' + note + '"')));
+    }
+  }
+
+  @Test
+  void aSensorThatEndsLikeARowLoadsFromAnEarlierExport() {
+    String sensor = "a\nb,08:00,52.5,13.4";
+    assertEquals(
+        List.of(sensor + " 2024-03-05T08:01:00Z 522000000 134000000 20000000"),
+        read(CSV, HEAD + "\n" + ONE.replace("car-1", '"' + sensor + '"') + "\n"));
+  }
+
+  private static String with(String line, int column, String cell) {
+    var cells = new ArrayList<>(List.of(line.split(",", -1)));
+    cells.add(column, cell);
+    return String.join(",", cells) + "\n";
+  }
+}
