@@ -3,7 +3,6 @@ package io.gridfold.ledger;
 import io.gridfold.consensus.StoredLog;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Stored;
-import java.util.List;
 
 /** The ledger as a stopped node's folder has it. One that was no member's is at cut 0. */
 public final class StoredLedger {
@@ -23,14 +22,11 @@ public final class StoredLedger {
     return state.cut;
   }
 
-  /**
-   * The tiles that the buffer alone cannot fill: they took over rows, or it has let go of theirs.
-   */
-  public List<Tile> tilesInFiles() {
-    return state.map.tiles().stream()
-        .filter(tile -> !tile.isPlanned())
-        .filter(
-            tile -> tile.stage() == Tile.Stage.SUCCESSOR || state.cuts.trimmedTouch(tile.id()) > 0)
-        .toList();
+  public ClusterMap map() {
+    return state.map;
+  }
+
+  public CutLog cuts() {
+    return state.cuts;
   }
 }

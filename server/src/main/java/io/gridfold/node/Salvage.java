@@ -7,25 +7,27 @@ import io.gridfold.env.Loss;
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.LogFile;
 import io.gridfold.intake.LogScan;
+import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.StoredLedger;
-import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every sound reading that some stopped nodes' folders still hold, in tiles or in the buffer,
@@ -36,13 +38,28 @@ import java.util.stream.Collectors;
 public final class Salvage {
   private final Map<String, Disk> folders;
   private final Identity newest;
+  private final @Nullable StoredLedger ledger;
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
+
+  /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
+  private final Map<Integer, Long> checkpoints = new HashMap<>();
 
   /** Takes the folders by the names that its messages give them. */
   public Salvage(Map<String, Disk> folders) {
     this.folders = folders;
-    var identities =
-        folders.values().stream().map(Identity::read).filter(Objects::nonNull).toList();
+    var identities = new ArrayList<Identity>();
+    StoredLedger longest = null;
+    for (var folder : folders.entrySet()) {
+      Disk disk = folder.getValue();
+      var stored = new StoredLedger(disk);
+      List<Identity> known =
+          Stream.of(identityIn(stored), Identity.read(disk)).filter(Objects::nonNull).toList();
+      if (known.isEmpty() && TileFolders.list(disk).isEmpty() && LogFile.list(disk).isEmpty()) {
+        throw new IllegalArgumentException(folder.getKey() + " holds no data of a Gridfold node");
+      }
+      identities.addAll(known);
+      longest = stored.cut() > (longest == null ? 0 : longest.cut()) ? stored : longest;
+    }
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
       throw new IllegalArgumentException("these folders belong to different clusters");
     }
@@ -50,16 +67,29 @@ public final class Salvage {
         identities.stream()
             .max(Comparator.comparingLong(Identity::cut))
             .orElse(new Identity(0, 0, 1, List.of()));
+    // One that is older than what the folders know would name tiles that are long replaced.
+    ledger = longest != null && longest.cut() >= newest.cut() ? longest : null;
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
-    folders.forEach((name, disk) -> {
-      if (Identity.read(disk) == null
-          && TileFolders.list(disk).isEmpty()
-          && LogFile.list(disk).isEmpty()) {
-        throw new IllegalArgumentException(name + " holds no data of a Gridfold node");
+    for (Disk disk : folders.values()) {
+      for (TileFolders.Found tile : TileFolders.list(disk)) {
+        include(tile.dataset());
+        checkpoints.merge(tile.tile(), new StoredTile(disk, tile.folder()).cut(), Math::max);
       }
-      TileFolders.list(disk).forEach(tile -> include(tile.dataset()));
-      readBuffer(disk, (_, part) -> include(part.dataset()), _ -> {});
-    });
+      readBuffer(
+          disk, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});
+    }
+  }
+
+  /** A ledger knows all that the file does, unless it ends before the cluster's founding. */
+  private static @Nullable Identity identityIn(StoredLedger ledger) {
+    Change.Header header = ledger.map().header();
+    return header.clusterId() == 0
+        ? null
+        : new Identity(
+            header.clusterId(),
+            ledger.cut(),
+            header.nextIds().dataset(),
+            List.copyOf(ledger.map().datasets()));
   }
 
   /** A dataset that no identity knows gets a name. One that they know to be deleted stays out. */
@@ -73,71 +103,61 @@ public final class Salvage {
     }
   }
 
-  /** The datasets as the best-informed folder last knew them, and any that it did not know. */
+  /**
+   * The datasets as the best-informed folder last knew them, and any that it did not know, with the
+   * highest cut that any folder shows.
+   */
   public Service.Catalog catalog() {
     return new Service.Catalog(
-        newest.cut(), datasets.values().stream().map(Dataset::info).toList());
+        highestCut(), datasets.values().stream().map(Dataset::info).toList());
+  }
+
+  private long highestCut() {
+    return checkpoints.values().stream().reduce(newest.cut(), Math::max);
   }
 
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
-    findLostTiles(losses);
+    var chunks = new HashSet<ChunkKey>();
     folders.forEach((name, disk) -> {
       Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
       for (TileFolders.Found tile : TileFolders.list(disk)) {
         if (datasets.get(tile.dataset()) instanceof Dataset dataset) {
-          new StoredTile(disk, tile.folder())
-              .salvage(
-                  rows -> pages.accept(page(dataset, dataset.horizonOfTile(tile.tile()), rows)),
-                  named);
+          Consumer<Rows> saved =
+              rows -> pages.accept(page(dataset, dataset.horizonOfTile(tile.tile()), rows));
+          new StoredTile(disk, tile.folder()).salvage(saved, named);
+          // An unfinished copy vouches for nothing, so what it lacks is no further loss.
+          new StoredTile(disk, tile.incoming()).salvage(saved, _ -> {});
         }
       }
       readBuffer(
           disk,
-          (key, part) -> {
-            if (datasets.get(part.dataset()) instanceof Dataset dataset) {
-              pages.accept(
-                  page(
-                      dataset,
-                      dataset.horizonOfStream(key.stream()),
-                      RowsCodec.decode(part.rows())));
+          (key, chunk) -> {
+            chunks.add(key);
+            for (Chunk.Part part : chunk.parts()) {
+              if (datasets.get(part.dataset()) instanceof Dataset dataset) {
+                pages.accept(
+                    page(
+                        dataset,
+                        dataset.horizonOfStream(key.stream()),
+                        RowsCodec.decode(part.rows())));
+              }
             }
           },
           named);
     });
-  }
-
-  /** A ledger that is older than what the folders know would name tiles that are long replaced. */
-  private void findLostTiles(Consumer<Loss> losses) {
-    Set<Integer> found =
-        folders.values().stream()
-            .flatMap(disk -> TileFolders.list(disk).stream())
-            .map(TileFolders.Found::tile)
-            .collect(Collectors.toSet());
-    Optional<List<Tile>> tiles =
-        folders.values().stream()
-            .map(StoredLedger::new)
-            .filter(ledger -> ledger.cut() >= newest.cut())
-            .max(Comparator.comparingLong(StoredLedger::cut))
-            .map(StoredLedger::tilesInFiles);
-    if (tiles.isEmpty()) {
+    if (ledger != null) {
+      new Shortfall(ledger, checkpoints, chunks).report(losses);
+    }
+    if (ledger == null || ledger.cut() < highestCut()) {
       losses.accept(
           Loss.uncounted(
               "none of these folders has a current ledger to say which tiles are missing"));
     }
-    for (Tile tile : tiles.orElse(List.of())) {
-      if (!found.contains(tile.id())
-          && datasets.get(tile.shape().dataset()) instanceof Dataset dataset) {
-        losses.accept(
-            Loss.uncounted(
-                "tile %d of %s, which the nodes %s held, is in none of these folders"
-                    .formatted(tile.id(), dataset.name(), tile.replicas())));
-      }
-    }
   }
 
   private static void readBuffer(
-      Disk disk, BiConsumer<ChunkKey, Chunk.Part> parts, Consumer<Loss> losses) {
+      Disk disk, BiConsumer<ChunkKey, Chunk> chunks, Consumer<Loss> losses) {
     for (String path : LogFile.list(disk)) {
       LogScan scan = LogScan.of(disk, path);
       for (LogScan.Gap gap : scan.gaps()) {
@@ -153,7 +173,7 @@ public final class Salvage {
       }
       for (LogFile.Place place : scan.places()) {
         if (LogFile.read(disk, place) instanceof Chunk chunk) {
-          chunk.parts().forEach(part -> parts.accept(place.key(), part));
+          chunks.accept(place.key(), chunk);
         } else {
           losses.accept(Loss.uncounted(path + " has a damaged record at byte " + place.offset()));
         }

@@ -7,9 +7,15 @@ import java.util.List;
 /** Names tiles' folders by dataset and tile, so that they make sense without the ledger. */
 public final class TileFolders {
   private static final String ROOT = "tiles";
+  private static final String INCOMING = "/incoming";
 
   /** A tile's folder on this node. */
-  public record Found(String folder, int dataset, int tile) {}
+  public record Found(String folder, int dataset, int tile) {
+    /** Holds a part of a peer's files while they are copied. */
+    public String incoming() {
+      return folder + INCOMING;
+    }
+  }
 
   private TileFolders() {}
 
@@ -19,7 +25,7 @@ public final class TileFolders {
 
   /** Where a copy is gathered until it is verified. It is on the tile's own disk. */
   static String incoming(Shape shape) {
-    return of(shape) + "/incoming";
+    return of(shape) + INCOMING;
   }
 
   /** Blocks on the disk. */

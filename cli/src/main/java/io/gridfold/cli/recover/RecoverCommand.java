@@ -40,7 +40,8 @@ public final class RecoverCommand implements Callable<Integer> {
       The result may differ from what the cluster held:
         - Readings that only the missing disks held are lost. With three nodes and one folder,
           those are the last moments' writes. With more nodes, whole tiles may be missing.
-          They are named below, if a ledger member's folder is here. Give every folder that is left.
+          All that is missing is named below, if a ledger member's folder is here.
+          Give every folder that is left.
         - Writes that were never acknowledged may be included, some of them in part.
         - Datasets that were made or deleted, and retention that was set, in the last moments
           may be as they were before.

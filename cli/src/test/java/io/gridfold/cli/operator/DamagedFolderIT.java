@@ -70,10 +70,15 @@ class DamagedFolderIT {
     }
 
     spoil(segment, 100);
+    // The node tried to write the segment again, and those repeats would be counted too.
+    segment.resolveSibling("incoming").resolve(segment.getFileName()).toFile().delete();
     Files.delete(Path.of(node.dir(), "identity"));
     Files.delete(Path.of(node.dir(), "lock"));
+    var named = Gridfold.run("recover", node.dir(), "--output", dir.resolve("named"), "--yes");
+    assertEquals(ROWS, number("speed: (\\d+) readings", named.succeeded()));
+    Files.move(log.getParent(), dir.resolve("ledger"));
     var nameless = Gridfold.run("recover", node.dir(), "--output", dir.resolve("other"), "--yes");
-    nameless.succeeded();
+    assertEquals(1, nameless.status(), nameless.err());
     assertEquals(ROWS, number("unnamed-1: (\\d+) readings", nameless.out()));
     assertFalse(Files.exists(Path.of(node.dir(), "lock")));
   }

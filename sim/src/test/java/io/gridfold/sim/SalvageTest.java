@@ -1,0 +1,164 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.Disk;
+import io.gridfold.node.Salvage;
+import io.gridfold.runtime.FileDisk;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.check.Reading;
+import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.SimDisk;
+import io.gridfold.sim.world.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A salvage saves all that some folders hold, and names all else that their ledger knows of. */
+class SalvageTest {
+  private static final int BATCHES = 20;
+
+  @TempDir Path dir;
+  private final World world = new World(1);
+  private final Set<Integer> saved = new HashSet<>();
+  private final List<String> losses = new ArrayList<>();
+  private Rig rig;
+  private int written;
+
+  @BeforeEach
+  void start() {
+    Settings settings =
+        Settings.tiny()
+            .with("checkpointNanos", 200 * SECONDS)
+            .with("tileMaxRows", 1L << 20)
+            .with("tileRowsPerSecond", 1 << 20);
+    rig = Rig.start(world, settings, 1, 1);
+    rig.health().await();
+    writeIntoFiles();
+  }
+
+  @Test
+  void lostChunksAreNamed() throws IOException {
+    write();
+    copy("whole", path -> path);
+    salvage("whole");
+    assertEquals(List.of(), losses);
+    assertEquals(written, saved.size());
+
+    copy("part", path -> path.startsWith("intake/") ? null : path);
+    salvage("part");
+    assertEquals(BATCHES, saved.size());
+    assertOnlyLoss("writes to [d]");
+  }
+
+  @Test
+  void aStaleTileIsNamed() throws IOException {
+    copy("stale", path -> path.startsWith("tiles/") ? path : null);
+    writeIntoFiles();
+    copy("stale", path -> path.matches("(tiles|intake)/.*") ? null : path);
+    salvage("stale");
+    assertEquals(BATCHES, saved.size());
+    assertOnlyLoss("is here only up to cut");
+
+    copy("current", path -> path);
+    salvage("stale", "current");
+    assertEquals(List.of(), losses);
+  }
+
+  @Test
+  void aStaleLedgerVouchesForNothing() throws IOException {
+    copy("member", path -> path);
+    writeIntoFiles();
+    copy("other", path -> path.startsWith("ledger/") ? null : path);
+    salvage("member", "other");
+    assertOnlyLoss("current ledger");
+  }
+
+  @Test
+  void theSegmentsOfAnUnfinishedCopyAreSaved() throws IOException {
+    copy(
+        "copying",
+        path ->
+            path.matches("intake/.*|tiles/.*/manifest")
+                ? null
+                : path.replaceFirst("/(\\d+\\.segment)", "/incoming/$1"));
+    Files.write(dir.resolve("copying/tiles/1-1/incoming/99.segment"), new byte[] {1, 2, 3});
+    salvage("copying");
+    assertEquals(written, saved.size());
+    assertFalse(losses.isEmpty());
+  }
+
+  @Test
+  void theLedgerGivesTheCatalogAndTheCut() throws IOException {
+    write();
+    copy("nameless", path -> path.equals("identity") ? null : path);
+    copy("named", path -> path);
+    var catalog = salvage("nameless").catalog();
+    assertEquals(List.of(), losses);
+    assertEquals(salvage("named").catalog(), catalog);
+    assertEquals("d", catalog.datasets().getFirst().name());
+    assertTrue(catalog.cut() >= rig.history().highestCut());
+  }
+
+  private void write() {
+    for (int i = 0; i < BATCHES; i++) {
+      var reading = new Reading("car", world.nowMillis(), written++, 0, 1);
+      Batch batch = rig.history().dataset("d").newBatch(List.of(reading));
+      rig.insist("a write", outcome -> rig.client().write(rig.anyNode(), batch, outcome));
+    }
+    world.runFor(SECONDS);
+  }
+
+  private void writeIntoFiles() {
+    write();
+    world.runFor(450 * SECONDS);
+  }
+
+  /** Copies the node's files under the names that are given them, and skips those given none. */
+  private void copy(String folder, UnaryOperator<String> naming) throws IOException {
+    SimDisk disk = rig.anyNode().host().disk();
+    for (String path : disk.paths()) {
+      if (naming.apply(path) instanceof String name) {
+        Path file = dir.resolve(folder).resolve(name);
+        Files.createDirectories(file.getParent());
+        Files.write(file, disk.durable().read(path, 0, (int) disk.durable().size(path)));
+      }
+    }
+  }
+
+  private Salvage salvage(String... names) {
+    var folders = new TreeMap<String, Disk>();
+    List.of(names).forEach(name -> folders.put(name, new FileDisk(dir.resolve(name))));
+    saved.clear();
+    losses.clear();
+    var salvage = new Salvage(folders);
+    salvage.read(
+        page -> {
+          for (int row = 0; row < page.rows().size(); row++) {
+            if (page.rows().sensor(row).equals("car")) {
+              saved.add(page.rows().latE7()[row]);
+            }
+          }
+        },
+        loss -> losses.add(loss.what()));
+    return salvage;
+  }
+
+  private void assertOnlyLoss(String phrase) {
+    assertEquals(1, losses.size(), losses.toString());
+    assertTrue(losses.getFirst().contains(phrase), losses.getFirst());
+  }
+}
