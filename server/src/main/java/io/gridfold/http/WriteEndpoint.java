@@ -2,7 +2,9 @@ package io.gridfold.http;
 
 import io.gridfold.api.Service;
 import io.gridfold.input.Parsed;
+import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.InstantSource;
 import java.util.List;
@@ -22,8 +24,12 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
   void serve(Exchange exchange, WriteRequest write) {
     HttpHeaders headers = exchange.request.headers();
     boolean gzip = GzipBody.isAnnounced(headers);
-    var parser =
-        new BodyParser(write.format(), write.options(), gzip, exchange.lease, clock.millis());
+    // A customer must not store readings that no retention would reach.
+    boolean stored =
+        StoredReadings.areIn(headers.get(HttpHeaderNames.CONTENT_TYPE, ""))
+            && !exchange.permit.isNarrowed();
+    long nowMillis = stored ? StoredReadings.CLOCK_MILLIS : clock.millis();
+    var parser = new BodyParser(write.format(), write.options(), gzip, exchange.lease, nowMillis);
     if (service.isStarting()) {
       exchange.refuseLate(
           new HttpError(HttpError.Code.UNAVAILABLE, service.whyUnready()), REFUSAL_MILLIS);

@@ -6,13 +6,15 @@ import java.util.Arrays;
 
 /**
  * Divides a {@link CsvExport} into pieces so that an import can tell when a killed node left some
- * out: only the last ends with a line end. One thread uses it at a time.
+ * out: the rows have an {@link ExportSeal}, and only the last piece ends with a line end. One
+ * thread uses it at a time.
  */
 public final class CsvStream {
   /** Enough for an import to recognise an export. */
   private static final int FIRST_BYTES = 4096;
 
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
+  private final ExportSeal.Writer seal = new ExportSeal.Writer();
   private boolean started;
 
   public CsvStream() {
@@ -21,7 +23,7 @@ public final class CsvStream {
 
   /** What to send now, which may be nothing. */
   public byte[] page(Rows rows) {
-    byte[] page = CsvExport.page(rows);
+    byte[] page = CsvExport.page(seal.next(rows));
     if (started) {
       if (page.length > 0) {
         System.arraycopy(page, 0, page, 1, page.length - 1);
@@ -35,6 +37,11 @@ public final class CsvStream {
   }
 
   public byte[] end() {
-    return started ? new byte[] {'\n'} : held.toByteArray();
+    if (started) {
+      held.reset();
+      held.write('\n');
+    }
+    held.writeBytes(CsvExport.page(seal.end()));
+    return held.toByteArray();
   }
 }

@@ -201,7 +201,8 @@ class StreamTest {
       }
     }
     assertEquals(201, String.join("", pieces).lines().count());
-    assertEquals(List.of("\n"), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
+    assertEquals(
+        List.of(pieces.getLast()), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
   }
 
   @Test

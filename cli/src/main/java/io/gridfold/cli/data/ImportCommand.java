@@ -2,7 +2,6 @@ package io.gridfold.cli.data;
 
 import io.gridfold.client.GridfoldException;
 import io.gridfold.input.BadInputException;
-import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
@@ -33,6 +32,10 @@ import picocli.CommandLine.Parameters;
 public final class ImportCommand implements Callable<Integer> {
   private static final int FILES_AT_ONCE = 4;
 
+  private interface Sink {
+    void accept(Rows rows, boolean stored);
+  }
+
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "A file, or - for standard input.")
   private List<Path> files;
 
@@ -52,6 +55,14 @@ public final class ImportCommand implements Callable<Integer> {
       description = "fail (the default) stops at a bad row; skip reports it and goes on.")
   private String onError = "fail";
 
+  @Option(names = "--partial", description = "Take an export that was shortened on purpose.")
+  private boolean partial;
+
+  @Option(
+      names = "--future",
+      description = "Take readings that are over 24 hours ahead, as a short export may hold.")
+  private boolean future;
+
   @Option(names = "--dry-run", description = "Check the files and store nothing.")
   private boolean dryRun;
 
@@ -61,7 +72,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   private final AtomicLong skipped = new AtomicLong();
-  private final Set<String> filesAllBad = new ConcurrentSkipListSet<>();
+  private final Set<String> faultsOfFiles = new ConcurrentSkipListSet<>();
 
   @Override
   public Integer call() throws IOException {
@@ -70,7 +81,7 @@ public final class ImportCommand implements Callable<Integer> {
     if (dryRun) {
       var rows = new AtomicLong();
       String read =
-          load(sources, options, batch -> rows.addAndGet(batch.size()), () -> {}, rows::get);
+          load(sources, options, (batch, _) -> rows.addAndGet(batch.size()), () -> {}, rows::get);
       requireGoodRows(rows.get());
       System.out.println("Checked " + read + skippedNote());
       return 0;
@@ -81,7 +92,7 @@ public final class ImportCommand implements Callable<Integer> {
             load(
                 sources,
                 options,
-                rows -> uploader.send(dataset, rows),
+                (rows, stored) -> uploader.send(dataset, rows, stored),
                 uploader::await,
                 uploader::acknowledgedRows);
         requireGoodRows(uploader.acknowledgedRows());
@@ -102,11 +113,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private String load(
-      Sources sources,
-      InputOptions options,
-      Consumer<Rows> sink,
-      Runnable drain,
-      LongSupplier done) {
+      Sources sources, InputOptions options, Sink sink, Runnable drain, LongSupplier done) {
     try (var progress = new Progress(done, sources::shareRead);
         var readers = new Pipeline(FILES_AT_ONCE)) {
       for (Path file : files) {
@@ -118,11 +125,11 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private void read(Sources sources, Path file, InputOptions options, Consumer<Rows> sink) {
+  private void read(Sources sources, Path file, InputOptions options, Sink sink) {
     String name = Sources.name(file);
     try (var in = sources.open(file)) {
-      InputFormat found =
-          format == null ? InputFormat.ofContent(Sources.head(in), options) : format;
+      var settings = new ImportReader.Settings(format, options, future, partial);
+      var reader = new ImportReader(in, Sources.isPipe(file), settings);
       var good = new AtomicLong();
       var bad = new AtomicLong();
       Consumer<Parsed> onBatch =
@@ -133,32 +140,36 @@ public final class ImportCommand implements Callable<Integer> {
               Progress.say(
                   name
                       + ": "
-                      + found.place(row.line())
+                      + reader.format.place(row.line())
                       + ": "
                       + ReadOptions.withFlags(row.message()));
             }
-            sink.accept(batch.rows());
           };
-      var whole = new WholeInput(in, Sources.isPipe(file));
-      Input.stream(found, options, whole, System::currentTimeMillis, Uploader.BATCH_ROWS, onBatch);
+      reader.read(onBatch, rows -> sink.accept(rows, reader.stored));
       skipped.addAndGet(bad.get());
-      if (good.get() == 0 && bad.get() > 0) {
-        filesAllBad.add(name);
+      if (good.get() == 0) {
+        faultsOfFiles.add((bad.get() > 0 ? "every row is bad in " : "there is no row in ") + name);
       }
     } catch (EOFException e) {
       throw new BadInputException(name + ": the gzip data ends early, so the file is incomplete");
     } catch (BadInputException | IOException e) {
+      String cause = ReadOptions.withFlags(String.valueOf(e.getMessage()));
       throw new BadInputException(
-          name + ": " + ReadOptions.withFlags(String.valueOf(e.getMessage())));
+          name
+              + ": "
+              + cause
+              + (cause.contains("ahead of the clock") ? ". If it is meant, give --future" : ""));
     }
   }
 
-  /** Skipping is for some bad rows. A file with no good one has the wrong format or options. */
+  /**
+   * Skipping is for some bad rows. A file with no good one has the wrong format or options, or is
+   * what a failed command left.
+   */
   private void requireGoodRows(long others) throws IOException {
-    if (!filesAllBad.isEmpty()) {
+    if (!faultsOfFiles.isEmpty()) {
       throw new IOException(
-          "every row is bad in "
-              + String.join(", ", filesAllBad)
+          String.join("; ", faultsOfFiles)
               + (others == 0
                   ? ""
                   : ". The other files gave " + Progress.count(others, "reading") + skippedNote()));

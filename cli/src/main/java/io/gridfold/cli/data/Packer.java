@@ -6,11 +6,18 @@ import io.gridfold.reading.RowsBuilder;
 /** Repacks pages of any size into full batches for an {@link Uploader}. One thread uses it. */
 public final class Packer {
   private final Uploader uploader;
+  private final boolean stored;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
 
+  /** For new readings. */
   public Packer(Uploader uploader) {
+    this(uploader, false);
+  }
+
+  Packer(Uploader uploader, boolean stored) {
     this.uploader = uploader;
+    this.stored = stored;
   }
 
   public void add(String pageDataset, Rows rows) {
@@ -33,7 +40,7 @@ public final class Packer {
   }
 
   private void send() {
-    uploader.send(dataset, batch.build());
+    uploader.send(dataset, batch.build(), stored);
     batch = new RowsBuilder(batch.size());
   }
 }

@@ -13,21 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/**
- * Checks a whole backup, then writes it as ordinary readings, so the cluster's size is no matter.
- */
+/** Checks a whole backup, then writes its readings, so the cluster's size is no matter. */
 @Command(
     name = "restore",
     sortOptions = false,
     description = "Load a backup into a cluster of any size.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int ATTEMPTS = 5;
+  private static final int ATTEMPTS = 60;
+  private static final Duration PAUSE = Duration.ofSeconds(1);
 
   @Parameters(paramLabel = "FILE", description = "What 'gridfold backup' wrote.")
   private Path file;
@@ -58,7 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
           file + " must be a regular file, since it is checked before it is loaded");
     }
     if (dryRun) {
-      check(merge ? Retention.ofAll(cluster.connect()) : Map.of());
+      check(merge ? Retention.ofAll(cluster.connect()) : Map.of()).requireSomeKept();
       return 0;
     }
     try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
@@ -70,7 +70,7 @@ public final class RestoreCommand implements Callable<Integer> {
         var missing = plan.toCreate(Retention.ofAll(client).keySet());
         persist(() -> client.request("POST", plan.notice, null));
         missing.forEach((dataset, retention) -> create(client, dataset, retention));
-        var packer = new Packer(uploader);
+        var packer = new Packer(uploader, /* stored= */ true);
         try (var in = source.open(file)) {
           new BackupReader(in).forEachPage(page -> packer.add(page.dataset(), page.rows()));
         }
@@ -132,6 +132,7 @@ public final class RestoreCommand implements Callable<Integer> {
           throw e;
         }
       }
+      LockSupport.parkNanos(PAUSE.toNanos());
     }
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
+import io.gridfold.ledger.Dataset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,12 @@ final class RestorePlan {
           dataset.name(), new Target(saved, retention, existing.containsKey(dataset.name())));
     }
     requireMergeFor(existing.keySet());
+    long datasets = existing.size() + targets.values().stream().filter(one -> !one.exists).count();
+    if (datasets > Dataset.MAX_COUNT) {
+      throw new IllegalStateException(
+          "the cluster would have %d datasets, and its limit is %d"
+              .formatted(datasets, Dataset.MAX_COUNT));
+    }
   }
 
   void count(Export.Page page) {
@@ -62,6 +69,15 @@ final class RestorePlan {
       for (int row = 0; row < page.rows().size(); row++) {
         target.tooOld += page.rows().timeMillis()[row] < horizonMillis ? 1 : 0;
       }
+    }
+  }
+
+  /** Fails as the restore would, if every reading is too old. */
+  void requireSomeKept() {
+    if (targets.values().stream().anyMatch(target -> target.rows > 0)
+        && targets.values().stream().allMatch(target -> target.tooOld == target.rows)) {
+      throw new IllegalStateException(
+          "nothing would be stored, since every reading is past its dataset's retention");
     }
   }
 

@@ -42,7 +42,7 @@ final class Saver {
   static void save(Supplier<Download> source, Path target, Copy copy) throws IOException {
     boolean gzip = FileType.of(target).gzip();
     if (target.equals(Sources.STANDARD)) {
-      write(source, new FileOutputStream(FileDescriptor.out), false, copy);
+      write(source, new WholeWrites(new FileOutputStream(FileDescriptor.out)), false, copy);
     } else if (isStream(target)) {
       try (var device = new FileOutputStream(target.toFile())) {
         write(source, device, gzip, copy);
@@ -55,17 +55,17 @@ final class Saver {
 
   private static void replace(Supplier<Download> source, Path file, boolean gzip, Copy copy)
       throws IOException {
-    if (wouldReplace(file)) {
-      Progress.say(
-          "This replaces %s (%s, written %s) once the new file is whole."
-              .formatted(
-                  file,
-                  Progress.count(Files.size(file), "byte"),
-                  Files.getLastModifiedTime(file).toInstant().truncatedTo(ChronoUnit.SECONDS)));
-    }
     for (int attempt = 1; ; attempt++) {
       try (var part = new PartFile(file)) {
         write(source, part, gzip, copy);
+        if (wouldReplace(file)) {
+          Progress.say(
+              "This replaces %s (%s, written %s)."
+                  .formatted(
+                      file,
+                      Progress.count(Files.size(file), "byte"),
+                      Files.getLastModifiedTime(file).toInstant().truncatedTo(ChronoUnit.SECONDS)));
+        }
         part.commit();
         return;
       } catch (Download.BrokenException e) {

@@ -66,7 +66,7 @@ final class Sources {
     return file.equals(STANDARD) || !Files.isRegularFile(file);
   }
 
-  private static byte[] peek(BufferedInputStream in, int bytes) throws IOException {
+  static byte[] peek(BufferedInputStream in, int bytes) throws IOException {
     in.mark(bytes);
     byte[] head = in.readNBytes(bytes);
     in.reset();

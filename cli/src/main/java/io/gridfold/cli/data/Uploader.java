@@ -4,6 +4,7 @@ import io.gridfold.client.Gridfold;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.client.WriteResult;
 import io.gridfold.input.CsvExport;
+import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,11 +53,15 @@ public final class Uploader implements AutoCloseable {
     return cluster;
   }
 
-  /** Waits while too many batches are unacknowledged. */
-  void send(String dataset, Rows rows) {
+  /**
+   * Waits while too many batches are unacknowledged.
+   *
+   * @param stored whether they are {@link StoredReadings}
+   */
+  void send(String dataset, Rows rows, boolean stored) {
     if (rows.size() > 0) {
       sent = true;
-      pipeline.submit(() -> write(dataset, rows));
+      pipeline.submit(() -> write(dataset, rows, stored ? StoredReadings.CSV_TYPE : "text/csv"));
     }
   }
 
@@ -100,11 +105,11 @@ public final class Uploader implements AutoCloseable {
     pipeline.close();
   }
 
-  private void write(String dataset, Rows rows) {
+  private void write(String dataset, Rows rows, String type) {
     byte[] header = CsvExport.header();
     byte[] page = CsvExport.page(rows);
     byte[] body = ByteBuffer.allocate(header.length + page.length).put(header).put(page).array();
-    WriteResult result = cluster.write(dataset, "text/csv", body, Map.of());
+    WriteResult result = cluster.write(dataset, type, body, Map.of());
     acknowledged.addAndGet(result.accepted());
     expired.addAndGet(result.expired());
     cut.accumulateAndGet(result.cut(), Math::max);

@@ -16,9 +16,6 @@ final class WholeInput extends FilterInputStream {
       Pattern.compile(
           "sensor,time,lat,lon,value\n(\"([^\"]|\"\")*\"|[^,]*),[-0-9]{10}T[:0-9]{8}\\.[0-9]{3}Z,");
   private static final Pattern NDJSON_EXPORT = Pattern.compile("\\{\"sensor\":\"");
-  private static final Pattern ANY_EXPORT =
-      Pattern.compile(
-          "sensor,time,lat,lon,value\n|\\[?\\{\"sensor\":\"|(\\[])?\n$|sensor +time +lat +lon +value");
 
   /** Less than this leaves a node in one piece, and is as likely to be typed by hand. */
   private static final int TELLING_CHARS = 1000;
@@ -36,11 +33,6 @@ final class WholeInput extends FilterInputStream {
     isLong = head.length() >= TELLING_CHARS;
     csv = CSV_EXPORT.matcher(head).lookingAt();
     ndjson = NDJSON_EXPORT.matcher(head).lookingAt();
-  }
-
-  /** Whether the input starts as an export in any format does. */
-  static boolean isExport(BufferedInputStream in) throws IOException {
-    return ANY_EXPORT.matcher(head(in)).lookingAt();
   }
 
   @Override

@@ -100,6 +100,22 @@ class SafeCommandsIT {
   }
 
   @Test
+  void whatAFailedExportLeavesInAFileIsRefused() throws Exception {
+    live.write(0, "full", Samples.csv(100_000, 100_030));
+    String whole = run(live, "", "export", "--dataset=full").succeeded();
+    Path file = dir.resolve("full.csv");
+    int rowEnd = whole.indexOf('\n', 200);
+    for (int room : new int[] {0, rowEnd - 1, rowEnd + 1}) {
+      // The limit on a file's size stands for a full disk.
+      var export = Gridfold.command("export", "--dataset=full", "--url=" + live.urls());
+      String script = "set -o pipefail; prlimit --fsize=$1 \"${@:2}\" 2>&1 >\"$0\" | wc -c";
+      export.command().addAll(0, List.of("bash", "-c", script, file.toString(), "" + room));
+      assertEquals(1, Gridfold.run(export, "").status());
+      assertSays(1, Gridfold.run("import", "--dataset=x", "--dry-run", file), "no row in " + file);
+    }
+  }
+
+  @Test
   void joinedFilesNeverSwapColumns() throws Exception {
     String joined = Samples.csv(0, 1) + "sensor,time,lon,lat,value\nb,1700000000000,13,52,1\n";
     Result result = run(live, joined, "import", "--dataset=joined", "--on-error=skip", "-");
@@ -161,6 +177,15 @@ class SafeCommandsIT {
     assertSays(0, run(other, "", "restore", "--no-retention", file), "Restored 3 readings");
     assertSum(41, other, "aged");
     run(other, "", "delete", "aged", "--yes").succeeded();
+
+    var brief = new Service.DatasetInfo("aged", 1000, 0);
+    writer = new BackupWriter(new Service.Catalog(9, List.of(brief)));
+    try (var out = Files.newOutputStream(file)) {
+      out.write(writer.start());
+      out.write(writer.page("aged", rows.rows()));
+      out.write(writer.end());
+    }
+    assertSays(1, Gridfold.run("restore", "--dry-run", file), "nothing would be stored");
   }
 
   @Test
@@ -176,6 +201,13 @@ class SafeCommandsIT {
     assertEquals("id,owner\n", Files.readString(notes));
     run(live, "", "export", "--dataset=named", "-o", notes, "--overwrite").succeeded();
     assertEquals(3, Files.readAllLines(notes).size());
+
+    String export = Files.readString(notes);
+    for (String own : List.of(Samples.csv(0, 2), export + Samples.csvRow(7), Samples.json(1))) {
+      Files.writeString(notes, own);
+      assertSays(1, run(live, "", "export", "--dataset=named", "-o", notes), "--overwrite");
+      assertEquals(own, Files.readString(notes));
+    }
   }
 
   @Test
@@ -193,7 +225,9 @@ class SafeCommandsIT {
     assertSays(0, run(live, "", "backup", file), "replaces");
 
     byte[] good = Files.readAllBytes(file);
-    assertSays(1, run(other, "", "backup", file), "nightly", "--overwrite");
+    Result refused = run(other, "", "backup", file);
+    assertSays(1, refused, "nightly", "--overwrite");
+    assertFalse(refused.err().contains("replaces"), refused.err());
     assertArrayEquals(good, Files.readAllBytes(file));
     var older = new Service.Catalog(1L << 40, List.of(new Service.DatasetInfo("nightly", 0, 0)));
     Files.write(file, new BackupWriter(older).start());

@@ -1,0 +1,155 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.CsvExport;
+import io.gridfold.input.Decimals;
+import io.gridfold.input.Input;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.StoredReadings;
+import io.gridfold.input.Times;
+import io.gridfold.reading.Rows;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Prints stored readings in each {@link ExportFormat}, and knows such text again. */
+final class ExportText {
+  private static final int PAGE_ROWS = 4096;
+
+  private interface PageSink {
+    void take(Rows rows) throws IOException;
+  }
+
+  private record Source(InputFormat format, InputStream in) {
+    void forEachPage(PageSink sink) throws IOException {
+      Input.stream(
+          format,
+          InputOptions.DEFAULTS,
+          in,
+          () -> StoredReadings.CLOCK_MILLIS,
+          PAGE_ROWS,
+          page -> {
+            try {
+              sink.take(page.rows());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    }
+  }
+
+  private ExportText() {}
+
+  /** Converts a node's export. */
+  static void write(ExportFormat format, InputStream csv, OutputStream out) throws IOException {
+    if (format == ExportFormat.CSV) {
+      csv.transferTo(out);
+    } else {
+      print(format, new Source(InputFormat.CSV, csv), out);
+    }
+  }
+
+  /** Whether a file is just what an export of its readings would be, and so holds nothing else. */
+  static boolean isExport(Path file) throws IOException {
+    var sources = new Sources(List.of(file));
+    try (BufferedInputStream in = sources.open(file);
+        BufferedInputStream again = sources.open(file)) {
+      byte[] head = Sources.head(in);
+      var same = new Comparison(again);
+      if (TableExport.starts(head)) {
+        print(ExportFormat.TABLE, new Source(InputFormat.NDJSON, new TableExport(in)), same);
+      } else {
+        switch (head.length == 0 ? 0 : head[0]) {
+          case '[' -> print(ExportFormat.JSON, new Source(InputFormat.JSON, in), same);
+          case '{', '\n' -> print(ExportFormat.NDJSON, new Source(InputFormat.NDJSON, in), same);
+          default -> print(ExportFormat.CSV, new Source(InputFormat.CSV, in), same);
+        }
+      }
+      return again.read() < 0;
+    } catch (BadInputException | IOException | UncheckedIOException | JacksonException _) {
+      return false;
+    }
+  }
+
+  private static void print(ExportFormat format, Source source, OutputStream out)
+      throws IOException {
+    switch (format) {
+      case CSV -> {
+        out.write(CsvExport.header());
+        source.forEachPage(rows -> out.write(CsvExport.page(rows)));
+      }
+      case TABLE -> table(source, out);
+      case JSON, NDJSON -> json(source, out, format == ExportFormat.JSON);
+    }
+  }
+
+  private static void table(Source source, OutputStream out) throws IOException {
+    var table = new Table(List.of("sensor", "time", "lat", "lon", "value"), 2);
+    source.forEachPage(rows -> {
+      for (int row = 0; row < rows.size(); row++) {
+        table.add(cells(TableExport.cell(rows.sensor(row)), rows, row));
+      }
+      table.print(out);
+    });
+  }
+
+  /** After a failure the array stays open, so that a part is not valid JSON. */
+  private static void json(Source source, OutputStream out, boolean array) throws IOException {
+    JsonFactory factory = JsonFactory.builder().rootValueSeparator(array ? ",\n" : "\n").build();
+    JsonGenerator json = factory.createGenerator(ObjectWriteContext.empty(), out);
+    json.writeRaw(array ? "[" : "");
+    source.forEachPage(rows -> {
+      for (int row = 0; row < rows.size(); row++) {
+        List<String> cells = cells(rows.sensor(row), rows, row);
+        json.writeStartObject()
+            .writeStringProperty("sensor", cells.get(0))
+            .writeStringProperty("time", cells.get(1));
+        json.writeName("lat").writeNumber(cells.get(2));
+        json.writeName("lon").writeNumber(cells.get(3));
+        json.writeName("value").writeNumber(cells.get(4)).writeEndObject();
+      }
+    });
+    json.writeRaw(array ? "]\n" : "\n").flush();
+  }
+
+  private static List<String> cells(String sensor, Rows rows, int row) {
+    return List.of(
+        sensor,
+        Times.format(rows.timeMillis()[row]),
+        Decimals.degrees(rows.latE7()[row]),
+        Decimals.degrees(rows.lonE7()[row]),
+        Decimals.value(rows.valueE6()[row]));
+  }
+
+  /** Fails as soon as it is given other bytes than a stream has. */
+  private static final class Comparison extends OutputStream {
+    private final InputStream expected;
+
+    Comparison(InputStream expected) {
+      this.expected = expected;
+    }
+
+    @Override
+    public void write(int one) throws IOException {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      byte[] held = expected.readNBytes(length);
+      if (!Arrays.equals(held, 0, held.length, bytes, offset, offset + length)) {
+        throw new IOException("the file differs");
+      }
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.gridfold.cli.data;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.ExportSeal;
+import io.gridfold.input.Input;
+import io.gridfold.input.InputFormat;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.gridfold.input.StoredReadings;
+import io.gridfold.reading.Rows;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one input of an import. If that is a sealed export, its readings may have any time, and it
+ * must be whole. One thread uses it.
+ */
+final class ImportReader {
+  /** Holds an export's opening rows in any format, however their sensors are escaped. */
+  private static final int OPENING_BYTES = 8192;
+
+  /**
+   * What the user has asked for.
+   *
+   * @param format null goes by the content
+   * @param future whether any input may have readings that are ahead of the clock
+   * @param partial whether an export may lack its end
+   */
+  record Settings(
+      @Nullable InputFormat format, InputOptions options, boolean future, boolean partial) {}
+
+  final InputFormat format;
+
+  /** Whether they are {@link StoredReadings}. */
+  final boolean stored;
+
+  private final BufferedInputStream in;
+  private final boolean piped;
+  private final Settings settings;
+  private final boolean sealed;
+  private Rows held = Rows.NONE;
+
+  ImportReader(BufferedInputStream content, boolean piped, Settings settings) throws IOException {
+    this.piped = piped;
+    this.settings = settings;
+    byte[] head = Sources.head(content);
+    boolean table = settings.format == null && TableExport.starts(head);
+    in = table ? new BufferedInputStream(new TableExport(content)) : content;
+    format =
+        settings.format != null
+            ? settings.format
+            : table ? InputFormat.NDJSON : InputFormat.ofContent(head, settings.options);
+    sealed = opensAsExport();
+    stored = sealed || settings.future;
+  }
+
+  private boolean opensAsExport() throws IOException {
+    var seal = new ExportSeal.Reader();
+    var opening = new boolean[1];
+    try {
+      Input.stream(
+          format,
+          settings.options,
+          new ByteArrayInputStream(Sources.peek(in, OPENING_BYTES)),
+          () -> StoredReadings.CLOCK_MILLIS,
+          ExportSeal.OPENING_ROWS,
+          batch -> {
+            seal.add(batch.rows());
+            opening[0] |= seal.isOpen();
+          });
+    } catch (BadInputException _) {
+      // These bytes may end anywhere. A fault of the input's own is met again.
+    }
+    return opening[0];
+  }
+
+  /** Hands on batches of readings, and tells of each batch as it is read, with its bad rows. */
+  void read(Consumer<Parsed> listener, Consumer<Rows> sink) throws IOException {
+    var seal = new ExportSeal.Reader();
+    boolean needsEnd = sealed && !settings.partial;
+    Input.stream(
+        format,
+        settings.options,
+        new WholeInput(in, piped || (sealed && settings.partial)),
+        stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
+        Uploader.BATCH_ROWS,
+        batch -> {
+          listener.accept(batch);
+          if (!needsEnd) {
+            sink.accept(batch.rows());
+          } else if (batch.rows().size() > 0) {
+            // The last row of a part may have lost digits, so its batch waits.
+            seal.add(batch.rows());
+            sink.accept(held);
+            held = batch.rows();
+          }
+        });
+    if (seal.isOpen()) {
+      throw new IOException(
+          "this is an export whose last row is missing or changed, as when it broke off. Export it"
+              + " again, or give --partial if it was edited on purpose");
+    }
+    sink.accept(held);
+  }
+}

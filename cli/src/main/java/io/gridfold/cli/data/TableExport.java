@@ -1,0 +1,94 @@
+package io.gridfold.cli.data;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads what {@code export --format table} wrote, and gives it as NDJSON, line for line. One thread
+ * uses it.
+ */
+final class TableExport extends InputStream {
+  private static final int MAX_LINE_BYTES = 1024;
+  private static final Pattern HEADER = Pattern.compile("sensor +time +lat +lon +value\r?\n");
+  private static final Pattern ROW =
+      Pattern.compile(
+          "(?s)(.*?[^ ]) ++([-0-9]{10}T[:.0-9]{12}Z) ++([-.0-9]++) ++([-.0-9]++) ++([-.0-9]++)\r?\n");
+  private static final Pattern UNCLEAR_SENSOR = Pattern.compile("^[\" ]| \\z|[\\p{Cc}\\p{Cf}]");
+  private static final Pattern ESCAPED = Pattern.compile("[\"\\\\\\p{Cc}\\p{Cf}]");
+
+  private final BufferedInputStream in;
+  private final byte[] line = new byte[MAX_LINE_BYTES];
+  private InputStream converted = InputStream.nullInputStream();
+  private long lines;
+
+  TableExport(BufferedInputStream in) {
+    this.in = in;
+  }
+
+  static boolean starts(byte[] head) {
+    return HEADER.matcher(new String(head, ISO_8859_1)).lookingAt();
+  }
+
+  /** A sensor as a table has it: as a string of JSON, if it could not be read back as it is. */
+  static String cell(String sensor) {
+    return UNCLEAR_SENSOR.matcher(sensor).find() ? quoted(sensor) : sensor;
+  }
+
+  private static String quoted(String sensor) {
+    return '"'
+        + ESCAPED
+            .matcher(sensor)
+            .replaceAll(found -> {
+              var escapes = new StringBuilder();
+              found.group().chars().forEach(c -> escapes.append("\\u%04x".formatted(c)));
+              return Matcher.quoteReplacement(escapes.toString());
+            })
+        + '"';
+  }
+
+  @Override
+  public int read() throws IOException {
+    return fill() ? converted.read() : -1;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    return fill() ? converted.read(into, offset, length) : -1;
+  }
+
+  private boolean fill() throws IOException {
+    if (converted.available() > 0) {
+      return true;
+    }
+    int size = 0;
+    for (int next = 0; next != '\n' && size < line.length && (next = in.read()) >= 0; ) {
+      line[size++] = (byte) next;
+    }
+    if (size > 0) {
+      lines++;
+      converted = new ByteArrayInputStream(json(new String(line, 0, size, UTF_8)).getBytes(UTF_8));
+    }
+    return size > 0;
+  }
+
+  private String json(String text) throws IOException {
+    if (text.isBlank() || HEADER.matcher(text).matches()) {
+      return "\n";
+    }
+    Matcher row = ROW.matcher(text);
+    if (!row.matches()) {
+      throw new IOException(
+          "line %d is no whole row of a table that 'gridfold export' wrote".formatted(lines));
+    }
+    String sensor = row.group(1).startsWith("\"") ? row.group(1) : quoted(row.group(1));
+    return "{\"sensor\":%s,\"time\":\"%s\",\"lat\":%s,\"lon\":%s,\"value\":%s}\n"
+        .formatted(sensor, row.group(2), row.group(3), row.group(4), row.group(5));
+  }
+}

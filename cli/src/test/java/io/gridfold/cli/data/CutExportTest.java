@@ -1,0 +1,156 @@
+package io.gridfold.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.CsvExport;
+import io.gridfold.input.CsvStream;
+import io.gridfold.input.InputOptions;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An export that is cut at any byte past its opening rows does not import. */
+class CutExportTest {
+  private static final int ROWS = 45;
+  private static final long VALUE_E6 = 987_654_321_000L;
+
+  @ParameterizedTest
+  @EnumSource
+  void noPartPassesForTheWhole(ExportFormat format) throws IOException {
+    String whole = export(format, 0, ROWS);
+    int opening = whole.lines().limit(13).mapToInt(line -> line.length() + 1).sum();
+    for (boolean piped : new boolean[] {false, true}) {
+      assertEquals(ROWS, load(whole, piped, false));
+      for (int length = opening; length < whole.length() - 1; length++) {
+        assertRefused(whole.substring(0, length), piped);
+      }
+    }
+  }
+
+  @Test
+  void anExportOfAnySizeKeepsItsLines() throws IOException {
+    for (int size = 0; size < 150; size++) {
+      String export = export(ExportFormat.CSV, 0, size);
+      assertEquals(plain(size).lines().sorted().toList(), export.lines().sorted().toList());
+      assertEquals(size, load(export, true, false));
+    }
+  }
+
+  @Test
+  void ordinaryFilesNeedNoLastLineEnd() throws IOException {
+    assertEquals(ROWS, load(plain(ROWS).strip(), false, false));
+    assertEquals(20, load(Samples.HEADER + plain(1).split("\n", 2)[1].repeat(20), false, false));
+  }
+
+  @Test
+  void exportsMayBeJoinedAddedToAndFiltered() throws IOException {
+    String one = export(ExportFormat.CSV, 0, ROWS);
+    String two = export(ExportFormat.CSV, 100, ROWS);
+    assertEquals(2 * ROWS, load(one + two, true, false));
+    assertEquals(ROWS + 3, load(one + plain(3), true, false));
+    assertRefused(firstLines(one, 40) + two, true);
+    assertRefused(one + firstLines(two, 40), true);
+    for (int line = 1; line < ROWS; line++) {
+      var lines = new ArrayList<>(one.lines().toList());
+      lines.remove(line);
+      assertEquals(ROWS - 1, load(String.join("\n", lines) + "\n", true, false));
+    }
+    assertEquals(39, load(firstLines(one, 40), false, true));
+    assertThrows(IOException.class, () -> load(one.substring(0, one.length() - 3), false, true));
+  }
+
+  /** Files that users hold depend on this order. */
+  @Test
+  void theSealNeverChanges() throws IOException {
+    assertEquals(
+        "0 4 3 8 6 11 2 10 9 7 5 1 18 17 20 28 31 13 23 22 16 26 12 24 30 14 19 15 27 21 25 29 33 32",
+        export(ExportFormat.CSV, 0, 34)
+            .lines()
+            .skip(1)
+            .map(line -> line.substring(1, line.indexOf(',')))
+            .collect(Collectors.joining(" ")));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyWhatAnExportWroteCountsAsOne(ExportFormat format, @TempDir Path dir) throws IOException {
+    Path file = dir.resolve("file");
+    for (int size : new int[] {0, 1, 9000}) {
+      String export = export(format, 0, size);
+      assertTrue(ExportText.isExport(Files.writeString(file, export)));
+      assertFalse(ExportText.isExport(Files.writeString(file, export + "mine\n")));
+      if (size > 0) {
+        assertFalse(ExportText.isExport(Files.writeString(file, export.replace(".321", ".3210"))));
+      }
+    }
+  }
+
+  private static Rows rows(int from, int count) {
+    var rows = new RowsBuilder(count);
+    for (int n = from; n < from + count; n++) {
+      rows.add("s" + n, Samples.START_MILLIS + n, n, -n, VALUE_E6);
+    }
+    return rows.build();
+  }
+
+  private static String plain(int size) {
+    return Samples.HEADER + new String(CsvExport.page(rows(0, size)), UTF_8);
+  }
+
+  private static String export(ExportFormat format, int from, int size) throws IOException {
+    var stream = new CsvStream();
+    var csv = new ByteArrayOutputStream();
+    for (int done = 0; done < size; done += 7) {
+      csv.writeBytes(stream.page(rows(from + done, Math.min(7, size - done))));
+    }
+    csv.writeBytes(stream.end());
+    var out = new ByteArrayOutputStream();
+    ExportText.write(format, new ByteArrayInputStream(csv.toByteArray()), out);
+    return out.toString(UTF_8);
+  }
+
+  private static String firstLines(String text, int count) {
+    return text.lines().limit(count).collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private static void assertRefused(String part, boolean piped) {
+    var refusal = assertThrows(Exception.class, () -> load(part, piped, false), part);
+    assertTrue(
+        refusal instanceof IOException || refusal instanceof BadInputException, refusal.toString());
+  }
+
+  /** Reads as import does, and checks that no row with a shortened value is handed on. */
+  private static int load(String text, boolean piped, boolean partial) throws IOException {
+    var options = InputOptions.of(Map.of("on_error", "skip"));
+    var in = new BufferedInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)));
+    List<Rows> batches = new ArrayList<>();
+    try {
+      new ImportReader(in, piped, new ImportReader.Settings(null, options, false, partial))
+          .read(_ -> {}, batches::add);
+    } finally {
+      Rows all = Rows.join(batches);
+      for (int row = 0; row < all.size(); row++) {
+        assertEquals(VALUE_E6, all.valueE6()[row]);
+      }
+    }
+    return Rows.join(batches).size();
+  }
+}
