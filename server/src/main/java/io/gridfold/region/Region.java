@@ -1,5 +1,6 @@
 package io.gridfold.region;
 
+import java.util.function.LongConsumer;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
@@ -146,19 +147,26 @@ public final class Region {
     return Union.of(pieces);
   }
 
-  /** Adds a copy for each turn of the world that the polygon reaches into. */
+  /** Each ring wraps by itself, so a hole may be written in another turn than its shell. */
   private static void addPolygon(Stroke shell, List<Stroke> holes, List<Figure> pieces) {
-    long last = Extent.turns(shell.east());
-    for (long turn = Extent.turns(shell.west()); turn <= last; turn++) {
-      long shift = turn * Extent.TURN;
-      var gaps = new ArrayList<Figure>();
-      for (Stroke hole : holes) {
-        if (Extent.turns(hole.west()) <= turn && turn <= Extent.turns(hole.east())) {
-          gaps.add(new Ring(hole, shift, false));
-        }
-      }
-      var ring = new Ring(shell, shift, true);
-      pieces.add(gaps.isEmpty() ? ring : new Holed(ring, Union.of(gaps)));
+    var gaps = new ArrayList<Figure>();
+    for (Stroke hole : holes) {
+      forEachTurn(hole, shift -> gaps.add(new Ring(hole, shift, false)));
+    }
+    Figure gap = gaps.isEmpty() ? null : Union.of(gaps);
+    forEachTurn(
+        shell,
+        shift -> {
+          var ring = new Ring(shell, shift, true);
+          pieces.add(gap == null ? ring : new Holed(ring, gap));
+        });
+  }
+
+  /** Gives the shift for each turn of the world that a ring reaches into. */
+  private static void forEachTurn(Stroke ring, LongConsumer shifts) {
+    long last = Extent.turns(ring.east());
+    for (long turn = Extent.turns(ring.west()); turn <= last; turn++) {
+      shifts.accept(turn * Extent.TURN);
     }
   }
 

@@ -64,7 +64,9 @@ public final class Geometry {
       long x = lon + turn * 2 * HALF;
       boolean inside = reaches && inRing(shell, x, lat) != Side.OUT;
       for (int at = 1; at < rings.size() && rings.get(at).kind() == Stroke.Kind.HOLE; at++) {
-        inside = inside && inRing(rings.get(at), x, lat) != Side.IN;
+        for (long holeTurn = -4; holeTurn <= 4; holeTurn++) {
+          inside = inside && inRing(rings.get(at), lon + holeTurn * 2 * HALF, lat) != Side.IN;
+        }
       }
       if (inside) {
         return true;
