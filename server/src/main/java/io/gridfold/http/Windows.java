@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.BitSet;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
@@ -7,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The windows of an aggregate, whose starts and ends both ascend. However they overlap, the store
+ * The windows of an aggregate, whose starts ascend. So do their ends, but for local days around a change of the clocks. However they overlap, the store
  * is asked once, for the spans between their bounds, and the spans are then combined.
  */
 record Windows(List<TimeRange> ranges) {
@@ -34,10 +35,13 @@ record Windows(List<TimeRange> ranges) {
       if (ranges.size() == LIMIT) {
         throw tooMany(range, sliding);
       }
-      // Local days after starts that are minutes apart would fall back where the clocks change.
-      end = Math.clamp(sliding.end(range.fromMillis(), ranges.size()), end, range.toMillis());
+      long next = sliding.step().shift(range.fromMillis(), ranges.size() + 1);
+      // A day that the zone skipped would otherwise repeat the hours of the day after it.
+      boolean skipped = next == start && sliding.window().zone() == null;
+      end = skipped ? start : sliding.end(range.fromMillis(), ranges.size());
+      end = Math.clamp(end, start, range.toMillis());
       ranges.add(new TimeRange(start, end));
-      start = sliding.step().shift(range.fromMillis(), ranges.size());
+      start = next;
     }
     return new Windows(ranges);
   }
@@ -58,14 +62,15 @@ record Windows(List<TimeRange> ranges) {
   /** The distinct bounds in order, or two equal ones where there is no span. */
   long[] edges() {
     long[] edges = new long[2 * ranges.size() + 2];
+    for (int at = 0; at < ranges.size(); at++) {
+      edges[2 * at] = Math.max(0, ranges.get(at).fromMillis());
+      edges[2 * at + 1] = Math.max(0, ranges.get(at).toMillis());
+    }
+    Arrays.sort(edges, 0, 2 * ranges.size());
     int count = 0;
-    for (int starts = 0, ends = 0; ends < ranges.size(); ) {
-      boolean start =
-          starts < ranges.size() && ranges.get(starts).fromMillis() <= ranges.get(ends).toMillis();
-      long edge =
-          Math.max(0, start ? ranges.get(starts++).fromMillis() : ranges.get(ends++).toMillis());
-      if (count == 0 || edge > edges[count - 1]) {
-        edges[count++] = edge;
+    for (int at = 0; at < 2 * ranges.size(); at++) {
+      if (count == 0 || edges[at] > edges[count - 1]) {
+        edges[count++] = edges[at];
       }
     }
     if (count == 1) {
@@ -74,22 +79,38 @@ record Windows(List<TimeRange> ranges) {
     return Arrays.copyOf(edges, Math.max(2, count));
   }
 
+  /** Totals for each window, from those of the spans between the {@link #edges}. */
+  Totals combine(long[] edges, Totals spans) {
+    var windows = new Totals(ranges.size());
+    var left = new BitSet();
+    left.set(0, ranges.size());
+    while (!left.isEmpty()) {
+      combineAscending(edges, spans, left, windows);
+    }
+    return windows;
+  }
+
   /**
-   * Totals for each window, from those of the spans between the {@link #edges}.
+   * Works out those of the windows that are left whose ends ascend, and strikes them off.
    *
    * <p>A minimum cannot be subtracted, so each window is split at a pivot into a suffix and a
    * prefix of running totals. The pivot moves only when a window starts past it, so every span
    * enters one suffix and one prefix at most.
    */
-  Totals combine(long[] edges, Totals spans) {
-    var windows = new Totals(ranges.size());
+  private void combineAscending(long[] edges, Totals spans, BitSet left, Totals windows) {
     var suffixes = new Totals(spans.buckets());
     var prefixes = new Totals(spans.buckets());
     int first = 0;
     int pivot = 0;
     int end = 0;
-    for (int window = 0; window < ranges.size(); window++) {
+    long latestMillis = Long.MIN_VALUE;
+    for (int window = left.nextSetBit(0); window >= 0; window = left.nextSetBit(window + 1)) {
       TimeRange range = ranges.get(window);
+      if (range.toMillis() < latestMillis) {
+        continue;
+      }
+      latestMillis = range.toMillis();
+      left.clear(window);
       while (edges[first] < range.fromMillis()) {
         first++;
       }
@@ -115,6 +136,5 @@ record Windows(List<TimeRange> ranges) {
         windows.add(window, prefixes, end - 1);
       }
     }
-    return windows;
   }
 }

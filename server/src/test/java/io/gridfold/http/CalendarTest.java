@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import tools.jackson.databind.JsonNode;
 import static io.gridfold.http.TestNode.SPEED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -116,22 +117,41 @@ class CalendarTest {
     }
   }
 
+  /** Around a change of the clocks, a later local day may end before an earlier one. */
   @Test
-  void theEndsOfLocalDaysAscendWhateverTheStep() {
-    for (String from : List.of("2025-03-28", "2025-10-24")) {
-      var query =
-          Map.of(
-              "from", from,
-              "to", "" + LocalDate.parse(from).plusDays(5),
-              "window", "1d",
-              "step", "20m",
-              "tz", "Europe/Berlin");
-      long lastEnd = 0;
-      for (TimeRange window : Windows.parse(new Parameters("", query), 0).ranges()) {
-        long hours = Duration.ofMillis(window.toMillis() - window.fromMillis()).toHours();
-        assertTrue(window.toMillis() >= lastEnd && hours >= 23 && hours <= 25, "" + window);
-        lastEnd = window.toMillis();
+  void aLocalDayIsTheSameWhereverItsSeriesBegan() {
+    for (String day : List.of("2025-03-29", "2025-10-25")) {
+      try (var node = hourly(day + "T00:10:00Z", 96)) {
+        String path =
+            SPEED + "/aggregate?window=1d&step=20m&tz=Europe/Berlin&to="
+                + LocalDate.parse(day).plusDays(2) + "T06:00&from=";
+        for (JsonNode window : node.get(path + day).ok().get("windows")) {
+          String from = window.get("from").asString();
+          String to = window.get("to").asString();
+          assertEquals(
+              Instant.parse(from).atZone(BERLIN).toLocalDateTime().plusDays(1).atZone(BERLIN).toInstant(),
+              Instant.parse(to));
+          assertEquals(
+              node.get(SPEED + "/aggregate?from=" + from + "&to=" + to).ok().at("/windows/0"),
+              window);
+        }
       }
+    }
+  }
+
+  @Test
+  void aDayThatWasSkippedHasAnEmptyWindow() {
+    try (var node = hourly("2011-12-29T00:10:00Z", 96)) {
+      String query = "from=2011-12-29&to=2012-01-01&window=1h&step=1d&tz=Pacific/Apia";
+      assertEquals(List.of(1, 0, 1), counts(node, query));
+    }
+  }
+
+  @Test
+  void aHeatMapsZoneIsCheckedBesideAWindowToo() {
+    try (var node = hourly("2025-10-24T22:15:00Z", 1)) {
+      node.get(SPEED + "/pieces?level=12&pieces=0_0&window=1h&tz=Berlin")
+          .refused(400, "not a time zone");
     }
   }
 }
