@@ -18,6 +18,8 @@ public class WholeGzip extends GZIPInputStream {
   /** What the present member's trailer must be: its size and its CRC-32. */
   private long trailer;
 
+  private boolean reading;
+
   public WholeGzip(InputStream in, int bufferBytes) throws IOException {
     this(new Source(in), bufferBytes);
   }
@@ -30,15 +32,24 @@ public class WholeGzip extends GZIPInputStream {
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    // The JDK comes back here at the start of each member, and forgets the CRC at the end of one.
-    if (!eos) {
-      trailer = inf.getBytesWritten() << Integer.SIZE | crc.getValue();
+    // The JDK calls this again at the start of each member, so empty ones would fill the stack.
+    if (reading) {
+      return 0;
     }
     int count;
+    reading = true;
     try {
-      count = super.read(into, offset, length);
+      do {
+        // The JDK forgets the CRC at the end of a member.
+        if (!eos) {
+          trailer = inf.getBytesWritten() << Integer.SIZE | crc.getValue();
+        }
+        count = super.read(into, offset, length);
+      } while (count == 0 && length > 0);
     } catch (EOFException e) {
       throw cutShort();
+    } finally {
+      reading = false;
     }
     if (count < 0) {
       source.transferTo(OutputStream.nullOutputStream());

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -50,5 +51,17 @@ class WholeGzipTest {
       }
     }
     return bytes.toByteArray();
+  }
+
+  @Test
+  void anyNumberOfEmptyMembersMayFollowOneAnother() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    bytes.write(members("one,"));
+    byte[] empty = members("");
+    for (int count = 0; count < 100_000; count++) {
+      bytes.write(empty);
+    }
+    bytes.write(members("two"));
+    assertEquals("one,two", read(bytes.toByteArray(), 4096));
   }
 }
