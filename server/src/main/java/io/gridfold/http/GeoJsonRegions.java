@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.input.ReferenceSystem;
 import static io.gridfold.input.BadInputException.quote;
 import static io.gridfold.region.Region.HEAP_BYTES_A_CORNER;
 import static io.gridfold.region.Region.HEAP_BYTES_A_STROKE;
@@ -74,6 +75,7 @@ final class GeoJsonRegions {
           members.id = scalar(in, name);
           members.idIsText = !in.currentToken().isNumeric();
         }
+        case "crs" -> ReferenceSystem.requireWgs84(in);
         case "properties" -> members.radius = radius(in);
         case "coordinates" -> members.coordinates = coordinates(in);
         case "geometry" -> members.geometry = object(in, false);

@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -34,7 +36,9 @@ final class Router {
       throw new HttpError(HttpError.Code.EXPECTATION_FAILED, "Expect may only be 100-continue");
     }
     exchange.checkCluster();
-    var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
+    // Netty gives each byte as a character, and curl sends UTF-8 unescaped.
+    String target = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
+    var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
     String path = uri.rawPath();
     String name = "";
     for (String prefix : NAMED_PREFIXES) {

@@ -11,6 +11,8 @@ final class Batches {
   /** How rows are found and numbered. Lines that each hold an array of them are JSON. */
   final InputFormat format;
 
+  final Doubts doubts = new Doubts(this);
+
   private final InputOptions options;
   private final int expectedRows;
   private final int batchRows;

@@ -119,6 +119,9 @@ final class CsvInput {
     if (layout == null) {
       return;
     }
+    if (layout.separator() == ',') {
+      batches.doubts.presumePoint();
+    }
     var draft = new RowDraft(options, layout.likelyMark(), clockMillis, batches);
     var rows = new CsvRows(layout, options, draft, linesLeftOut);
     CsvReader<CsvRows> reader =

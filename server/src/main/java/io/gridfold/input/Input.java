@@ -57,6 +57,7 @@ public final class Input {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    batches.doubts.end();
     return batches.current();
   }
 
@@ -79,6 +80,7 @@ public final class Input {
     OtherFormats.refuse(format, head);
     whole.unread(head);
     read(format, options, whole, Integer.MAX_VALUE, clockMillis, batches);
+    batches.doubts.end();
     sink.accept(batches.current());
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 record InputKey(Match match, boolean nested, @Nullable Function<String, InputKey> inner) {
   static final InputKey IGNORED = new InputKey(Match.NONE, false, null);
 
+  /** GeoJSON's {@code crs}, which holds no field but must be checked. */
+  static final InputKey CRS = holding(_ -> IGNORED);
+
   private static final int SENSOR = Field.SENSOR.bit();
   private static final int TIME = Field.TIME.bit();
   private static final int VALUE = Field.VALUE.bit();
@@ -33,7 +36,7 @@ record InputKey(Match match, boolean nested, @Nullable Function<String, InputKey
 
   /** Only a Point has numbers directly in its coordinates. */
   private static final InputKey GEOMETRY =
-      holding(key -> key.equals("coordinates") ? COORDINATES : IGNORED);
+      holding(key -> key.equals("coordinates") ? COORDINATES : key.equals("crs") ? CRS : IGNORED);
 
   /** An object that is one reading. */
   static InputKey row(ColumnNames names) {
@@ -48,6 +51,7 @@ record InputKey(Match match, boolean nested, @Nullable Function<String, InputKey
     return holding(key ->
         switch (key) {
           case "geometry" -> GEOMETRY;
+          case "crs" -> CRS;
           case "properties" -> properties;
           case "id" -> idIsSensor ? FEATURE_ID : IGNORED;
           default -> IGNORED;

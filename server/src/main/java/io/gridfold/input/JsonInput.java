@@ -19,9 +19,6 @@ final class JsonInput {
   private static final String NAME_THE_ARRAY =
       "name the array inside an outer object with rows=NAME";
 
-  /** The names that GeoJSON of before 2016, and GDAL to this day, have for WGS 84. */
-  private static final Pattern WGS_84 = Pattern.compile("(?i).*(CRS:?84h?|EPSG.*[:/](4326|4979))");
-
   private final InputFormat format;
   private final PlainText text;
   private final InputOptions options;
@@ -125,36 +122,13 @@ final class JsonInput {
         collection = true;
         readElements(parser);
       } else if (name.equals("crs")) {
-        requireWgs84(parser);
+        ReferenceSystem.requireWgs84(parser);
       } else {
         row.readValue(parser, row.root.inside(name));
       }
     }
     if (!collection) {
       end(element++, row.finish());
-    }
-  }
-
-  /**
-   * Another system's coordinates may well lie within the ranges, and be stored in a wrong place.
-   */
-  private static void requireWgs84(JsonParser parser) {
-    String named = "";
-    for (int depth = 0; ; parser.nextToken()) {
-      JsonToken token = parser.currentToken();
-      if (token == JsonToken.VALUE_STRING && "name".equals(parser.currentName())) {
-        named = BadInputException.printable(parser.getString(), 100);
-      }
-      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-      if (depth == 0) {
-        break;
-      }
-    }
-    if (parser.currentToken() != JsonToken.VALUE_NULL && !WGS_84.matcher(named).matches()) {
-      throw new BadInputException(
-          "the GeoJSON's crs "
-              + quote(named)
-              + " is not WGS 84; convert it first, as with ogr2ogr -t_srs EPSG:4326");
     }
   }
 

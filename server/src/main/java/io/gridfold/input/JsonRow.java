@@ -17,6 +17,7 @@ final class JsonRow {
   private final RowDraft draft;
   private final boolean feature;
   private final KeyChoice choice = new KeyChoice();
+  private @Nullable String crsFault;
 
   JsonRow(InputOptions options, RowDraft draft, boolean feature) {
     this.options = options;
@@ -39,6 +40,7 @@ final class JsonRow {
   void begin() {
     draft.discard();
     choice.beginRow();
+    crsFault = null;
   }
 
   /** Reads the current value, whose key this is. */
@@ -46,7 +48,9 @@ final class JsonRow {
     for (int won = choice.offer(key); won != 0; won &= won - 1) {
       readField(Field.first(won), parser);
     }
-    if (key.inner() == null) {
+    if (key.equals(InputKey.CRS)) {
+      checkCrs(parser);
+    } else if (key.inner() == null) {
       parser.skipChildren();
     } else if (parser.currentToken() == JsonToken.START_OBJECT) {
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
@@ -60,8 +64,19 @@ final class JsonRow {
     }
   }
 
+  private void checkCrs(JsonParser parser) {
+    try {
+      ReferenceSystem.requireWgs84(parser);
+    } catch (BadInputException e) {
+      crsFault = e.reason();
+    }
+  }
+
   /** Gives what is wrong with the object as a whole. */
   @Nullable String finish() {
+    if (crsFault != null) {
+      return crsFault;
+    }
     int missing = options.neededFields() & ~Field.withJoinedTime(choice.seen());
     if (feature && (missing & (Field.LAT.bit() | Field.LON.bit())) != 0) {
       return NOT_A_POINT;
@@ -79,7 +94,12 @@ final class JsonRow {
         || (token == JsonToken.VALUE_NUMBER_FLOAT && field != Field.SENSOR)) {
       char[] text = parser.getStringCharacters();
       int from = parser.getStringOffset();
-      draft.set(field, text, from, from + parser.getStringLength());
+      int until = from + parser.getStringLength();
+      if (token == JsonToken.VALUE_STRING) {
+        draft.set(field, text, from, until);
+      } else {
+        draft.setNumber(field, text, from, until);
+      }
     } else if (feature && (field == Field.LAT || field == Field.LON)) {
       draft.fail(field, NOT_A_POINT);
     } else if (field == Field.POSITION) {

@@ -17,6 +17,9 @@ final class LineInput {
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
 
+  /** A field, and then another or a time. */
+  private static final Pattern READING = Pattern.compile("=[^\\s=,]++(,[^\\s=,]++=| ++\\d)");
+
   private static final String FORM =
       "a line must look like cars,sensor=car-17 lat=52.52,lon=13.4,value=47.5 1799136000250000000,"
           + " with a backslash before any other space, comma or = outside quotes";
@@ -58,7 +61,14 @@ final class LineInput {
   private void readLine() throws IOException {
     long line = tokens.beginLine();
     String measurement = tokens.name(false).replace("\ufeff", "");
-    if (measurement.startsWith("#") || (measurement.isEmpty() && tokens.endsAfterBlanks())) {
+    if (measurement.startsWith("#")) {
+      if (line == 1 && READING.matcher(tokens.restOfLine()).find() && !text.hasMore()) {
+        throw tokens.fatal(
+            "the only line is a comment that holds a reading. " + Input.LOST_LINE_ENDS);
+      }
+      return;
+    }
+    if (measurement.isEmpty() && tokens.endsAfterBlanks()) {
       return;
     }
     choice.beginRow();
@@ -123,7 +133,7 @@ final class LineInput {
       if (WHOLE.matcher(bare).matches()) {
         set(field.bit(), bare.substring(0, bare.length() - 1));
       } else if ((field == Field.SENSOR ? DIGITS : DECIMAL).matcher(bare).matches()) {
-        set(field.bit(), bare);
+        draft.setNumber(field, bare.toCharArray(), 0, bare.length());
       } else {
         String wanted = field == Field.SENSOR ? "text in quotes, or an integer" : "a number";
         draft.fail(field, field.key + " must be " + wanted + ", not " + quote(bare));

@@ -61,6 +61,15 @@ final class LineTokens {
     return new String(token, 0, tokenBytes, StandardCharsets.UTF_8);
   }
 
+  /** Reads up to the line's end. */
+  String restOfLine() throws IOException {
+    tokenBytes = 0;
+    while (!isAtEnd()) {
+      keep(take());
+    }
+    return new String(token, 0, tokenBytes, StandardCharsets.UTF_8);
+  }
+
   /** Reads from after an opening quote to after the closing one. */
   String string() throws IOException {
     tokenBytes = 0;

@@ -21,19 +21,19 @@ final class NumberReader {
           "([-+\u2212]?[1-9]\\d{0,2}([., '\u2019\u00a0\u202f])\\d{3}(?:\\2\\d{3}){0,4})((?!\\2)[.,]\\d+)?");
 
   private final char statedMark;
+  private final Doubts doubts;
   private char positionMark;
-  private boolean markIsUnknown;
   private char doubtfulMark;
-  private long doubtfulE6;
   private boolean latFitsAsLon;
 
   /**
    * Starts an input.
    *
    * @param statedMark what {@code decimal=} says, or {@link #NO_MARK}
-   * @param likelyMark holds until a position shows another
+   * @param likelyMark is tried first, until a position shows another
    */
-  NumberReader(char statedMark, char likelyMark) {
+  NumberReader(char statedMark, char likelyMark, Doubts doubts) {
+    this.doubts = doubts;
     this.statedMark = statedMark;
     this.positionMark = likelyMark;
   }
@@ -47,7 +47,17 @@ final class NumberReader {
       }
       positionMark = other(positionMark);
     }
+    showMark(text, from, until);
     return inRange(field, e7, text, from, until);
+  }
+
+  /** A position in whole degrees shows nothing. */
+  private void showMark(char[] text, int from, int until) {
+    for (int at = from; at < until && doubts.shownMark() != positionMark; at++) {
+      if (text[at] == positionMark) {
+        doubts.showMark(positionMark);
+      }
+    }
   }
 
   /**
@@ -55,11 +65,11 @@ final class NumberReader {
    * so say nothing of a file in which a decimal comma is likely.
    */
   int partOfPosition(Field field, char[] text, int from, int until) {
-    markIsUnknown |= positionMark != '.';
     long e7 = Decimals.scan(text, from, until, '.', Decimals.DEGREE_SCALE, false);
     if (e7 == Decimals.NOT_A_NUMBER) {
       throw notANumber(field, text, from, until);
     }
+    showMark(text, from, until);
     return inRange(field, e7, text, from, until);
   }
 
@@ -88,8 +98,12 @@ final class NumberReader {
     latFitsAsLon = false;
   }
 
-  /** Call {@link #confirmValue} once the row's positions are read too. */
-  long value(char[] text, int from, int until) {
+  /**
+   * Reads a value, which may leave a {@link #doubtfulMark}.
+   *
+   * @param bare whether it is a number of JSON or line protocol, whose point is always decimal
+   */
+  long value(char[] text, int from, int until, boolean bare) {
     long e6 = Decimals.scan(text, from, until, positionMark, Decimals.VALUE_SCALE, false);
     if (e6 == Decimals.NOT_A_NUMBER) {
       e6 = Decimals.scan(text, from, until, other(positionMark), Decimals.VALUE_SCALE, false);
@@ -97,10 +111,9 @@ final class NumberReader {
     doubtfulMark = NO_MARK;
     if (e6 == Decimals.NOT_A_NUMBER) {
       e6 = grouped(text, from, until);
-    } else if (mayGroupThousands(text, from, until)) {
+    } else if (!bare && mayGroupThousands(text, from, until)) {
       if (statedMark == NO_MARK) {
         doubtfulMark = text[until - 4];
-        doubtfulE6 = e6;
       } else if (statedMark != text[until - 4]) {
         e6 *= 1000;
       }
@@ -112,17 +125,9 @@ final class NumberReader {
     return e6;
   }
 
-  void confirmValue() {
-    if (doubtfulMark != NO_MARK && (doubtfulMark != positionMark || markIsUnknown)) {
-      throw new BadInputException(
-          "value is ambiguous, as its '"
-              + doubtfulMark
-              + "' may group thousands: it is "
-              + Decimals.value(doubtfulE6)
-              + " or "
-              + doubtfulE6 / 1000
-              + "; name the decimal mark with decimal=point or decimal=comma");
-    }
+  /** The mark in the latest value that may group thousands, or {@link #NO_MARK}. */
+  char doubtfulMark() {
+    return doubtfulMark;
   }
 
   /** Whether a valid number is one to three digits, not led by 0, then a mark and three digits. */

@@ -33,6 +33,7 @@ final class PlainCsv implements BooleanSupplier {
 
   @Override
   public boolean getAsBoolean() {
+    row.begin();
     for (int column = 0; column < columns.length; column++) {
       if ((column > 0 && !text.skip(separator)) || !row.read(columns[column], separator)) {
         return false;

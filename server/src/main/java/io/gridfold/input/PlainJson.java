@@ -44,6 +44,7 @@ final class PlainJson {
   }
 
   private boolean readRow() {
+    row.begin();
     keys.beginRow();
     choice.beginRow();
     return skip('{') && readMembers(root, 1) && choice.hasExactly(options.neededFields());
@@ -84,6 +85,9 @@ final class PlainJson {
     int fields = choice.offer(key);
     skipBlanks();
     byte first = text.bytes[text.at];
+    if (key.equals(InputKey.CRS)) {
+      return skipWord("null");
+    }
     if (first <= '9') {
       return Integer.bitCount(fields) <= 1
           && (first == '"' ? row.read(fields, '"') : row.readNumber(fields));

@@ -25,6 +25,7 @@ final class PlainLines implements BooleanSupplier {
 
   @Override
   public boolean getAsBoolean() {
+    row.begin();
     keys.beginRow();
     choice.beginRow();
     // A byte-order mark, which is negative, may stand before a comment.

@@ -21,6 +21,7 @@ final class PlainRow {
   private final LongSupplier clockMillis;
   private final Batches batches;
   private final char mark;
+  private final boolean markIsStated;
   private final boolean hasConstant;
   private final char[] chars = new char[MOST_CHARS];
 
@@ -40,6 +41,15 @@ final class PlainRow {
   private long lonE7;
   private long valueE6;
 
+  /** How many digits followed the latest number's mark. */
+  private int decimals;
+
+  /** What this row means to {@link Doubts}. */
+  private boolean showsMark;
+
+  private boolean showsFineTime;
+  private boolean mayGroup;
+
   PlainRow(
       PlainText text, InputOptions options, char mark, LongSupplier clockMillis, Batches batches) {
     this.text = text;
@@ -47,14 +57,21 @@ final class PlainRow {
     this.mark = mark;
     this.clockMillis = clockMillis;
     this.batches = batches;
+    markIsStated = options.decimalMark != NumberReader.NO_MARK;
     hasConstant = options.constantE6 != null;
     valueE6 = options.constantE6 == null ? 0 : options.constantE6;
   }
 
-  /** Whether a value such as 1.234 is certainly no thousand, in rows with this decimal mark. */
+  /** Whether the options let rows be read with this decimal mark. */
   static boolean suits(InputOptions options, char mark) {
     return options.readsPlainRows
         && (options.decimalMark == NumberReader.NO_MARK || options.decimalMark == mark);
+  }
+
+  void begin() {
+    showsMark = false;
+    showsFineTime = false;
+    mayGroup = false;
   }
 
   /**
@@ -80,7 +97,9 @@ final class PlainRow {
     }
     Field field = Field.first(fields);
     if (field != Field.SENSOR && field != Field.TIME) {
-      return field != Field.POSITION && readBare(field, '"');
+      boolean taken = field != Field.POSITION && readBare(field, '"');
+      mayGroup &= field != Field.VALUE;
+      return taken;
     }
     int from = text.at;
     return skipDigits() > 0
@@ -103,12 +122,15 @@ final class PlainRow {
     long number = number(field == Field.VALUE ? Decimals.VALUE_SCALE : Decimals.DEGREE_SCALE);
     if (field == Field.LAT) {
       latE7 = number;
+      showsMark |= decimals > 0;
     } else if (field == Field.LON) {
       lonE7 = number;
+      showsMark |= decimals > 0;
     } else if (hasConstant) {
       return false;
     } else {
       valueE6 = number;
+      mayGroup = decimals == 3 && !markIsStated;
     }
     return number != NONE;
   }
@@ -186,12 +208,22 @@ final class PlainRow {
     }
   }
 
-  /** Adds the row whose needed fields have all been read, unless one is out of range. */
+  /** Adds the row whose needed fields have all been read, unless one is out of range or in doubt. */
   boolean end() {
     if (Math.abs(latE7) > NumberReader.MAX_LAT_E7
         || Math.abs(lonE7) > NumberReader.MAX_LON_E7
         || Math.abs(valueE6) >= Decimals.LIMIT) {
       return false;
+    }
+    Doubts doubts = batches.doubts;
+    if (doubts.holdsRows() || (mayGroup && !showsMark && doubts.shownMark() != mark)) {
+      return false;
+    }
+    if (showsMark) {
+      doubts.showMark(mark);
+    }
+    if (showsFineTime) {
+      doubts.showFineTime();
     }
     batches
         .rows()
@@ -217,6 +249,7 @@ final class PlainRow {
     boolean marked = text.skip(mark);
     int fractionAt = text.at;
     int fractionDigits = marked ? skipDigits() : 0;
+    decimals = fractionDigits;
     if (wholeDigits == 0
         || (wholeDigits > 1 && text.bytes[wholeAt] == '0')
         || (marked && fractionDigits == 0)
@@ -297,7 +330,9 @@ final class PlainRow {
     }
     try {
       timeMillis = times.read(widen(from), 0, text.at - from, clockMillis.getAsLong());
-      return true;
+      TimeDigits digits = times.digits(chars, 0, text.at - from, timeMillis);
+      showsFineTime |= digits == TimeDigits.FINE;
+      return digits != TimeDigits.COARSE;
     } catch (BadInputException _) {
       return false;
     }

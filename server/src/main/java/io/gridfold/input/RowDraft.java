@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.util.Arrays;
 import io.gridfold.reading.Rows;
 import java.nio.charset.StandardCharsets;
 import java.util.function.LongSupplier;
@@ -22,13 +23,14 @@ final class RowDraft {
   private int faultyFields;
   private int sensorLength;
   private long timeMillis;
+  private @Nullable String coarseTime;
   private int latE7;
   private int lonE7;
   private long valueE6;
 
   RowDraft(InputOptions options, char likelyMark, LongSupplier clockMillis, Batches batches) {
     this.times = options.times;
-    this.numbers = new NumberReader(options.decimalMark, likelyMark);
+    this.numbers = new NumberReader(options.decimalMark, likelyMark, batches.doubts);
     this.clockMillis = clockMillis;
     this.batches = batches;
     hasConstant = options.constantE6 != null;
@@ -48,13 +50,22 @@ final class RowDraft {
 
   /** As {@link #set}, for text that is not empty and has no blanks around it. */
   void setTrimmed(Field field, char[] text, int from, int until) {
+    convert(field, text, from, until, false);
+  }
+
+  /** As {@link #set}, for a bare number of JSON or line protocol. */
+  void setNumber(Field field, char[] text, int from, int until) {
+    convert(field, text, from, until, true);
+  }
+
+  private void convert(Field field, char[] text, int from, int until, boolean bare) {
     try {
       switch (field) {
         case SENSOR -> sensorLength = SensorText.encode(text, from, until, sensor);
-        case TIME -> timeMillis = times.read(text, from, until, clockMillis.getAsLong());
+        case TIME -> setTime(text, from, until);
         case LAT -> latE7 = numbers.position(field, text, from, until);
         case LON -> lonE7 = numbers.position(field, text, from, until);
-        case VALUE -> setValue(text, from, until);
+        case VALUE -> setValue(text, from, until, bare);
         case POSITION -> setPosition(text, from, until);
         case DATE -> date = new String(text, from, until - from);
         case CLOCK -> clock = new String(text, from, until - from);
@@ -65,9 +76,18 @@ final class RowDraft {
     }
   }
 
-  private void setValue(char[] text, int from, int until) {
+  private void setTime(char[] text, int from, int until) {
+    timeMillis = times.read(text, from, until, clockMillis.getAsLong());
+    TimeDigits digits = times.digits(text, from, until, timeMillis);
+    coarseTime = digits == TimeDigits.COARSE ? new String(text, from, until - from) : null;
+    if (digits == TimeDigits.FINE) {
+      batches.doubts.showFineTime();
+    }
+  }
+
+  private void setValue(char[] text, int from, int until, boolean bare) {
     if (!hasConstant) {
-      valueE6 = numbers.value(text, from, until);
+      valueE6 = numbers.value(text, from, until, bare);
     }
   }
 
@@ -102,6 +122,11 @@ final class RowDraft {
     char[] joined = (date + ' ' + clock).toCharArray();
     if ((faultyFields & Field.TIME_PARTS) == 0) {
       setTrimmed(Field.TIME, joined, 0, joined.length);
+      try {
+        times.refuseInterval(date, clock);
+      } catch (BadInputException e) {
+        fail(Field.TIME, e.reason());
+      }
     }
   }
 
@@ -153,13 +178,16 @@ final class RowDraft {
           line, faults[first.index()] + (swapped ? "; are latitude and longitude swapped?" : ""));
       return;
     }
-    try {
-      numbers.confirmValue();
-    } catch (BadInputException e) {
-      reject(line, e.reason());
-      return;
+    char mark = numbers.doubtfulMark();
+    boolean sure =
+        coarseTime == null && (mark == NumberReader.NO_MARK || mark == batches.doubts.shownMark());
+    if (sure && !batches.doubts.holdsRows()) {
+      batches.rows().add(sensor, 0, sensorLength, timeMillis, latE7, lonE7, valueE6);
+    } else {
+      byte[] name = Arrays.copyOf(sensor, sensorLength);
+      batches.doubts.add(
+          new Doubts.Row(line, name, timeMillis, latE7, lonE7, valueE6, mark, coarseTime));
     }
-    batches.rows().add(sensor, 0, sensorLength, timeMillis, latE7, lonE7, valueE6);
   }
 
   /** Ends a row that is bad as a whole. */

@@ -33,7 +33,10 @@ final class TimePattern {
   private static final Pattern ENDS_IN_UTC = Pattern.compile("' ?(Z|UTC|GMT)'$");
 
   /** A month where minutes belong, and a count of nanoseconds where a fraction belongs. */
-  private static final Pattern SLIP = Pattern.compile("[Hh]:M|s[.,]\\[?n{1,8}(?!n)");
+  private static final Pattern SLIP = Pattern.compile("[Hh](:M|([-._]|''')?MM?(?!M))|s[.,]\\[?n{1,8}(?!n)");
+
+  /** American names with the weeks of ISO 8601, which is what {@code 2027-W01-2} counts. */
+  private static final Locale ISO_WEEKS = Locale.forLanguageTag("en-US-u-rg-gbzzzz");
 
   private final String pattern;
   private final @Nullable ZoneId zone;
@@ -79,6 +82,7 @@ final class TimePattern {
           withoutZoneName.parse(
               named ? text.substring(0, at) + text.substring(at + name.length()) : text);
       LocalDateTime local = local(parsed);
+      boolean dateAlone = parsed.query(TemporalQueries.localTime()) == null;
       ZoneId stated = parsed.query(TemporalQueries.offset());
       if (stated == null) {
         stated = name.isEmpty() ? zone : ZoneNames.resolve(name, local, zone);
@@ -86,7 +90,12 @@ final class TimePattern {
       if (stated == null) {
         return Times.NO_ZONE;
       }
-      long seconds = Math.clamp(Times.epochSecond(local, stated), -1, Decimals.LIMIT / 1000);
+      // A day has one start, even where the clocks skip or repeat its midnight.
+      long exact =
+          dateAlone
+              ? local.toLocalDate().atStartOfDay(stated).toEpochSecond()
+              : Times.epochSecond(local, stated);
+      long seconds = Math.clamp(exact, -1, Decimals.LIMIT / 1000);
       return seconds * 1000 + local.get(ChronoField.MILLI_OF_SECOND);
     } catch (DateTimeException e) {
       throw new BadInputException(
@@ -115,7 +124,7 @@ final class TimePattern {
           .parseCaseInsensitive()
           .appendPattern(part)
           .parseDefaulting(ChronoField.ERA, 1)
-          .toFormatter(Locale.US)
+          .toFormatter(pattern.contains("W'w") ? ISO_WEEKS : Locale.US)
           .withResolverStyle(ResolverStyle.STRICT);
     } catch (IllegalArgumentException e) {
       throw wrong(

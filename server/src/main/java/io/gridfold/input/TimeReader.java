@@ -14,7 +14,7 @@ final class TimeReader {
   private static final Pattern COMPACT_DATE =
       Pattern.compile("(19|20)\\d\\d[01]\\d[0-3]\\d(\\d{4}|\\d{6})?");
 
-  /** A spreadsheet prints a long number with six digits, which is hours off as a time. */
+  /** A spreadsheet's six digits, which are hours off. {@link TimeDigits} judges other spellings. */
   private static final Pattern ROUNDED = Pattern.compile("\\d[.,]\\d{1,5}E\\+\\d\\d");
 
   private static final Pattern DAY_OR_MONTH_FIRST =
@@ -54,6 +54,19 @@ final class TimeReader {
       throw new BadInputException("time " + quote(shown) + rangeFault(millis, shown));
     }
     return millis;
+  }
+
+  /** What a time that {@link #read} has taken says of rounding. */
+  TimeDigits digits(char[] text, int from, int until, long millis) {
+    boolean numeric = pattern == null && (until - from < 16 || text[from + 13] != ':');
+    return numeric ? TimeDigits.of(text, from, until, millis) : TimeDigits.NEUTRAL;
+  }
+
+  /** Throws {@link BadInputException} if the second of two columns may hold an interval. */
+  void refuseInterval(String date, String clock) {
+    if (pattern == null && clock.indexOf('-') >= 0) {
+      TimeSlots.refuse(date + ' ' + clock, zone, true);
+    }
   }
 
   private String rangeFault(long millis, String text) {
@@ -96,10 +109,7 @@ final class TimeReader {
     if (until - from > 4
         && text[until - 4] == 'E'
         && ROUNDED.matcher(new String(text, from, until - from)).matches()) {
-      throw new BadInputException(
-          "time "
-              + quote(text, from, until)
-              + " has lost its last digits, as in a spreadsheet; save the column with all of them");
+      throw new BadInputException(TimeDigits.lost(new String(text, from, until - from)));
     }
     return millis;
   }

@@ -132,6 +132,9 @@ public final class Times {
         || offsetMinutes == BAD) {
       return NOT_A_TIME;
     }
+    if (at == from + 16 && until - at > 1 && offsetMinutes <= 0) {
+      TimeSlots.refuse(new String(text, from, until - from), zone, false);
+    }
     long minutes = epochDay(year, month, day) * 1440L + hour * 60L + minute;
     long seconds = (minutes - offsetMinutes) * 60 + Math.min(second, 59);
     if (at == until) {

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.gridfold.http.TestNode.SPEED;
 import static io.gridfold.http.TestNode.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -286,5 +287,28 @@ class RegionQueryTest {
       eventually("a tick waits", () -> !node.service.held.isEmpty());
     }
     eventually("its query is cancelled", () -> node.service.held.getFirst().isCancelled());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{CRS,'type':'FeatureCollection','features':[{'type':'Feature','geometry':{SHAPE}}]}",
+        "{'type':'FeatureCollection','features':[{'type':'Feature',CRS,'geometry':{SHAPE}}]}",
+        "{'type':'Feature','geometry':{SHAPE,CRS}}"
+      })
+  void aRegionInAnotherReferenceSystemIsRefused(String form) {
+    String body =
+        form.replace("SHAPE", "'type':'Polygon','coordinates':[" + SQUARE + "]")
+            .replace("CRS", "'crs':%s");
+    String named = "{'type':'name','properties':{'name':'%s'}}";
+    post("", body.formatted(named.formatted("EPSG:4803"))).refused(400, "not WGS 84");
+    for (String crs :
+        List.of(
+            named.formatted("urn:ogc:def:crs:EPSG::4258"),
+            "{'type':'EPSG','properties':{'code':4326}}",
+            "'EPSG:4326'",
+            "null")) {
+      assertEquals(List.of("7"), post("", body.formatted(crs)).ok().findValuesAsString("sum"));
+    }
   }
 }

@@ -70,4 +70,17 @@ class GeoJsonInputTest {
     assertRefused(
         0, "not WGS 84", GEOJSON, stated.formatted("EPSG:4267", FEATURE), "on_error=skip");
   }
+
+  @Test
+  void aFeatureOrGeometryInAnotherReferenceSystemIsABadRow() {
+    String crs = "\"crs\":{\"type\":\"name\",\"properties\":{\"name\":\"%s\"}},";
+    for (String key : List.of("\"geometry\"", "\"coordinates\"")) {
+      // The first feature is read in the general way, and later ones are offered to the quick one.
+      String body =
+          "{\"features\":[" + FEATURE + "," + FEATURE.replace(key, crs + key) + "," + FEATURE + "]}";
+      assertRefused(2, "\"EPSG:4803\" is not WGS 84", GEOJSON, body.formatted("EPSG:4803"));
+      assertEquals(List.of(CLEAN, CLEAN), read(GEOJSON, body.formatted("EPSG:4803"), "on_error=skip"));
+      assertEquals(List.of(CLEAN, CLEAN, CLEAN), read(GEOJSON, body.formatted("EPSG:4326")));
+    }
+  }
 }

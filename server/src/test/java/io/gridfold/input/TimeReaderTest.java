@@ -53,6 +53,15 @@ class TimeReaderTest {
           2027-01-05T08:00:00Z | 05/01/2027 09:00 || Europe/Berlin | dd/MM/yyyy HH:mm
           2027-01-05T20:00:00Z | JAN 5, 27 8:00 pm || UTC | MMM d, yy h:mm a
           2027-01-05T08:00:00Z | 20270105090000+0100 || UTC | uuuuMMddHHmmssZ
+          2024-09-08T04:00:00Z | 8.9.2024 || America/Santiago | d.M.yyyy
+          2024-11-03T04:00:00Z | 3.11.2024 || America/Havana | d.M.yyyy
+          2027-01-05T00:00:00Z | 2027-W01-2 || UTC | YYYY-'W'ww-e
+          2027-01-05T08:00:00Z | 08 on Jan 5 2027 || UTC | HH' on 'MMM d yyyy
+          2027-01-05T15:00:00Z | 2027-01-05T07:00-08:00 || Europe/Berlin |
+          2027-01-05T19:00:00Z | 2027-01-05 14:00-05:00 |||
+          2027-01-05T09:00:00Z | 2027-01-05 04:00-05:00 || America/New_York |
+          2027-01-05T15:00:00Z | 2027-01-05 07:00:00-08:00 |||
+          2027-01-05T10:30:00Z | 2027-01-05T07:00-03:30 |||
           2027-01-05T00:00:00Z | 5.1.2027 || UTC | d.M.yyyy
           """)
   void reads(Instant expected, String text, String unit, String tz, String pattern) {
@@ -81,6 +90,15 @@ class TimeReaderTest {
           repeated | 2014-10-26 01:30 MSK || Europe/Moscow | yyyy-MM-dd HH:mm z
           leave tz= out | 2.6.27 9:15Z || Europe/Oslo | d.M.yy H:mm'Z'
           minutes are mm | 2027-06-02 09:06 || UTC | yyyy-MM-dd HH:MM
+          minutes are mm | 2027-06-02 0906 || UTC | yyyy-MM-dd HHMM
+          minutes are mm | 2027-06-02 09h06 || UTC | yyyy-MM-dd HH'h'MM
+          interval | 2027-01-05 07:00-07:15 |||
+          interval | 2027-01-05 07:00-08:00 |||
+          interval | 2027-01-05 23:00-00:00 |||
+          interval | 2027-01-05 23:30-00:30 |||
+          interval | 2027-01-05 22:00-06:00 || Europe/Berlin |
+          interval | 2027-01-05T07:00-07:15 |||
+          interval | 2027-01-05T16:00-17:00 |||
           fraction | 2027-06-02 09:06:00.25 || UTC | yyyy-MM-dd HH:mm:ss.n
           time_unit= | 1799136000250999 |||
           24 hours | 2027-12-02T00:00:00.001Z |||

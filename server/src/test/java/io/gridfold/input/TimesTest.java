@@ -22,7 +22,10 @@ class TimesTest {
       @ForAll @IntRange(max = 999_999_999) int nanos,
       @ForAll @IntRange(min = -1080, max = 1080) int offsetMinutes) {
     Instant time = Instant.ofEpochSecond(seconds, nanos);
-    String text = time.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes)).toString();
+    var local = time.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes));
+    // With no seconds before it, a negative offset that no place has is an interval's end.
+    boolean usual = offsetMinutes >= 0 || (offsetMinutes % 60 == 0 && offsetMinutes >= -720);
+    String text = usual ? local.toString() : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(local);
     assertEquals(time.toEpochMilli(), Times.parse(text, null));
     assertEquals(
         DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX")

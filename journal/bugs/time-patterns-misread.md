@@ -1,0 +1,15 @@
+# Three faults of time_format
+
+**Found by** an independent test of loading, and its reading of `TimePattern`.
+
+**How it showed.** `HHMM` stored a row whose minute equalled its month at the full hour. `YYYY-'W'ww-e` counted American weeks, days off. A
+date alone was a bad row on a day with no midnight.
+
+**Cause.** The check for a month in the minutes' place wanted a colon. The locale that gives English names also gives the weeks. A date was
+taken as 00:00.
+
+**Fix.** The check takes other marks and none. A pattern with `'W'w` counts ISO weeks. A date alone is its day's start, as in a query.
+
+**Cost.** Whoever meant American weeks by `'W'ww` gets other days now.
+
+**Test.** Rows in `TimeReaderTest`.

@@ -1,0 +1,110 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.NumberReader.NO_MARK;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an input's rows have shown of how it was written, and the rows whose meaning hangs on that.
+ * A value such as 1,234 needs a position with a decimal mark, and a time such as 1.70963e+12 needs
+ * one with more digits. Such a row waits for that, with those behind it, and is bad if nothing
+ * settles it in time. One thread uses it.
+ */
+final class Doubts {
+  /** The most rows that wait. */
+  private static final int MOST_ROWS = 1000;
+
+  /**
+   * A row that is good but for its doubts.
+   *
+   * @param mark the one in its value that may group thousands, or {@link NumberReader#NO_MARK}
+   * @param coarseTime its time as written, if that may have been rounded
+   */
+  record Row(
+      long line,
+      byte[] sensor,
+      long timeMillis,
+      int latE7,
+      int lonE7,
+      long valueE6,
+      char mark,
+      @Nullable String coarseTime) {}
+
+  private final Batches batches;
+  private final ArrayDeque<Row> waiting = new ArrayDeque<>(0);
+  private char shownMark = NO_MARK;
+  private char presumedMark = NO_MARK;
+  private boolean hasFineTimes;
+
+  Doubts(Batches batches) {
+    this.batches = batches;
+  }
+
+  /** The latest that a position had, or {@link NumberReader#NO_MARK}. */
+  char shownMark() {
+    return shownMark;
+  }
+
+  void showMark(char mark) {
+    shownMark = mark;
+  }
+
+  /** Lets a point be decimal if no position shows a mark. */
+  void presumePoint() {
+    presumedMark = '.';
+  }
+
+  void showFineTime() {
+    hasFineTimes = true;
+  }
+
+  boolean holdsRows() {
+    return !waiting.isEmpty();
+  }
+
+  /** Takes a row that has a doubt, or follows one that waits. */
+  void add(Row row) {
+    waiting.add(row);
+    while (holdsRows() && (waiting.size() > MOST_ROWS || isSettled(waiting.element()))) {
+      judge(waiting.remove());
+    }
+  }
+
+  /** Judges the rows that still wait at the input's end. */
+  void end() {
+    while (holdsRows()) {
+      judge(waiting.remove());
+    }
+  }
+
+  private boolean isSettled(Row row) {
+    return (row.mark == NO_MARK || shownMark != NO_MARK)
+        && (row.coarseTime == null || hasFineTimes);
+  }
+
+  private void judge(Row row) {
+    if (row.coarseTime != null && !hasFineTimes) {
+      batches.reject(row.line, TimeDigits.lost(row.coarseTime));
+    } else if (row.mark != NO_MARK && row.mark != (shownMark == NO_MARK ? presumedMark : shownMark)) {
+      batches.reject(row.line, ambiguity(row));
+    } else {
+      batches
+          .rows()
+          .add(row.sensor, 0, row.sensor.length, row.timeMillis, row.latE7, row.lonE7, row.valueE6);
+      batches.handOnIfFull();
+    }
+  }
+
+  private String ambiguity(Row row) {
+    return "value is ambiguous, as its '"
+        + row.mark
+        + "' may group thousands: it is "
+        + Decimals.value(row.valueE6)
+        + " or "
+        + row.valueE6 / 1000
+        + (batches.format == InputFormat.LINE
+            ? "; send it as a field without quotes"
+            : "; name the decimal mark with decimal=point or decimal=comma");
+  }
+}

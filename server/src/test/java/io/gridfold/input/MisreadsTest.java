@@ -1,0 +1,157 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.InputFormat.CSV;
+import static io.gridfold.input.InputFormat.GEOJSON;
+import static io.gridfold.input.InputFormat.JSON;
+import static io.gridfold.input.InputFormat.LINE;
+import static io.gridfold.input.InputFormat.NDJSON;
+import static io.gridfold.input.Inputs.assertRefused;
+import static io.gridfold.input.Inputs.parse;
+import static io.gridfold.input.Inputs.read;
+import static io.gridfold.input.Inputs.utf8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Input that could be taken for something else is read as meant, or refused with its cause. */
+class MisreadsTest {
+  private static final String HEADER = "sensor,time,lat,lon,value\n";
+  private static final String TIME = "1799136000000";
+
+  private static List<Long> values(InputFormat format, String body, String... options) {
+    var rows = parse(format, utf8(body), options).rows();
+    return Arrays.stream(rows.valueE6(), 0, rows.size()).boxed().toList();
+  }
+
+  private static List<Long> times(InputFormat format, String body, String... options) {
+    var rows = parse(format, utf8(body), options).rows();
+    return Arrays.stream(rows.timeMillis(), 0, rows.size()).boxed().toList();
+  }
+
+  /** Each row is a latitude, a longitude and a value, with spaces between them. */
+  private static String csv(char separator, String... rows) {
+    var text = new StringBuilder(HEADER.replace(',', separator));
+    for (String row : rows) {
+      text.append(("a " + TIME + " " + row + "\n").replace(' ', separator));
+    }
+    return text.toString();
+  }
+
+  private static String object(String time, String place, String value) {
+    return "{'sensor':'a','time':%s,'lat':%s,'lon':%2$s,'value':%s}"
+        .formatted(time, place, value)
+        .replace('\'', '"');
+  }
+
+  @Test
+  void aBareNumberHasNoGroups() {
+    for (String[] options : new String[][] {{}, {"decimal=comma"}, {"decimal=point"}}) {
+      for (String place : List.of("'52,52'", "52.52", "52")) {
+        String row = object(TIME, place, "47.125");
+        assertEquals(List.of(47_125_000L), values(NDJSON, row, options));
+        assertEquals(List.of(47_125_000L), values(JSON, "[" + row + "]", options));
+      }
+      String feature =
+          "{'id':'a','geometry':{'coordinates':[2,1]},'properties':{'time':%s,'value':47.125}}";
+      assertEquals(
+          List.of(47_125_000L), values(GEOJSON, feature.formatted(TIME).replace('\'', '"'), options));
+    }
+    String line = "m,id=a,lat=52\\,5,lon=13\\,4 value=%s " + TIME + "000000";
+    assertEquals(List.of(47_125_000L), values(LINE, line.formatted("47.125")));
+    assertRefused(1, "without quotes", LINE, line.formatted("\"47.125\""));
+    assertEquals(
+        List.of(47_125_000_000L), values(NDJSON, object(TIME, "52", "'47.125'"), "decimal=comma"));
+  }
+
+  @Test
+  void wholeDegreesSayNothingOfTheDecimalMark() {
+    assertRefused(2, "decimal=", CSV, csv('\t', "52 13 1.234", "52,25 13,25 987"));
+    assertRefused(2, "decimal=", CSV, csv(';', "52 13 1,234", "52.25 13.25 987"));
+    assertRefused(2, "decimal=", CSV, csv(',', "52 13 1.234", "\"52,25\" \"13,25\" 987"));
+    assertRefused(3, "decimal=", CSV, csv('\t', "52 13 5", "52 13 1.234"));
+    assertRefused(2, "decimal=", CSV, csv(';', "52 13 1,234"));
+    assertRefused(1, "decimal=", NDJSON, object(TIME, "52", "'1.234'"));
+    String rows = object(TIME, "52", "5") + "," + object(TIME, "52", "'1.234'");
+    assertRefused(2, "decimal=", JSON, "[" + rows + "]");
+    assertRefused(1, "ambiguous", LINE, "m,id=a lat=52,lon=13,value=\"1.234\" " + TIME + "000000");
+
+    String mixed = csv(';', "52 13 1,234", "52 13 7", "52.25 13.25 987");
+    assertEquals(List.of(7_000_000L, 987_000_000L), values(CSV, mixed, "on_error=skip"));
+    assertEquals(1_234_000_000L, values(CSV, mixed, "decimal=point").getFirst());
+  }
+
+  @Test
+  void thePositionsOfOtherRowsSettleTheMark() {
+    List<Long> meant = List.of(1_234_000L, 5_000_000L);
+    assertEquals(meant, values(CSV, csv('\t', "0 0 1.234", "52.25 13.25 5")));
+    assertEquals(meant, values(CSV, csv(';', "0 0 1,234", "52 13,25 5")));
+    assertEquals(meant.reversed(), values(CSV, csv('\t', "52.25 13 5", "0 0 1.234")));
+    assertEquals(meant, values(CSV, csv(',', "52 13 1.234", "52 13 5")));
+    assertEquals(
+        meant, values(NDJSON, object(TIME, "0", "'1.234'") + "\n" + object(TIME, "52.5", "5")));
+  }
+
+  @Test
+  void rowsWaitOnlySoLongForWhatSettlesThem() {
+    String[] rows = new String[2500];
+    Arrays.fill(rows, "52 13 1.234");
+    assertEquals(2500, values(CSV, csv(',', rows)).size());
+    rows[2499] = "52.5 13 1";
+    Parsed parsed = parse(CSV, utf8(csv('\t', rows)), "on_error=skip");
+    assertEquals(1001, parsed.rows().size());
+    assertEquals(1499, parsed.rejected());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1.70963e+12", "1.70963E+012", "1.70963E12", "1.709631E+12", "1.7091e+12", "1.70964e+12"})
+  void aRoundedTimeIsRefusedInAnySpelling(String time) {
+    String cause = "lost its last digits";
+    assertRefused(2, cause, CSV, HEADER + ("a," + time + ",52.5,13.4,1\n").repeat(3));
+    assertRefused(1, cause, NDJSON, object(time, "52.5", "1"));
+    assertRefused(1, cause, JSON, "[" + object("'" + time + "'", "52.5", "1") + "]");
+    String seconds = time.replaceFirst("12$", "09");
+    assertRefused(2, cause, CSV, HEADER + "a," + seconds + ",52.5,13.4,1\n", "time_unit=s");
+  }
+
+  @Test
+  void anExactTimeWithAnExponentLoads() {
+    for (String time :
+        List.of("1.70962566e+12", "1.7096256e+12", "1.709631E12", "1.709630000000e+12", "1.799136e+12")) {
+      assertEquals(
+          List.of((long) Double.parseDouble(time)), times(NDJSON, object(time, "52.5", "1")));
+    }
+    // Writers of the shortest spelling drop a time's zeros, and other rows show that.
+    List<Long> meant = List.of(1_709_630_000_000L, 1_709_630_001_000L);
+    for (String fine : List.of("1.709630001e+12", "1709630001000")) {
+      String coarse = "a,1.70963e+12,52.5,13.4,1\n";
+      String other = "a," + fine + ",52.5,13.4,1\n";
+      assertEquals(meant, times(CSV, HEADER + coarse + other));
+      assertEquals(meant.reversed(), times(CSV, HEADER + other + coarse));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"07:00-07:15", "07:00-08:00", "22:00-06:00", "23:45-00:00"})
+  void aCountingIntervalIsNoOffset(String interval) {
+    String body = "sensor;date;slot;lat;lon;value\na;2024-03-05;" + interval + ";52,5;13,4;28\n";
+    assertRefused(2, "interval", CSV, body, "time=date,slot");
+    assertRefused(2, "interval", CSV, body, "time=date,slot", "tz=Europe/Berlin");
+    String row = object("'2024-03-05 " + interval + "'", "52.5", "1");
+    assertRefused(1, "interval", NDJSON, row, "tz=Europe/Berlin");
+  }
+
+  @Test
+  void linesThatWereGluedToACommentAreRefused() {
+    String row = "cars,sensor=a lat=52.5,lon=13.4,value=1 " + TIME + "000000";
+    assertRefused(1, "--data-binary", LINE, "# DML# CONTEXT-DATABASE: speed" + row + row);
+    assertRefused(1, "--data-binary", LINE, "#" + row + row, "on_error=skip");
+    assertEquals(List.of(), read(LINE, "# nothing today, with precision=ns"));
+    assertEquals(List.of(), read(LINE, "# " + row + "\n"));
+    assertEquals(1, read(LINE, row + "\n# " + row).size());
+  }
+}
