@@ -1,6 +1,5 @@
 package io.gridfold.http;
 
-import io.gridfold.input.ReferenceSystem;
 import static io.gridfold.input.BadInputException.quote;
 import static io.gridfold.region.Region.HEAP_BYTES_A_CORNER;
 import static io.gridfold.region.Region.HEAP_BYTES_A_STROKE;
@@ -8,6 +7,7 @@ import static io.gridfold.region.Region.HEAP_BYTES_A_STROKE;
 import io.gridfold.http.Features.Feature;
 import io.gridfold.http.GeoJsonObject.Nest;
 import io.gridfold.input.BadInputException;
+import io.gridfold.input.ReferenceSystem;
 import io.gridfold.region.Extent;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;

@@ -56,7 +56,9 @@ record PiecesQuery(
     if (parameters.get("from") != null || parameters.get("to") != null) {
       throw HttpError.badRequest("give either window, or from and to");
     }
-    long step = Math.ceilDiv(QueryTimes.span("window", window, QueryTimes.zone(parameters)).millis(), STEPS);
+    long step =
+        Math.ceilDiv(
+            QueryTimes.span("window", window, QueryTimes.zone(parameters)).millis(), STEPS);
     long phase = step * (pieces.getFirst().level() % PHASES) / PHASES;
     long until = nowMillis - Math.floorMod(nowMillis - phase, step) + step;
     long from = until - (STEPS + 1) * step;

@@ -1,8 +1,8 @@
 package io.gridfold.http;
 
+import static io.gridfold.input.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static io.gridfold.input.BadInputException.quote;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;

@@ -1,15 +1,16 @@
 package io.gridfold.http;
 
-import java.util.BitSet;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * The windows of an aggregate, whose starts ascend. So do their ends, but for local days around a change of the clocks. However they overlap, the store
- * is asked once, for the spans between their bounds, and the spans are then combined.
+ * The windows of an aggregate, whose starts ascend. So do their ends, but for local days around a
+ * change of the clocks. However they overlap, the store is asked once, for the spans between their
+ * bounds, and the spans are then combined.
  */
 record Windows(List<TimeRange> ranges) {
   static final int LIMIT = 10_000;

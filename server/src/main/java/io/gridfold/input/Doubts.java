@@ -86,7 +86,8 @@ final class Doubts {
   private void judge(Row row) {
     if (row.coarseTime != null && !hasFineTimes) {
       batches.reject(row.line, TimeDigits.lost(row.coarseTime));
-    } else if (row.mark != NO_MARK && row.mark != (shownMark == NO_MARK ? presumedMark : shownMark)) {
+    } else if (row.mark != NO_MARK
+        && row.mark != (shownMark == NO_MARK ? presumedMark : shownMark)) {
       batches.reject(row.line, ambiguity(row));
     } else {
       batches

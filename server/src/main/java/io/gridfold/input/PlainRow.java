@@ -208,7 +208,9 @@ final class PlainRow {
     }
   }
 
-  /** Adds the row whose needed fields have all been read, unless one is out of range or in doubt. */
+  /**
+   * Adds the row whose needed fields have all been read, unless one is out of range or in doubt.
+   */
   boolean end() {
     if (Math.abs(latE7) > NumberReader.MAX_LAT_E7
         || Math.abs(lonE7) > NumberReader.MAX_LON_E7

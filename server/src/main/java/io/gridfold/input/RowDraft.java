@@ -1,8 +1,8 @@
 package io.gridfold.input;
 
-import java.util.Arrays;
 import io.gridfold.reading.Rows;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

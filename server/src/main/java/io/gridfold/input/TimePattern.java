@@ -33,7 +33,8 @@ final class TimePattern {
   private static final Pattern ENDS_IN_UTC = Pattern.compile("' ?(Z|UTC|GMT)'$");
 
   /** A month where minutes belong, and a count of nanoseconds where a fraction belongs. */
-  private static final Pattern SLIP = Pattern.compile("[Hh](:M|([-._]|''')?MM?(?!M))|s[.,]\\[?n{1,8}(?!n)");
+  private static final Pattern SLIP =
+      Pattern.compile("[Hh](:M|([-._]|''')?MM?(?!M))|s[.,]\\[?n{1,8}(?!n)");
 
   /** American names with the weeks of ISO 8601, which is what {@code 2027-W01-2} counts. */
   private static final Locale ISO_WEEKS = Locale.forLanguageTag("en-US-u-rg-gbzzzz");

@@ -1,9 +1,7 @@
 package io.gridfold.http;
 
-import tools.jackson.databind.JsonNode;
 import static io.gridfold.http.TestNode.SPEED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class CalendarTest {
   private static final ZoneId BERLIN = ZoneId.of("Europe/Berlin");
@@ -123,13 +122,20 @@ class CalendarTest {
     for (String day : List.of("2025-03-29", "2025-10-25")) {
       try (var node = hourly(day + "T00:10:00Z", 96)) {
         String path =
-            SPEED + "/aggregate?window=1d&step=20m&tz=Europe/Berlin&to="
-                + LocalDate.parse(day).plusDays(2) + "T06:00&from=";
+            SPEED
+                + "/aggregate?window=1d&step=20m&tz=Europe/Berlin&to="
+                + LocalDate.parse(day).plusDays(2)
+                + "T06:00&from=";
         for (JsonNode window : node.get(path + day).ok().get("windows")) {
           String from = window.get("from").asString();
           String to = window.get("to").asString();
           assertEquals(
-              Instant.parse(from).atZone(BERLIN).toLocalDateTime().plusDays(1).atZone(BERLIN).toInstant(),
+              Instant.parse(from)
+                  .atZone(BERLIN)
+                  .toLocalDateTime()
+                  .plusDays(1)
+                  .atZone(BERLIN)
+                  .toInstant(),
               Instant.parse(to));
           assertEquals(
               node.get(SPEED + "/aggregate?from=" + from + "&to=" + to).ok().at("/windows/0"),

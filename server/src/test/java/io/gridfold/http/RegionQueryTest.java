@@ -1,6 +1,5 @@
 package io.gridfold.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.gridfold.http.TestNode.SPEED;
 import static io.gridfold.http.TestNode.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Regions and ranges of values, as a client writes them. Each reading's value names it. */

@@ -1,8 +1,8 @@
 package io.gridfold.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static io.gridfold.http.TestNode.HEADER;
 import static io.gridfold.http.TestNode.SPEED;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -195,10 +195,9 @@ class WriteTest {
   @Test
   void aNameInTheUrlIsUtf8WhetherOrNotItIsEscaped() throws IOException {
     String body = "sensor,time,lat,lon,H\u00f6he\na,1799136000000,1,2,3\n";
-    String request =
-        "POST %s/readings?value=H\u00f6he HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\n"
-            + "Content-Length: %d\r\n\r\n%s";
-    byte[] bytes = request.formatted(SPEED, body.getBytes(UTF_8).length, body).getBytes(UTF_8);
+    String head = " HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nContent-Length: ";
+    String request = "POST " + SPEED + "/readings?value=H\u00f6he" + head;
+    byte[] bytes = (request + body.getBytes(UTF_8).length + "\r\n\r\n" + body).getBytes(UTF_8);
     try (var client = new RawClient(node.server.port())) {
       var reply = client.send(new String(bytes, ISO_8859_1)).reply();
       assertEquals(1, reply.ok().get("accepted").asInt());

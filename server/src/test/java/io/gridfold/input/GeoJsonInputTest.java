@@ -77,9 +77,16 @@ class GeoJsonInputTest {
     for (String key : List.of("\"geometry\"", "\"coordinates\"")) {
       // The first feature is read in the general way, and later ones are offered to the quick one.
       String body =
-          "{\"features\":[" + FEATURE + "," + FEATURE.replace(key, crs + key) + "," + FEATURE + "]}";
+          "{\"features\":["
+              + FEATURE
+              + ","
+              + FEATURE.replace(key, crs + key)
+              + ","
+              + FEATURE
+              + "]}";
       assertRefused(2, "\"EPSG:4803\" is not WGS 84", GEOJSON, body.formatted("EPSG:4803"));
-      assertEquals(List.of(CLEAN, CLEAN), read(GEOJSON, body.formatted("EPSG:4803"), "on_error=skip"));
+      assertEquals(
+          List.of(CLEAN, CLEAN), read(GEOJSON, body.formatted("EPSG:4803"), "on_error=skip"));
       assertEquals(List.of(CLEAN, CLEAN, CLEAN), read(GEOJSON, body.formatted("EPSG:4326")));
     }
   }

@@ -58,7 +58,8 @@ class MisreadsTest {
       String feature =
           "{'id':'a','geometry':{'coordinates':[2,1]},'properties':{'time':%s,'value':47.125}}";
       assertEquals(
-          List.of(47_125_000L), values(GEOJSON, feature.formatted(TIME).replace('\'', '"'), options));
+          List.of(47_125_000L),
+          values(GEOJSON, feature.formatted(TIME).replace('\'', '"'), options));
     }
     String line = "m,id=a,lat=52\\,5,lon=13\\,4 value=%s " + TIME + "000000";
     assertEquals(List.of(47_125_000L), values(LINE, line.formatted("47.125")));
@@ -108,7 +109,14 @@ class MisreadsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"1.70963e+12", "1.70963E+012", "1.70963E12", "1.709631E+12", "1.7091e+12", "1.70964e+12"})
+      strings = {
+        "1.70963e+12",
+        "1.70963E+012",
+        "1.70963E12",
+        "1.709631E+12",
+        "1.7091e+12",
+        "1.70964e+12"
+      })
   void aRoundedTimeIsRefusedInAnySpelling(String time) {
     String cause = "lost its last digits";
     assertRefused(2, cause, CSV, HEADER + ("a," + time + ",52.5,13.4,1\n").repeat(3));
@@ -121,7 +129,12 @@ class MisreadsTest {
   @Test
   void anExactTimeWithAnExponentLoads() {
     for (String time :
-        List.of("1.70962566e+12", "1.7096256e+12", "1.709631E12", "1.709630000000e+12", "1.799136e+12")) {
+        List.of(
+            "1.70962566e+12",
+            "1.7096256e+12",
+            "1.709631E12",
+            "1.709630000000e+12",
+            "1.799136e+12")) {
       assertEquals(
           List.of((long) Double.parseDouble(time)), times(NDJSON, object(time, "52.5", "1")));
     }

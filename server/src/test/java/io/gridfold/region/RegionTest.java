@@ -171,7 +171,8 @@ class RegionTest {
     for (long[] wests : new long[][] {{170, -176}, {170, 184}, {-190, 184}, {182, -176}}) {
       Region region =
           Region.of(
-              List.of(square(Stroke.Kind.SHELL, wests[0], 20), square(Stroke.Kind.HOLE, wests[1], 2)));
+              List.of(
+                  square(Stroke.Kind.SHELL, wests[0], 20), square(Stroke.Kind.HOLE, wests[1], 2)));
       assertEquals(Overlap.NONE, region.overlap(Extent.of(-1_750_000_000, 0)));
       assertEquals(Overlap.ALL, region.overlap(Extent.of(-1_720_000_000, 0)));
       verify(region, new int[] {-1_750_000_000, 0}, new int[] {-1_720_000_000, 0});
@@ -179,7 +180,9 @@ class RegionTest {
   }
 
   private static Stroke square(Stroke.Kind kind, long west, long side) {
-    long[] degrees = {west, -side / 2, west + side, -side / 2, west + side, side / 2, west, side / 2};
+    long[] degrees = {
+      west, -side / 2, west + side, -side / 2, west + side, side / 2, west, side / 2
+    };
     return new Stroke(kind, 0, Arrays.stream(degrees).map(d -> d * 10_000_000).toArray());
   }
 
