@@ -153,6 +153,9 @@ final class ColumnNames {
   }
 
   private static String fold(String name) {
-    return name.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT);
+    // A title that a spreadsheet has wrapped goes by its words.
+    String line =
+        name.indexOf('\n') < 0 ? name : String.join(" ", name.lines().map(String::strip).toList());
+    return line.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT);
   }
 }

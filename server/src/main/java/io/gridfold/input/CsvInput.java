@@ -30,6 +30,7 @@ final class CsvInput {
   private final LongSupplier clockMillis;
   private final Batches batches;
   private final CsvTop top;
+  private final WrappedHeader topLines;
 
   /** How much lower FastCSV's line numbers are than the input's. */
   private long linesLeftOut;
@@ -39,16 +40,18 @@ final class CsvInput {
     this.clockMillis = clockMillis;
     this.batches = batches;
     top = new CsvTop(options);
+    topLines = new WrappedHeader(top, options);
   }
 
   /** For a small input with no byte-order mark, which then needs no stream buffers. */
   void read(byte[] bytes) throws IOException {
     String all = new String(bytes, StandardCharsets.UTF_8);
     for (Iterator<String> lines = all.lines().iterator(); lines.hasNext(); ) {
-      if (top.take(lines.next())) {
+      if (topLines.take(lines.next())) {
         break;
       }
     }
+    topLines.end();
     if (readPlainRows(new ByteArrayInputStream(bytes), bytes.length) instanceof InputStream rest) {
       String text = new String(rest.readAllBytes(), StandardCharsets.UTF_8);
       readRows(1, (builder, rows) -> builder.build(rows, text));
@@ -62,6 +65,7 @@ final class CsvInput {
       boolean marked = mayStartMark((byte) in.read());
       in.reset();
       readTop(in);
+      topLines.end();
       in.reset();
       in.mark(0);
       if (marked) {
@@ -100,12 +104,12 @@ final class CsvInput {
 
   private void readTop(InputStream in) throws IOException {
     try {
-      builder().ofCsvRecord(in).skipLines(top::take, Integer.MAX_VALUE);
+      builder().ofCsvRecord(in).skipLines(topLines::take, Integer.MAX_VALUE);
     } catch (CsvParseException e) {
       if (!(e.getCause() instanceof EOFException)) {
         throw new BadInputException(
             InputFormat.CSV,
-            top.linesTaken() + 1,
+            topLines.lines() + 1,
             Input.LINE_TOO_LONG + ". " + Input.LOST_LINE_ENDS);
       }
       // A gzip stream that is cut short ends with the same exception, and now throws it again.

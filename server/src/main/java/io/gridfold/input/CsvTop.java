@@ -47,6 +47,16 @@ final class CsvTop {
     }
   }
 
+  /** As {@link #take(String)}, for a record of several lines. */
+  boolean take(String record, int lines) {
+    boolean over = take(record);
+    for (int more = 1; more < lines; more++) {
+      linesAboveRows += linesAboveRows == passed.size() ? 1 : 0;
+      passed.add("");
+    }
+    return over;
+  }
+
   /** Takes the next line, and says whether the search is over. */
   boolean take(String line) {
     if (passed.isEmpty() && options.expectsUsualHeader() && line.equals(CsvExport.HEADER)) {

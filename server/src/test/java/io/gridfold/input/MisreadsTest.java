@@ -56,10 +56,10 @@ class MisreadsTest {
         assertEquals(List.of(47_125_000L), values(JSON, "[" + row + "]", options));
       }
       String feature =
-          "{'id':'a','geometry':{'coordinates':[2,1]},'properties':{'time':%s,'value':47.125}}";
-      assertEquals(
-          List.of(47_125_000L),
-          values(GEOJSON, feature.formatted(TIME).replace('\'', '"'), options));
+          "{'id':'a','geometry':{'coordinates':[2,1]},'properties':{'time':"
+              + TIME
+              + ",'value':47.125}}";
+      assertEquals(List.of(47_125_000L), values(GEOJSON, feature.replace('\'', '"'), options));
     }
     String line = "m,id=a,lat=52\\,5,lon=13\\,4 value=%s " + TIME + "000000";
     assertEquals(List.of(47_125_000L), values(LINE, line.formatted("47.125")));
@@ -166,5 +166,39 @@ class MisreadsTest {
     assertEquals(List.of(), read(LINE, "# nothing today, with precision=ns"));
     assertEquals(List.of(), read(LINE, "# " + row + "\n"));
     assertEquals(1, read(LINE, row + "\n# " + row).size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n"})
+  void aTitleInTheHeaderMayBeWrapped(String end) {
+    String wrapped = "\"Limit" + end + "(km/h)\"";
+    String row = "a," + TIME + ",52.5,13.4,47";
+    for (String body :
+        List.of(
+            "sensor,time,lat,lon,value,%s\r\nROW,50\r\n",
+            "sensor,time,lat,lon,value,%s,%1$s,road\r\nROW,50,50,A1\r\n",
+            "\"A title\nof two lines\"\n\nn,%s,sensor,time,lat,lon,value\r\n1,50,ROW\r\n",
+            "A 5\" gauge\n%s,sensor,time,lat,lon,value\n50,ROW\n%1$s,sensor,time,lat,lon,value\n",
+            "\ufeffsensor,time,lat,lon,value,%s\nROW,50")) {
+      String text = body.formatted(wrapped).replace("ROW", row);
+      assertEquals(List.of(47_000_000L), values(CSV, text), text);
+      assertEquals(List.of(47_000_000L), values(CSV, text.replace(',', ';')), text);
+    }
+    String named = "sensor,time,lat,lon," + wrapped + "\n" + row + "\n";
+    assertEquals(List.of(47_000_000L), values(CSV, named, "value=Limit (km/h)"));
+    assertRefused(4, "lat", CSV, named + row.replace("52.5", "x"), "value=Limit (km/h)");
+    assertRefused(1, "no column is named \"value\"", CSV, named);
+  }
+
+  @Test
+  void aStrayQuoteInTheHeaderHidesNoRow() {
+    String row = "a," + TIME + ",52.5,13.4,47,";
+    String body = "sensor,time,lat,lon,value,\"note\n" + row + "x\n" + row + "5\"\n" + row + "y\n";
+    assertEquals(3, values(CSV, body).size());
+  }
+
+  @Test
+  void rowsThatAllStartWithAHashAreNoComments() {
+    assertRefused(1, "no header", CSV, ("#17," + TIME + ",52.5,13.4,47\n").repeat(2));
   }
 }
