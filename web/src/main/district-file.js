@@ -10,7 +10,7 @@ const KEY = "gridfold-districts";
 const MOST_BYTES = 64 * 2 ** 20;
 const USUAL_RADIUS_METRES = 25;
 /** WGS 84, and the European and American datums that lie within two metres of it. */
-const IN_DEGREES = /CRS:?84|\b(4326|4258|4269)$/i;
+const IN_DEGREES = /CRS:?84|WGS ?84$|\b(4326|4979|4258|4269)$/i;
 
 /** @type {DistrictFile | null} */
 let kept = JSON.parse(sessionStorage.getItem(KEY) ?? "null");
@@ -43,16 +43,12 @@ export async function readDistricts(file) {
   if (typeof top?.type !== "string" || /** @type {string} */ (top.type) === "Topology") {
     throw new Error("it is not GeoJSON");
   }
-  const crs = nameOf(
-    /** @type {{crs?: {properties?: {name?: unknown}}}} */ (top).crs?.properties?.name,
-  );
-  if (crs && !IN_DEGREES.test(crs))
-    throw new Error(`it is in ${crs}; save it in WGS 84 (EPSG:4326)`);
   /** @type {(GeoJSON.Feature | null)[]} */
   const all =
     top.type === "FeatureCollection"
       ? [top.features].flat()
       : [top.type === "Feature" ? top : { type: "Feature", properties: {}, geometry: top }];
+  [top, ...all].forEach(requireDegrees);
   const features = all.filter((feature) => feature !== null).filter((feature) => feature?.geometry);
   if (features.length === 0) throw new Error("it has no feature with a geometry");
 
@@ -73,6 +69,19 @@ export async function readDistricts(file) {
       : "",
   ];
   return { name: file.name, districts, note: notes.join(" ").trim() };
+}
+
+/**
+ * The node judges a geometry's own system, but is not sent a feature's or the file's.
+ * @param {unknown} object
+ */
+function requireDegrees(object) {
+  /** @typedef {{properties?: {name?: unknown, code?: unknown}}} Crs */
+  const crs = /** @type {{crs?: Crs} | null} */ (object)?.crs;
+  const name = nameOf(crs?.properties?.name ?? crs?.properties?.code ?? crs);
+  if (name && !IN_DEGREES.test(name)) {
+    throw new Error(`it is in ${name}; save it in WGS 84 (EPSG:4326)`);
+  }
 }
 
 /** @param {unknown} value */

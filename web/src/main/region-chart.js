@@ -10,8 +10,8 @@ import { LIVE_SECONDS, range } from "./state.js";
  * @typedef {import("./chart.js").Point} Point
  */
 
-/** After a longer silence, the chart's past is asked for again. */
-const GAP_MILLIS = 20_000;
+/** Late rows, a retention or a deletion may change the past, so it is asked for again this often. */
+const PAST_MILLIS = 5000;
 const WEEK_RETRY_MILLIS = 10_000;
 
 const plot = chart(element("region-chart"), [
@@ -36,6 +36,7 @@ export function regionChart(place, signal) {
   let windows = [];
   /** @type {Point[]} */
   let earlier = [];
+  let pastDueAt = 0;
   let weekDueAt = 0;
 
   function draw() {
@@ -50,15 +51,15 @@ export function regionChart(place, signal) {
 
   /**
    * Last week may lie on a slow disk, so the figures never wait for it.
-   * @type {(span: import("./series.js").Span, windowMillis: number, stepMillis: number, keepMillis: number) => void}
+   * @type {(span: import("./series.js").Span, windowMillis: number, stepMillis: number) => void}
    */
-  function addLastWeek(span, windowMillis, stepMillis, keepMillis) {
+  function addLastWeek(span, windowMillis, stepMillis) {
     const askedAt = Date.now();
     if (askedAt < weekDueAt) return;
     weekDueAt = Infinity;
     lastWeek(place, span, windowMillis, stepMillis, signal).then(
       (points) => {
-        [earlier, weekDueAt] = [points, askedAt + keepMillis];
+        [earlier, weekDueAt] = [points, askedAt + PAST_MILLIS];
         setText(element("region-week"), "");
         draw();
       },
@@ -70,20 +71,22 @@ export function regionChart(place, signal) {
   }
 
   /**
-   * Fills the past with one sliding series, and then adds each answer as a point.
+   * Fills the past with a sliding series, and adds each answer as a point until the next.
    * @param {Window} newest
    */
   async function slide(newest) {
     const [from, now] = [startOf(newest), endOf(newest)];
     const [millis, step] = [now - from, (now - from) / CHART_WINDOWS];
-    const before = windows.at(-1);
-    if (!before || now - endOf(before) > GAP_MILLIS) {
+    const askedAt = Date.now();
+    if (askedAt >= pastDueAt) {
       const sliding = { window: `${millis}ms`, step: `${step}ms` };
       windows = await series(place, { from: from - millis, to: now, ...sliding }, signal);
+      pastDueAt = askedAt + PAST_MILLIS;
     }
     windows = [...windows.filter((window) => endOf(window) >= from && endOf(window) < now), newest];
-    // Last week's future is known, so one series lasts for a whole range.
-    addLastWeek({ from: from - millis, to: now + millis }, millis, step, millis);
+    // Last week's future is known, so its line keeps up until it is asked for again.
+    const ahead = step * Math.ceil((2 * PAST_MILLIS) / step);
+    addLastWeek({ from: from - millis, to: now + ahead }, millis, step);
     return `A point covers the ${range()} before it · ${ZONE} time`;
   }
 
@@ -96,7 +99,7 @@ export function regionChart(place, signal) {
     const [first, last] = [windows[0], windows.at(-1)];
     if (!first || !last) return "";
     const [from, to, step] = [startOf(first), endOf(last), endOf(first) - startOf(first)];
-    addLastWeek({ from, to }, step, step, 0);
+    addLastWeek({ from, to }, step, step);
     return `${moment(from)} to ${moment(to)}`;
   }
 

@@ -67,10 +67,29 @@ export async function filledWindows(place, span, signal) {
  * @returns {Promise<import("./chart.js").Point[]>}
  */
 export async function lastWeek(place, { from, to }, windowMillis, stepMillis, signal) {
-  const middle = new Date((from + to) / 2);
-  const week = middle.getTime() - middle.setDate(middle.getDate() - 7);
   const sliding = { window: `${windowMillis}ms`, step: `${stepMillis}ms` };
-  const time = { ...written({ from: from - week, to: to - week }), ...sliding };
-  const windows = await series(place, time, signal);
-  return windows.map((window) => [(endOf(window) + week) / 1000, window.avg]);
+  /** @type {Set<number>} The lengths of a week, which differ after a change of the clocks. */
+  const weeks = new Set();
+  for (let end = from + windowMillis; end < to + stepMillis; end += stepMillis) {
+    weeks.add(weekBefore(Math.min(end, to)));
+  }
+  const parts = [...weeks].map(async (week) => {
+    const time = { ...written({ from: from - week, to: to - week }), ...sliding };
+    return (await series(place, time, signal))
+      .filter((window) => weekBefore(endOf(window) + week) === week)
+      .map(
+        (window) =>
+          /** @type {import("./chart.js").Point} */ ([(endOf(window) + week) / 1000, window.avg]),
+      );
+  });
+  return (await Promise.all(parts)).flat().sort(([one], [other]) => one - other);
+}
+
+/**
+ * How long ago the same time on the clock was, seven days earlier.
+ * @param {number} millis
+ */
+function weekBefore(millis) {
+  const date = new Date(millis);
+  return millis - date.setDate(date.getDate() - 7);
 }

@@ -19,6 +19,9 @@ export const NO_REGION = { box: "", circle: "", polygon: "", corridor: "", distr
 /** On the sphere that the nodes measure on. */
 const METRES_A_DEGREE = 111_195.08;
 
+/** Keeps a drawn edge within about a metre of the counted one. */
+const STEPS_A_DEGREE = 20;
+
 /** @type {(kind: Kind) => number} */
 export const fewestPoints = (kind) => (kind === "polygon" ? 3 : 2);
 
@@ -93,16 +96,35 @@ export function layersOf(shape, map) {
   const style = { color: "#fff", weight: 2, fillOpacity: 0.08, interactive: false };
   const bounds = L.latLngBounds(shape.points);
   if (shape.kind === "box") return [L.rectangle(bounds, style)];
-  if (shape.kind === "polygon") return [L.polygon(shape.points, style)];
+  if (shape.kind === "polygon") {
+    return [L.polygon(straightInDegrees([...shape.points, ...shape.points.slice(0, 1)]), style)];
+  }
   if (shape.kind === "circle") {
     const [centre, radius] = circleOf(shape);
     return [L.circle(centre, { ...style, radius })];
   }
   const weight = 2 * pixels(shape.metres, bounds.getCenter().lat, map);
+  const line = straightInDegrees(shape.points);
   return [
-    L.polyline(shape.points, { ...style, weight, opacity: 0.35, noClip: true }),
-    L.polyline(shape.points, style),
+    L.polyline(line, { ...style, weight, opacity: 0.35, noClip: true }),
+    L.polyline(line, style),
   ];
+}
+
+/**
+ * The nodes' edges are straight in degrees, and so curved on the map. These steps follow them.
+ * @param {L.LatLng[]} points
+ */
+function straightInDegrees(points) {
+  return points.flatMap((to, i) => {
+    const from = points[i - 1] ?? to;
+    const [north, east] = [to.lat - from.lat, to.lng - from.lng];
+    const steps = Math.ceil(Math.min(Math.abs(north), 180) * STEPS_A_DEGREE) || 1;
+    return Array.from({ length: steps }, (_, k) => {
+      const part = (k + 1) / steps;
+      return L.latLng(from.lat + north * part, from.lng + east * part);
+    });
+  });
 }
 
 /** @param {Shape} shape */

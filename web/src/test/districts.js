@@ -117,6 +117,10 @@ export function testDistricts() {
         '{"type": "Polygon", "crs": {"properties": {"name": "EPSG:25833"}}}',
         "in EPSG:25833; save it in WGS 84",
       ],
+      [
+        '{"type": "FeatureCollection", "features": [{"crs": "EPSG:4803", "geometry": {"type": "Point", "coordinates": [0, 38]}}]}',
+        "EPSG:4803",
+      ],
       ['{"type": "FeatureCollection", "features": [null, 7]}', "no feature"],
       ['{"type": "Polygon", "coordinates": [[[13, 52], [13, 5820000], [14, 52]]]}', "latitude"],
     ])) {

@@ -1,4 +1,5 @@
 // Drawing shapes, and their figures.
+/* global L */
 import assert from "node:assert/strict";
 import { drag, focused, linked, pageTest, pixel, shows, url, write } from "./site.js";
 
@@ -25,6 +26,21 @@ export function testRegions() {
     await shows(page, "#stale", "name must match");
     await shows(page, "#region-title", "<b id=x>bold");
     assert.equal(await page.locator("#x").count(), 0);
+  });
+
+  pageTest("a long edge is drawn where the nodes count it", async (visit) => {
+    const page = await visit(`${url}/#map=5,50,10`);
+    const drawn = await page.evaluate(async (path) => {
+      /** @type {typeof import("../main/shapes.js")} */
+      const { layersOf } = await import(path);
+      const points = [L.latLng(40, 0), L.latLng(60, 20)];
+      const map = L.map(document.createElement("div")).setView([50, 10], 5);
+      const [line] = /** @type {L.Polyline[]} */ (
+        layersOf({ kind: "corridor", points, metres: 50 }, map)
+      );
+      return line?.toGeoJSON().geometry.coordinates.flat(2) ?? [];
+    }, "/page/shapes.js");
+    assert.match(drawn.join(), /,10,50,/);
   });
 
   pageTest("a circle, a polygon and a corridor count what is inside them", async (visit) => {

@@ -1,5 +1,6 @@
 // Ranges of time, and the chart.
 import assert from "node:assert/strict";
+import { eventually } from "./nodes.js";
 import { BERLIN, pageTest, shows, town, url, write } from "./site.js";
 
 /**
@@ -95,6 +96,49 @@ export function testTime() {
     const live = await visit(`${url}/#dataset=weeks&map=9,50,10&box=9,49,11,51`);
     await shows(live, "#region-chart", /UTCaverage30maximum30last week55/);
     await shows(live, "#region-note", "UTC time");
+  });
+
+  pageTest("a live chart follows late rows, and a dataset that starts again", async (visit) => {
+    const now = Date.now();
+    const [old, week] = [now - 900_000, 7 * 86_400_000];
+    await write("revised", `a,${old},50,10,100\nb,${old - week},50,10,90\n`);
+    const page = await visit(`${url}/#dataset=revised&range=10m&map=9,50,10&box=9,49,11,51`);
+    await shows(page, "#region-count", "0");
+    /** The reading is outside the newest window, and inside those at the chart's left. */
+    const pastShows = (/** @type {RegExp} */ text) =>
+      eventually(`the chart shows ${text}`, async () => {
+        const position = { x: 10 + 5 * Math.random(), y: 20 };
+        await page.hover("#region-chart .u-over", { position });
+        return text.test((await page.textContent("#region-chart")) ?? "");
+      });
+    await pastShows(/average100maximum100last week90/);
+    await write("revised", `late,${old},50,10,20\n`);
+    await pastShows(/average60maximum100last week90/);
+    await fetch(`${url}/v1/datasets/revised`, { method: "DELETE" });
+    await write("revised", `a,${old},50,10,20\n`);
+    await pastShows(/average20maximum20last week(?!90)/);
+  });
+
+  pageTest("last week has the same time of day on both sides of a clock change", async (visit) => {
+    const [before, after] = ["2024-03-30T12:00:00+01:00", "2024-03-31T12:00:00+02:00"];
+    await write(
+      "change",
+      "a,2024-03-23T12:00:00+01:00,50,10,1\na,2024-03-24T12:00:00+01:00,50,10,2\n",
+    );
+    const page = await visit(`${url}/#dataset=change`, { timezoneId: "Europe/Berlin" });
+    const [from = 0, to = 0] = [before, after].map(Date.parse);
+    const points = await page.evaluate(
+      async ({ path, span, hour }) => {
+        /** @type {typeof import("../main/series.js")} */
+        const { lastWeek } = await import(path);
+        return lastWeek({ query: {} }, span, hour, hour, new AbortController().signal);
+      },
+      { path: "/page/series.js", span: { from, to: to + 3_600_000 }, hour: 3_600_000 },
+    );
+    assert.deepEqual(
+      points.filter(([, average]) => average !== null),
+      [from, to].map((start, i) => [start / 1000 + 3600, i + 1]),
+    );
   });
 
   pageTest("the figures are live while last week cannot be had", async (visit) => {
