@@ -15,7 +15,12 @@ public interface Changes {
   CompletableFuture<Service.Written> write(String dataset, Rows rows);
 
   /** Creates an empty dataset unless there is one, and gives a cut at which it exists. */
-  CompletableFuture<Long> create(String dataset);
+  default CompletableFuture<Long> create(String dataset) {
+    return create(dataset, 0);
+  }
+
+  /** The same, with a retention from its first cut. One that exists keeps its own. */
+  CompletableFuture<Long> create(String dataset, long retentionMillis);
 
   /** Sets how long a dataset keeps readings, 0 for ever, and gives the cut that did it. */
   CompletableFuture<Long> setRetention(String dataset, long retentionMillis);

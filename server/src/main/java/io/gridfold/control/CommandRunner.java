@@ -46,7 +46,9 @@ final class CommandRunner implements Policy {
     // Its sender repeats it, by when a new leader will have heard the clocks.
     commands
         .values()
-        .removeIf(command -> clocks == null && command.kind() == AdminCommand.Kind.RETAIN);
+        .removeIf(command ->
+            clocks == null
+                && (command.kind() == AdminCommand.Kind.RETAIN || command.retentionMillis() > 0));
     if (commands.isEmpty()) {
       return;
     }
@@ -59,7 +61,9 @@ final class CommandRunner implements Policy {
             // Unchanged, but a deletion that is still being sent sees that it has been overtaken.
             draft.datasets.add(dataset);
           } else if (draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
-            create(draft, command, placement);
+            long horizonMillis =
+                clocks == null ? 0 : clocks.lowestHorizon(command.retentionMillis());
+            create(draft, command, horizonMillis, placement);
           }
         }
         case RETAIN ->
@@ -92,7 +96,8 @@ final class CommandRunner implements Policy {
    * A large cluster's load would swamp one tile, which must then still hand its rows over. So there
    * the first write draws a layer, if it has rows enough.
    */
-  private static void create(Draft draft, AdminCommand command, Placement placement) {
+  private static void create(
+      Draft draft, AdminCommand command, long horizonMillis, Placement placement) {
     var points =
         command.places().stream()
             .map(at -> new Traffic.Point(at.lonE7(), at.latE7(), 0, 1))
@@ -100,7 +105,7 @@ final class CommandRunner implements Policy {
     int tiles =
         draft.map.isLarge() ? Math.min(TileCounts.FEW_TILES, points.size() / PLACES_PER_TILE) : 1;
     draft.addLayer(
-        draft.addDataset(command.name()),
+        draft.addDataset(command.name(), command.retentionMillis(), horizonMillis),
         Tile.Stage.FIRST,
         LayerDrawing.of(Box.ALL, points, tiles).boxes(),
         () -> {

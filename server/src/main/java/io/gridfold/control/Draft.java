@@ -63,7 +63,11 @@ final class Draft {
   }
 
   int addDataset(String name) {
-    datasets.add(new Dataset(nextDataset, name, 0, 0));
+    return addDataset(name, 0, 0);
+  }
+
+  int addDataset(String name, long retentionMillis, long horizonMillis) {
+    datasets.add(new Dataset(nextDataset, name, retentionMillis, horizonMillis));
     return nextDataset++;
   }
 

@@ -19,7 +19,14 @@ record AdminEndpoints(Service service) {
 
   void create(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
-    replyCut(exchange, "create dataset " + dataset, changes(exchange).create(dataset));
+    long millis =
+        parameters.get("retention") instanceof String age
+            ? QueryTimes.duration("retention", age)
+            : 0;
+    replyCut(
+        exchange,
+        "create dataset " + dataset + (millis == 0 ? "" : " with a retention of " + millis + "ms"),
+        changes(exchange).create(dataset, millis));
   }
 
   void setRetention(Exchange exchange, Parameters parameters) {

@@ -66,7 +66,7 @@ final class Routes {
         new Route(GET, "/v1/token", READ, NONE, (e, _) -> TokenEndpoints.describe(e))
             .forNarrowedToo(),
         new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
-        new Route(PUT, DATASET, ADMIN, NONE, admin::create),
+        new Route(PUT, DATASET, ADMIN, List.of("retention"), admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),
         new Route(POST, "/v1/bootstrap", ADMIN, NONE, (e, _) -> admin.bootstrap(e)),

@@ -162,8 +162,8 @@ final class NodeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> create(String dataset) {
-    return unconditional.create(dataset);
+  public CompletableFuture<Long> create(String dataset, long retentionMillis) {
+    return unconditional.create(dataset, retentionMillis);
   }
 
   @Override
@@ -239,8 +239,8 @@ final class NodeService implements Service {
     }
 
     @Override
-    public CompletableFuture<Long> create(String dataset) {
-      return command(AdminCommand.Kind.CREATE, dataset, 0);
+    public CompletableFuture<Long> create(String dataset, long retentionMillis) {
+      return command(AdminCommand.Kind.CREATE, dataset, retentionMillis);
     }
 
     @Override

@@ -242,9 +242,11 @@ final class MemoryService implements Service {
   }
 
   @Override
-  public CompletableFuture<Long> create(String dataset) {
+  public CompletableFuture<Long> create(String dataset, long retentionMillis) {
     return answer(() -> {
-      readings.putIfAbsent(dataset, new LinkedHashSet<>());
+      if (readings.putIfAbsent(dataset, new LinkedHashSet<>()) == null && retentionMillis > 0) {
+        retention.put(dataset, retentionMillis);
+      }
       return ++cut;
     });
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.input.StoredReadings;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -134,6 +135,16 @@ class ScopeTest {
     try (RawClient client = send(call, dataset, lon)) {
       return client.reply().status();
     }
+  }
+
+  @Test
+  void aNarrowedTokenIsAlwaysHeldToTheClock() {
+    String csv = TestNode.HEADER + "a,2099-01-01T00:00:00Z,52.5,13.4,1\n";
+    String[] headers = as("city");
+    headers[3] = StoredReadings.CSV_TYPE;
+    node.send("POST", SPEED + "/readings", csv, headers).refused(400, "24 hours ahead");
+    headers[1] = "Bearer admin" + PAD;
+    node.send("POST", SPEED + "/readings", csv, headers).ok();
   }
 
   @Test

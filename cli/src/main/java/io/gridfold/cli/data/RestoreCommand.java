@@ -112,11 +112,17 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** The retention comes before the readings, so that the cluster counts those that it refuses. */
+  /**
+   * A dataset is born with its retention, since a merge after an interruption would not give it
+   * one. It is set again in case a feed, or a leader that is not yet upgraded, made the dataset.
+   */
   private static void create(Gridfold client, String dataset, Retention retention) {
+    String path = Query.of(dataset).datasetPath();
     persist(() -> {
-      client.request("PUT", Query.of(dataset).datasetPath(), null);
-      if (!retention.isForever()) {
+      if (retention.isForever()) {
+        client.request("PUT", path, null);
+      } else {
+        client.request("PUT", path + "?retention=" + retention.millis() + "ms", null);
         retention.applyTo(client, dataset);
       }
     });
