@@ -31,6 +31,11 @@ final class Applier {
     }
   }
 
+  /** Whether the machine has gone beyond an index, as it has while a new start replays the log. */
+  boolean isPast(long index) {
+    return index < appliedIndex;
+  }
+
   void showNoLeader() {
     show(null, shownVoters);
   }
@@ -55,7 +60,7 @@ final class Applier {
       public void takeSnapshot(long index, Consumer<Object> chunks) {
         loop.callBack(() -> {
           // Every start finds the last snapshot on disk, so none is taken twice.
-          if (index < appliedIndex) {
+          if (isPast(index)) {
             throw new IllegalStateException(
                 "cannot take snapshot " + index + " after entry " + appliedIndex);
           }

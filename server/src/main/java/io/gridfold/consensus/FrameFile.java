@@ -1,35 +1,27 @@
 package io.gridfold.consensus;
 
 import io.gridfold.env.AtomicFile;
-import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.FileCheck;
+import io.gridfold.env.FileRange;
+import io.gridfold.env.StoredBody;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file of frames, each a length, a CRC-32C and a body. It begins atomically with one frame, and
  * each later one is synced before the next is written. So a crash can tear only the last, and never
- * the first. Owned by the consensus loop.
+ * the first. Frames are read and written in steps, and never held whole. Owned by the consensus loop.
  */
 final class FrameFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int SCRUB_BYTES = 256 << 10;
-
-  /**
-   * The frames up to the first bad one.
-   *
-   * @param damage null if there is no bad one, or it may only be torn
-   */
-  record Contents(List<byte[]> bodies, @Nullable DamagedFileException damage) {}
 
   private final Disk disk;
   private final String folder;
@@ -37,7 +29,7 @@ final class FrameFile {
   private final String path;
 
   /** With {@link #size}, of the bytes as they were read or written. */
-  private final CRC32C crc = new CRC32C();
+  private CRC32C crc = new CRC32C();
 
   private long size;
   private @Nullable AtomicFile output;
@@ -50,48 +42,50 @@ final class FrameFile {
     path = folder + "/" + name;
   }
 
-  Contents read() {
-    var bodies = new ArrayList<byte[]>();
+  /**
+   * Hands on the bodies of the frames up to the first bad one. Returns the damage, or null if there
+   * is no bad one, or it may only be torn.
+   */
+  @Nullable DamagedFileException read(Consumer<FileRange> bodies) {
     if (!disk.list(folder).contains(name)) {
-      return new Contents(bodies, null);
+      return null;
     }
-    byte[] bytes = disk.read(path, 0, Math.toIntExact(disk.size(path)));
     forget();
-    remember(bytes);
-    int at = 0;
+    size = disk.size(path);
+    var bytes = new FileRange(disk, path, 0, size);
+    bytes.readInto(crc, size);
+    long at = 0;
     for (int length; (length = bodyLength(bytes, at)) > 0; at += HEADER_BYTES + length) {
-      bodies.add(Arrays.copyOfRange(bytes, at + HEADER_BYTES, at + HEADER_BYTES + length));
+      bodies.accept(bytes.range(at + HEADER_BYTES, at + HEADER_BYTES + length));
     }
     boolean damaged =
-        at == 0
-            || IntStream.range(at, bytes.length).anyMatch(later -> bodyLength(bytes, later) > 0);
-    return new Contents(
-        bodies,
-        damaged
-            ? new DamagedFileException(path, "the record at byte " + at + " fails its checksum")
-            : null);
+        at == 0 || LongStream.range(at, size).anyMatch(later -> bodyLength(bytes, later) > 0);
+    return damaged
+        ? new DamagedFileException(path, "the record at byte " + at + " fails its checksum")
+        : null;
   }
 
   /** 0 unless a whole frame begins there. */
-  private static int bodyLength(byte[] bytes, int at) {
-    int room = bytes.length - at - HEADER_BYTES;
-    var header = ByteBuffer.wrap(bytes);
-    int length = room > 0 ? header.getInt(at) : 0;
-    boolean whole =
-        length > 0
-            && length <= room
-            && header.getInt(at + Integer.BYTES)
-                == Checksums.crc32c(bytes, at + HEADER_BYTES, length);
-    return whole ? length : 0;
+  private int bodyLength(FileRange bytes, long at) {
+    long room = size - at - HEADER_BYTES;
+    bytes.seek(at);
+    int length = room > 0 ? bytes.readInt() : 0;
+    if (length <= 0 || length > room) {
+      return 0;
+    }
+    int expected = bytes.readInt();
+    var found = new CRC32C();
+    bytes.readInto(found, length);
+    return expected == (int) found.getValue() ? length : 0;
   }
 
   /** Atomically and durably replaces the file with one that holds this frame. */
-  void replace(byte[] body) {
+  void replace(StoredBody body) {
     close();
-    byte[] frame = frame(body);
     var file = new AtomicFile(disk, path);
+    var written = new CRC32C();
     try {
-      file.append(ByteBuffer.wrap(frame));
+      write(file, body, written);
       file.commit();
     } catch (DiskFullException full) {
       file.close();
@@ -103,16 +97,16 @@ final class FrameFile {
     }
     output = file;
     forget();
-    remember(frame);
+    crc = written;
+    size = HEADER_BYTES + body.length();
   }
 
-  /** Durably adds a frame, with one write and one sync. */
-  void append(byte[] body) {
+  /** Durably adds a frame, with one sync. After a failure the file must be read or replaced. */
+  void append(StoredBody body) {
     AtomicFile file = Objects.requireNonNull(output);
-    byte[] frame = frame(body);
-    file.append(ByteBuffer.wrap(frame));
+    write(file, body, crc);
     file.sync();
-    remember(frame);
+    size += HEADER_BYTES + body.length();
   }
 
   long size() {
@@ -139,17 +133,14 @@ final class FrameFile {
     }
   }
 
-  private static byte[] frame(byte[] body) {
-    return ByteBuffer.allocate(HEADER_BYTES + body.length)
-        .putInt(body.length)
-        .putInt(Checksums.crc32c(body))
-        .put(body)
-        .array();
-  }
-
-  private void remember(byte[] bytes) {
-    crc.update(bytes);
-    size += bytes.length;
+  private static void write(AtomicFile file, StoredBody body, CRC32C crc) {
+    var header = ByteBuffer.allocate(HEADER_BYTES).putInt(body.length()).putInt(body.crc32c());
+    body.write(
+        header.array(),
+        bytes -> {
+          crc.update(bytes.duplicate());
+          file.append(bytes);
+        });
   }
 
   private void forget() {

@@ -28,6 +28,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -70,6 +71,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final Followers followers;
   private final FifthVoter fifthVoter;
   private final VoterChanges voterChanges;
+  private final Compactor compactor;
   private final Queue<CompletableFuture<Boolean>> proposals = new ArrayDeque<>();
   private long calledMillis;
   private long acceptedMillis;
@@ -97,6 +99,7 @@ final class Member implements RaftLoop.Listener, Transport {
                 .setStore(store)
                 .setStateMachine(applier.on(loop))
                 .setTransport(this)
+                .setRaftNodeReportListener(this::onReport)
                 .build();
     state = raft.state();
     guard = new Guard(options, random.nextLong(), log.standing().known(), log.standing().blank());
@@ -104,6 +107,7 @@ final class Member implements RaftLoop.Listener, Transport {
     followers = new Followers(raft, loop);
     fifthVoter = new FifthVoter(self, raft, loop);
     voterChanges = new VoterChanges(self, raft, followers);
+    compactor = new Compactor(raft, loop, log, applier, options.snapshotEvery());
     calledMillis = loop.millis();
   }
 
@@ -122,6 +126,12 @@ final class Member implements RaftLoop.Listener, Transport {
 
   private RaftLog raftLog() {
     return state.log();
+  }
+
+  private void onReport(RaftNodeReport report) {
+    if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
+      loop.callBack(compactor::onSnapshot);
+    }
   }
 
   void start() {
@@ -213,7 +223,10 @@ final class Member implements RaftLoop.Listener, Transport {
     calledMillis = loop.millis();
     rollCall.onCall(from);
     if (allowed) {
-      raft.handle(RaftMessages.incoming(from, message));
+      raft.handle(
+          RaftMessages.incoming(
+              from,
+              message instanceof RaftAppend append ? compactor.withoutCompacted(append) : message));
     }
   }
 
@@ -340,6 +353,7 @@ final class Member implements RaftLoop.Listener, Transport {
       followers.onLeading();
       voterChanges.step(guard.known());
     }
+    loop.callBack(compactor::step);
   }
 
   private @Nullable NodeId leader() {

@@ -5,8 +5,11 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
+import io.gridfold.env.StoredBody;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +60,9 @@ final class RaftLogFile {
 
   /** Reads the frames up to the first bad one. */
   List<Frame> read() {
-    FrameFile.Contents contents = log.read();
-    damage = contents.damage();
-    return contents.bodies().stream().map(body -> Stored.decode(body, Frame.class)).toList();
+    var frames = new ArrayList<Frame>();
+    damage = log.read(body -> frames.add(Stored.decode(body, Frame.class)));
+    return frames;
   }
 
   /** What {@link #read} stopped at, unless that was the end or may be a torn tail. */
@@ -69,26 +72,27 @@ final class RaftLogFile {
 
   /** An index that a sole voter's log has reached, or 0. */
   long readReach() {
-    List<byte[]> indexes = reach.read().bodies();
-    return indexes.isEmpty() ? 0 : ByteBuffer.wrap(indexes.getLast()).getLong();
+    var last = new MutableLong();
+    reach.read(body -> last.set((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt())));
+    return last.get();
   }
 
   /** Atomically and durably replaces the log with one that holds this whole state. */
   void replace(Frame whole) {
     close();
     reaching = false;
-    log.replace(Stored.encode(whole));
+    log.replace(StoredBody.of(whole));
     firstFrameBytes = log.size();
   }
 
   /** Durably adds a change. */
   void append(Frame change) {
-    log.append(Stored.encode(change));
+    log.append(StoredBody.of(change));
   }
 
   /** Durably records where the synced log ends. */
   void reach(long index) {
-    byte[] body = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+    var body = StoredBody.ofBytes(ByteBuffer.allocate(Long.BYTES).putLong(index).array());
     if (reaching) {
       reach.append(body);
     } else {

@@ -14,6 +14,7 @@ import io.gridfold.consensus.ConsensusMessage.RaftVoteAsk;
 import io.gridfold.consensus.ConsensusMessage.Ticket;
 import io.gridfold.env.NodeId;
 import io.microraft.RaftEndpoint;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -33,6 +34,9 @@ import java.util.List;
  * {@link Ticket} in its query number, which it echoes and which nothing else here uses.
  */
 final class RaftMessages {
+  /** An append ends with the entry that passes this size. The reply brings the next ones. */
+  private static final int APPEND_BYTES = 512 << 10;
+
   private RaftMessages() {}
 
   /**
@@ -48,7 +52,7 @@ final class RaftMessages {
           new RaftAppend(
               term,
               new Position(m.getPreviousLogTerm(), m.getPreviousLogIndex()),
-              m.getLogEntries().stream().map(RaftModels::entry).toList(),
+              firstEntries(m.getLogEntries()),
               m.getCommitIndex(),
               new Ticket(session, m.getFlowControlSequenceNumber()));
       case AppendEntriesSuccessResponse m ->
@@ -91,6 +95,14 @@ final class RaftMessages {
           new RaftHandOver(term, new Position(m.getLastLogTerm(), m.getLastLogIndex()));
       default -> throw new IllegalArgumentException("unknown Raft message " + message);
     };
+  }
+
+  private static List<RaftEntry> firstEntries(List<LogEntry> entries) {
+    int count = 0;
+    for (long bytes = 0; count < entries.size() && bytes < APPEND_BYTES; count++) {
+      bytes += RaftModels.bytes(entries.get(count));
+    }
+    return entries.stream().limit(count).map(RaftModels::entry).toList();
   }
 
   /** Converts a message for this member's MicroRaft to handle. */

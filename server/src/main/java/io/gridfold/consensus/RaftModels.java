@@ -94,6 +94,11 @@ final class RaftModels {
         .build();
   }
 
+  /** The size of an entry's command, if it has one. */
+  static int bytes(LogEntry entry) {
+    return entry.getOperation() instanceof byte[] command ? command.length : 0;
+  }
+
   static RaftEntry entry(LogEntry entry) {
     Object operation = entry.getOperation();
     return new RaftEntry(

@@ -2,6 +2,7 @@ package io.gridfold.consensus;
 
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.util.ArrayRingbuffer;
+import io.microraft.model.log.LogEntry;
 import java.lang.reflect.Field;
 
 /**
@@ -21,6 +22,25 @@ final class RaftRing {
       ring.setHeadSequence(index);
       ring.setTailSequence(index - 1);
     }
+  }
+
+  /**
+   * Keeps only so many bytes of the entries that the snapshot covers. MicroRaft keeps a fixed
+   * number, and for that even moves the ring's head back over slots that it has emptied.
+   */
+  static void keepBeforeSnapshot(RaftLog log, long mostBytes) {
+    ArrayRingbuffer<?> ring = ring(log);
+    long head = log.snapshotIndex();
+    long bytes = 0;
+    while (head > ring.headSequence()
+        && ring.read(head - 1) instanceof LogEntry entry
+        && (bytes += RaftModels.bytes(entry)) <= mostBytes) {
+      head--;
+    }
+    for (long slot = ring.headSequence(); slot < head; slot++) {
+      ring.set(slot, null);
+    }
+    ring.setHeadSequence(head);
   }
 
   private static ArrayRingbuffer<?> ring(RaftLog log) {

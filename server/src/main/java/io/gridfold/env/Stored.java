@@ -26,13 +26,18 @@ public final class Stored {
     return CBOR.encode(version, value);
   }
 
-  /** Appends to a buffer in memory, which the caller may use again. */
+  /** Appends to a stream, and closes it. */
   public static void encode(Object value, OutputStream bytes) {
     CBOR.write(FIRST_VERSION, value, bytes);
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {
     return decode(bytes, 0, type);
+  }
+
+  /** Reads a range of a file, without holding its bytes. */
+  public static <T> T decode(FileRange bytes, Class<T> type) {
+    return CBOR.read(bytes, type);
   }
 
   /** Reads the bytes from an offset to their end. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
+import java.util.function.Supplier;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -46,7 +47,16 @@ final class VersionedCbor {
   }
 
   Object read(byte[] bytes, int from, Type type) {
-    int version = bytes.length == from ? 0 : bytes[from];
+    return read(
+        bytes.length == from ? 0 : bytes[from],
+        () -> mapper.readValue(bytes, from + 1, bytes.length - from - 1, mapper.constructType(type)));
+  }
+
+  <T> T read(FileRange bytes, Class<T> type) {
+    return read((byte) bytes.read(), () -> mapper.readValue(bytes, type));
+  }
+
+  private <T> T read(int version, Supplier<T> record) {
     if (version < 1 || version > newestVersion) {
       String problem =
           "expected a format version from 1 to " + newestVersion + " but got " + version;
@@ -55,7 +65,7 @@ final class VersionedCbor {
           : new IllegalArgumentException(problem);
     }
     try {
-      return mapper.readValue(bytes, from + 1, bytes.length - from - 1, mapper.constructType(type));
+      return record.get();
     } catch (UnrecognizedPropertyException unknown) {
       throw UnusableFolderException.ofLaterRelease(
           "a stored record has the unknown field " + unknown.getPropertyName());

@@ -29,6 +29,7 @@ final class Cluster {
   final List<NodeId> founders;
   int snapshotEvery = 20;
   int snapshotBytes = 64;
+  int commandBytes = Long.BYTES;
   List<NodeId> absent = List.of();
   SimNetwork.Filter filter = (_, _, _) -> true;
   private final Map<Host, Tape> tapes = new HashMap<>();
@@ -100,7 +101,7 @@ final class Cluster {
   }
 
   CompletableFuture<Boolean> propose(Host host) {
-    return tape(host).propose(nextCommand++);
+    return tape(host).propose(nextCommand++, commandBytes);
   }
 
   /** Keeps up to two commands in flight on each leader. */

@@ -32,10 +32,10 @@ final class Tape implements Consensus.Machine {
     return host.isUp() && host.id().equals(leader);
   }
 
-  CompletableFuture<Boolean> propose(long command) {
+  CompletableFuture<Boolean> propose(long command, int bytes) {
     inFlight++;
     return consensus
-        .propose(ByteBuffer.allocate(Long.BYTES).putLong(command).array())
+        .propose(ByteBuffer.allocate(bytes).putLong(command).array())
         .whenComplete((applied, _) -> {
           inFlight--;
           if (applied) {
