@@ -54,16 +54,23 @@ final class AdmittedWrites {
 
   private final Set<String> overloadedDatasets = ConcurrentHashMap.newKeySet();
 
+  /** When a write of any flow was last acknowledged, or the first came after a lull. */
+  private long earnedAtNanos;
+
   AdmittedWrites(WriteMemory memory) {
     this.memory = memory;
   }
 
-  /** Admits the write if there is room. One of any size fits while its flow has no other. */
+  /** Admits the write if there is room. One of any size fits while there is no other. */
   Room admit(Write write, long nowNanos) {
     Account account =
-        accounts.computeIfAbsent(write.flow(), _ -> new Account(memory.newShare(), nowNanos));
+        accounts.computeIfAbsent(write.flow(), _ -> new Account(memory.newGatewayShare(), nowNanos));
     Room room = room(account, nowNanos);
+    if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(write.bytes())) {
+      room = nowNanos - earnedAtNanos < QUEUE_NANOS ? Room.OVERLOADED : Room.STALLED;
+    }
     if (room == Room.ENOUGH) {
+      earnedAtNanos = admitted.isEmpty() ? nowNanos : earnedAtNanos;
       account.earnedAtNanos = account.memory.isEmpty() ? nowNanos : account.earnedAtNanos;
       account.memory.add(write.bytes());
       account.credit.spend(write.bytes());
@@ -122,6 +129,7 @@ final class AdmittedWrites {
       } else {
         account.credit.earn(one.write.bytes(), nowNanos - one.atNanos, nowNanos);
         account.earnedAtNanos = nowNanos;
+        earnedAtNanos = nowNanos;
       }
       publish(one.write.flow(), account, nowNanos);
     }

@@ -6,6 +6,7 @@ import io.gridfold.intake.WriterReplies.Sender;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.TileSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,8 @@ final class FlowQueue {
 
   /** The credit that one batch has spent. */
   final class Debt {
-    private final int bytes;
-    private final TileSet tiles;
+    private long bytes;
+    private TileSet tiles;
     private final long sinceNanos = context.nowNanos();
     private long cut;
     private long cutAtNanos;
@@ -39,6 +40,17 @@ final class FlowQueue {
     private Debt(Append append) {
       bytes = append.bulkBytes();
       tiles = append.tiles();
+    }
+
+    /** Takes on an earlier debt, which is then earned back with this one. */
+    private void absorb(Debt earlier) {
+      bytes += earlier.bytes;
+      if (!Arrays.equals(tiles.runs(), earlier.tiles.runs())) {
+        var both = new BitSet();
+        tiles.addTo(both);
+        earlier.tiles.addTo(both);
+        tiles = TileSet.of(both);
+      }
     }
 
     /** Says whether the flow is overloaded. */
@@ -87,7 +99,7 @@ final class FlowQueue {
 
   /** Takes a batch, unless there is no memory for it. */
   boolean offer(Sender sender, Append append) {
-    boolean room = memory.hasRoom();
+    boolean room = memory.hasRoom() && memory.stageHasRoomFor(append.bulkBytes());
     if (room) {
       reviewedAtNanos = waiting.isEmpty() ? context.nowNanos() : reviewedAtNanos;
       waiting.put(sender, new Waiting(sender, append, context.nowNanos()));
@@ -129,11 +141,31 @@ final class FlowQueue {
 
   /** Lets the next batch into a chunk. */
   Debt take() {
+    if (!needsCredit()) {
+      joinOldDebts();
+    }
     var debt = new Debt(removeFirst().append);
     debts.add(debt);
     committedAtNanos = uncommitted++ == 0 ? debt.sinceNanos : committedAtNanos;
     credit.spend(debt.bytes);
     return debt;
+  }
+
+  /** Nobody asks the tiles about a light flow, whose debts would outweigh its rows. */
+  private void joinOldDebts() {
+    while (debts.size() > 1) {
+      Debt first = debts.remove();
+      Debt second = debts.element();
+      if (second.cut == 0 || context.nowNanos() - second.cutAtNanos < Tuning.SECONDS) {
+        debts.addFirst(first);
+        return;
+      }
+      second.absorb(first);
+    }
+  }
+
+  int debtCount() {
+    return debts.size();
   }
 
   /** Whether the tiles should be asked how far they have come, before the credit runs out. */

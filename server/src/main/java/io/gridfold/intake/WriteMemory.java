@@ -10,25 +10,63 @@ import io.gridfold.env.Tuning;
  */
 public final class WriteMemory {
   private final long limitBytes;
+  private final long pageBytes;
   private long usedBytes;
+
+  /** The flows of this node's gateway, and those of all its streams' writers. */
+  private final Stage admitted = new Stage();
+
+  private final Stage atWriters = new Stage();
+
+  /** Queues that come and go with the datasets, and so need a sum of their own. */
+  private static final class Stage {
+    long bytes;
+  }
 
   public WriteMemory(Tuning tuning) {
     limitBytes = tuning.bytesFor(HeapShare.WRITE_QUEUES);
+    pageBytes = tuning.pageBytes();
   }
 
   public Share newShare() {
-    return new Share();
+    return new Share(new Stage());
+  }
+
+  Share newGatewayShare() {
+    return new Share(admitted);
+  }
+
+  Share newWriterShare() {
+    return new Share(atWriters);
+  }
+
+  /** One outsize request counts as a full share, so that the later queues can still take it. */
+  private long counted(long bytes) {
+    return Math.min(bytes, limitBytes / 2);
   }
 
   /** What one queue holds. */
   public final class Share {
+    private final Stage stage;
     private long bytes;
 
-    private Share() {}
+    private Share(Stage stage) {
+      this.stage = stage;
+    }
 
     /** An empty queue has room for anything. */
     public boolean hasRoom() {
       return bytes == 0 || bytes < limitBytes - usedBytes;
+    }
+
+    /**
+     * Whether so many more bytes fit beside the stage's other flows. Those hold one outsize request
+     * among them, and large requests leave a quarter of the account to small ones.
+     */
+    boolean stageHasRoomFor(long more) {
+      long others = stage.bytes - counted(bytes);
+      return others == 0
+          || others + counted(more) <= (more > pageBytes ? limitBytes / 4 * 3 : limitBytes);
     }
 
     public boolean isEmpty() {
@@ -40,9 +78,10 @@ public final class WriteMemory {
       set(bytes + more);
     }
 
-    /** One outsize request counts as a full share, so that the later queues can still take it. */
     public void set(long newBytes) {
-      usedBytes += Math.min(newBytes, limitBytes / 2) - Math.min(bytes, limitBytes / 2);
+      long more = counted(newBytes) - counted(bytes);
+      usedBytes += more;
+      stage.bytes += more;
       bytes = newBytes;
     }
   }

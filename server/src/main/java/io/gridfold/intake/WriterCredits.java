@@ -33,6 +33,7 @@ final class WriterCredits {
   private final TileProgress progress;
   private final Map<Flow, FlowQueue> queues = new LinkedHashMap<>();
   private final Pacer asker;
+  private long sweptAtNanos;
 
   /** {@code onReady} runs whenever there is a batch to {@link #take}. */
   WriterCredits(
@@ -42,18 +43,20 @@ final class WriterCredits {
     this.memory = memory;
     this.replies = replies;
     this.onReady = onReady;
+    sweptAtNanos = context.nowNanos();
     progress = new TileProgress(context);
     long gapNanos = Math.min(context.tuning().behindNanos(), Tuning.SECONDS) / 8;
     asker = new Pacer(context.loop(), () -> gapNanos, this::ask);
   }
 
   void offer(Sender sender, Append append) {
-    if (!queues.containsKey(append.flow())) {
+    if (context.nowNanos() - sweptAtNanos > Tuning.SECONDS) {
+      sweptAtNanos = context.nowNanos();
       queues.values().removeIf(FlowQueue::isIdle);
     }
     FlowQueue queue =
         queues.computeIfAbsent(
-            append.flow(), flow -> new FlowQueue(context, flow, memory.newShare()));
+            append.flow(), flow -> new FlowQueue(context, flow, memory.newWriterShare()));
     if (!queue.holds(sender) && !queue.offer(sender, append)) {
       replies.refuse(sender, queue.isOverloaded());
     }

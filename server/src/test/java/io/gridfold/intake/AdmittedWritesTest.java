@@ -13,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdmittedWritesTest {
-  private static final Flow FLOW = new Flow("speed", Flow.Urgency.LIVE);
-
   @Test
   void aLoneWriteFitsWhateverItsSize() {
     var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(1_024)));
@@ -41,11 +39,27 @@ class AdmittedWritesTest {
     assertTrue(admitted.isEmpty());
   }
 
+  @Test
+  void datasetsShareOneOutsizeWriteAndLeaveRoomForSmallOnes() {
+    var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(8 << 20)));
+    assertEquals(Room.ENOUGH, admitted.admit(write("small", 10), 0));
+    assertEquals(Room.ENOUGH, admitted.admit(write("large", 20_000), 0));
+    for (int dataset = 0; dataset < 40; dataset++) {
+      assertEquals(Room.OVERLOADED, admitted.admit(write("large" + dataset, 20_000), 0));
+      assertEquals(Room.ENOUGH, admitted.admit(write("small" + dataset, 10), 0));
+    }
+  }
+
   private static Write write() {
-    var rows = new RowsBuilder(1_000);
-    while (rows.size() < 1_000) {
+    return write("speed", 1_000);
+  }
+
+  private static Write write(String dataset, int count) {
+    var flow = new Flow(dataset, Flow.Urgency.LIVE);
+    var rows = new RowsBuilder(count);
+    while (rows.size() < count) {
       rows.add("car", 0, 0, 0, rows.size());
     }
-    return new Write(FLOW, rows.build(), 0, REQUEST_NANOS, new CompletableFuture<>());
+    return new Write(flow, rows.build(), 0, REQUEST_NANOS, new CompletableFuture<>());
   }
 }
