@@ -91,6 +91,16 @@ public final class Arrivals {
     return hashes;
   }
 
+  /** Whether every row has been marked as held. */
+  public boolean areAllHeld() {
+    for (boolean marked : held) {
+      if (!marked) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean isHeld(int row) {
     return held[row];
   }

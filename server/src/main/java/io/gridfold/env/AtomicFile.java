@@ -57,7 +57,7 @@ public final class AtomicFile implements AutoCloseable {
   public void close() {
     output.close();
     if (!committed) {
-      disk.delete(draft);
+      disk.deleteIfRoom(draft);
     }
   }
 }

@@ -67,6 +67,19 @@ public interface Disk {
   void delete(String path);
 
   /**
+   * Deletes what only takes room, and says whether it could. Some file systems need room even for
+   * that, and the caller then tries again later.
+   */
+  default boolean deleteIfRoom(String path) {
+    try {
+      delete(path);
+      return true;
+    } catch (DiskFullException _) {
+      return false;
+    }
+  }
+
+  /**
    * Makes durable what a read of this file now gives, by writing that again in place. A sync alone
    * would not do: after one has failed, the page cache shows bytes that the disk will never get.
    */

@@ -50,6 +50,13 @@ public final class FileRange extends InputStream {
     return count;
   }
 
+  /** Fills an array. The range must have so many bytes left. */
+  public void readFully(byte[] into) {
+    for (int at = 0; at < into.length; at++) {
+      into[at] = (byte) read();
+    }
+  }
+
   /** Reads a big-endian number. The range must have four bytes left. */
   public int readInt() {
     return read() << 24 | read() << 16 | read() << 8 | read();

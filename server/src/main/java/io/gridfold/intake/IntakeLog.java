@@ -242,7 +242,9 @@ public final class IntakeLog {
               if (open != null) {
                 open.close();
               }
-              disk.delete(path);
+              if (!disk.deleteIfRoom(path)) {
+                context.loop().execute(() -> index(path, List.of()));
+              }
             });
       }
     }

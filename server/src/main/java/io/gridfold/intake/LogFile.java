@@ -3,16 +3,18 @@ package io.gridfold.intake;
 import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
+import io.gridfold.env.FileRange;
 import io.gridfold.env.Stored;
+import io.gridfold.env.StoredBody;
 import io.gridfold.env.UnusableFolderException;
 import io.gridfold.ledger.ChunkKey;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,19 +36,8 @@ public final class LogFile {
   /** Records are gathered up to about this size, and then written in one call. */
   private static final int WRITE_BYTES = 512 << 10;
 
-  /** One buffer serves write after write, so that storing a chunk leaves no garbage. */
+  /** One buffer serves write after write. A large chunk passes through it in steps. */
   private static final class Unwritten extends ByteArrayOutputStream {
-    /** Doubling alone could take nearly twice a large chunk's size. */
-    void reserve(int bytes) {
-      if (bytes > buf.length) {
-        buf = Arrays.copyOf(buf, count + bytes + bytes / 64);
-      }
-    }
-
-    int crc32c(int offset, int length) {
-      return Checksums.crc32c(buf, offset, length);
-    }
-
     ByteBuffer view() {
       return ByteBuffer.wrap(buf, 0, count);
     }
@@ -61,7 +52,7 @@ public final class LogFile {
 
   private final String path;
   private final Disk.Output output;
-  private Unwritten unwritten = new Unwritten();
+  private final Unwritten unwritten = new Unwritten();
   private long size;
 
   /** Starts a file. Its name is durable once this returns. */
@@ -95,12 +86,7 @@ public final class LogFile {
   /** Appends the chunks and syncs them. */
   List<Place> append(Map<ChunkKey, Chunk> chunks) {
     var places = new ArrayList<Place>();
-    chunks.forEach((key, chunk) -> {
-      places.add(add(key, chunk));
-      if (unwritten.size() >= WRITE_BYTES) {
-        write();
-      }
-    });
+    chunks.forEach((key, chunk) -> places.add(add(key, chunk)));
     write();
     output.sync();
     return places;
@@ -111,24 +97,25 @@ public final class LogFile {
   }
 
   private Place add(ChunkKey key, Chunk chunk) {
-    int start = unwritten.size();
-    unwritten.reserve(chunk.bytes());
-    unwritten.writeBytes(new byte[HEADER_BYTES]);
-    Stored.encode(chunk, unwritten);
-    int length = unwritten.size() - start - HEADER_BYTES;
-    ByteBuffer bytes = unwritten.view().position(start);
-    bytes.putInt(length).putInt(key.stream()).putLong(key.index());
-    bytes.putInt(unwritten.crc32c(start + HEADER_BYTES, length));
-    bytes.putInt(unwritten.crc32c(start, HEADER_BYTES - 4));
-    return new Place(key, path, size + start, length);
+    var body = StoredBody.of(chunk);
+    var place = new Place(key, path, size + unwritten.size(), body.length());
+    var header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(body.length()).putInt(key.stream()).putLong(key.index()).putInt(body.crc32c());
+    header.putInt(Checksums.crc32c(header.array(), 0, HEADER_BYTES - 4));
+    body.write(
+        header.array(),
+        bytes -> {
+          unwritten.write(bytes.array(), bytes.position(), bytes.remaining());
+          if (unwritten.size() >= WRITE_BYTES) {
+            write();
+          }
+        });
+    return place;
   }
 
   private void write() {
     size += unwritten.size();
     output.append(unwritten.view());
-    if (unwritten.size() > 4 * WRITE_BYTES) {
-      unwritten = new Unwritten();
-    }
     unwritten.reset();
   }
 
@@ -158,23 +145,32 @@ public final class LogFile {
   }
 
   static boolean isWhole(Disk disk, Place place) {
-    return readRecord(disk, place) != null;
+    return checkedChunk(disk, place) != null;
   }
 
   /** The chunk, or null if it is damaged or gone. */
   public static @Nullable Chunk read(Disk disk, Place place) {
-    byte[] record = readRecord(disk, place);
-    return record == null ? null : Stored.decode(record, HEADER_BYTES, Chunk.class);
+    try {
+      return checkedChunk(disk, place) instanceof FileRange bytes
+          ? Stored.decode(bytes, Chunk.class)
+          : null;
+    } catch (DamagedFileException _) {
+      return null;
+    }
   }
 
-  private static byte @Nullable [] readRecord(Disk disk, Place place) {
+  /** The chunk's bytes, which are read in steps, if its record is whole. */
+  private static @Nullable FileRange checkedChunk(Disk disk, Place place) {
     try {
-      byte[] record = disk.read(place.path, place.offset, HEADER_BYTES + place.length);
+      var record = new FileRange(disk, place.path, place.offset, place.end());
+      byte[] header = new byte[HEADER_BYTES];
+      var crc = new CRC32C();
+      record.readFully(header);
+      record.readInto(crc, place.length);
       boolean whole =
-          isHeader(record, 0)
-              && ByteBuffer.wrap(record).getInt(HEADER_BYTES - 8)
-                  == Checksums.crc32c(record, HEADER_BYTES, place.length);
-      return whole ? record : null;
+          isHeader(header, 0)
+              && ByteBuffer.wrap(header).getInt(HEADER_BYTES - 8) == (int) crc.getValue();
+      return whole ? record.range(place.offset + HEADER_BYTES, place.end()) : null;
     } catch (DamagedFileException _) {
       return null;
     }

@@ -28,10 +28,12 @@ final class Contents {
    * A checkpoint that has been asked for, which holds the segments and these tails. It is {@code
    * settled} once their rows have all been folded.
    *
+   * @param partway it holds some rows of the next cut, so no manifest may name its segments yet
    * @param offeredRows the {@link Sieve}'s count at the mark, up to which it forgets after the seal
    */
   record Mark(
       long cut,
+      boolean partway,
       List<? extends Part> parts,
       long offeredRows,
       boolean settled,
@@ -43,6 +45,9 @@ final class Contents {
   /** Slices with fewer rows than this, on average, are joined before they are searched for. */
   private static final int WORTH_A_BATCH = 128;
 
+  /** With its index, and a sensor of the usual length. */
+  private static final int TAIL_BYTES_A_ROW = 58;
+
   final int batchRows;
   final Locators locators = new Locators();
 
@@ -52,8 +57,11 @@ final class Contents {
   private volatile Box retained = Box.ALL;
   private long cut;
   private boolean adding;
+
+  /** Whether it holds some rows of the cut after {@link #cut}. */
+  private boolean partway;
+
   private @Nullable RowSet open;
-  private int expectedRows;
   private @Nullable CompletableFuture<Checkpoint> wanted;
   private @Nullable Mark mark;
 
@@ -94,7 +102,7 @@ final class Contents {
     return !retained.equals(before);
   }
 
-  Version add(long newCut, List<Rows> offered) {
+  Version add(long newCut, boolean ends, List<Rows> offered) {
     Before before = beginAdd(newCut, offered.stream().mapToInt(Rows::size).sum());
     try {
       // Whatever can meet damage comes first, so that an add is whole or not at all.
@@ -110,11 +118,12 @@ final class Contents {
       int newRows = 0;
       // Each batch is let go once it is copied, or a large add would hold its rows three times.
       while (!batches.isEmpty()) {
-        newRows += append(batches.removeFirst(), closed);
+        newRows += append(batches.removeFirst(), before.version, closed);
       }
-      Tail tail = open == null || open.size() == 0 ? null : open.tail();
+      Tail tail = open == null ? null : open.tail();
       synchronized (this) {
-        cut = newCut;
+        cut = ends ? newCut : cut;
+        partway = !ends;
         version = version.withTails(closed, tail, newRows);
         return version;
       }
@@ -160,20 +169,42 @@ final class Contents {
   }
 
   /** Returns how many of the rows were new. */
-  private int append(Arrivals batch, List<Tail> closed) {
+  private int append(Arrivals batch, Version before, List<Tail> closed) {
     int tailRows = node.settings.tailRows();
-    if (open != null && open.size() > 0 && open.size() + batch.size() > tailRows) {
+    if (open != null && open.size() + batch.size() > tailRows) {
       closed.add(open.tail());
       open = null;
-      expectedRows = tailRows;
     }
     closed.forEach(tail -> tail.markHeld(batch));
-    RowSet rows = open != null ? open : new RowSet(Math.max(expectedRows, batch.size()));
-    int before = rows.size();
+    if (open == null && batch.areAllHeld()) {
+      // An empty set is in no version, so nothing would count its memory.
+      node.repeatedRows.accept(batch.size());
+      return 0;
+    }
+    RowSet rows = open != null ? open : new RowSet(Math.max(spareRows(before), batch.size()));
+    int held = rows.size();
     rows.addNew(batch);
-    node.repeatedRows.accept(batch.size() - (rows.size() - before));
+    node.repeatedRows.accept(batch.size() - (rows.size() - held));
     open = rows;
-    return rows.size() - before;
+    return rows.size() - held;
+  }
+
+  /**
+   * The room that a new tail starts with, so that a busy tile's need not grow. It follows from the
+   * rows that are still in memory, so a tile that has gone quiet sets nothing aside.
+   */
+  private int spareRows(Version now) {
+    return (int) Math.min(node.settings.tailRows(), now.rowsInTails() * 5 / 4);
+  }
+
+  /** The memory that adding so many rows would set aside for later ones, at most. */
+  long spareBytes(long rows) {
+    Version now = version;
+    long room = spareRows(now);
+    if (now.open() instanceof Tail tail && tail.rows() + rows <= node.settings.tailRows()) {
+      room = tail.rows() + rows <= tail.contents().timeMillis().length ? 0 : tail.rows();
+    }
+    return room * TAIL_BYTES_A_ROW;
   }
 
   /** Asks for a mark now, or at the end of the add that is under way. */
@@ -192,9 +223,7 @@ final class Contents {
     Tail tail = version.open();
     version = version.withTails(tail == null ? List.of() : List.of(tail), null, 0);
     open = null;
-    long rows = version.closed().stream().mapToLong(Tail::rows).sum();
-    expectedRows = (int) Math.min(node.settings.tailRows(), rows + rows / 4);
-    mark = new Mark(cut, version.closed(), sieve.offered(), false, wanted);
+    mark = new Mark(cut, partway, version.closed(), sieve.offered(), false, wanted);
     wanted = null;
   }
 
@@ -207,7 +236,7 @@ final class Contents {
 
   /** Only the folding job calls it. */
   synchronized void settle(Mark folded) {
-    mark = new Mark(folded.cut(), folded.parts(), folded.offeredRows(), true, folded.result());
+    mark = new Mark(folded.cut(), folded.partway(), folded.parts(), folded.offeredRows(), true, folded.result());
   }
 
   /** Ends a mark whose rows are all in segments now. */

@@ -55,6 +55,10 @@ final class DiskWork {
     return sealer.durable();
   }
 
+  boolean hasSpilled() {
+    return sealer.hasSpilled();
+  }
+
   CompletableFuture<Void> scrub(Scrub scrub, long bytes) {
     var ended = new CompletableFuture<Void>();
     scrubs.add(new Scrubbing(scrub, bytes, ended));
@@ -99,7 +103,7 @@ final class DiskWork {
       scrubs.forEach(left -> left.ended.complete(null));
       return false;
     }
-    return scrubSome(now.version()) || (!stalled && tidy(now.version()));
+    return scrubSome(now.version()) || (!stalled && !hasSpilled() && tidy(now.version()));
   }
 
   private void seal(Contents.Mark mark) {
@@ -126,6 +130,9 @@ final class DiskWork {
       return false;
     }
     contents.locators.onScrub();
+    if (!hasSpilled()) {
+      folder.sweepAgain();
+    }
     try {
       node.scrubbedBytes.accept(
           asked.scrub.step(folder, sealer.durable(), version.segments(), asked.bytes));

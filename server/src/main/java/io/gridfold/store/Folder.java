@@ -42,6 +42,9 @@ final class Folder {
 
   private long nextNumber = 1;
 
+  /** The folder's manifest, while files that it does not name could not be deleted. */
+  private @Nullable Manifest unswept;
+
   Folder(Disk disk, Mappings mappings, String path) {
     this.disk = disk;
     this.mappings = mappings;
@@ -174,7 +177,7 @@ final class Folder {
   void dropAside() {
     for (long number : aside) {
       runs.remove(number);
-      disk.delete(pathOf(Manifest.Entry.name(number)));
+      disk.deleteIfRoom(pathOf(Manifest.Entry.name(number)));
     }
     aside.clear();
   }
@@ -237,17 +240,30 @@ final class Folder {
         Mappings.keep(run);
       }
     }
+    unswept = null;
     for (String name : disk.list(path)) {
-      if (!named.contains(name)) {
-        disk.delete(pathOf(name));
+      if (!named.contains(name) && !disk.deleteIfRoom(pathOf(name))) {
+        unswept = manifest;
       }
     }
   }
 
-  /** Deletes what was written since the last commit. */
+  /** Deletes what a full disk would not. Nothing may have been kept since the last commit. */
+  void sweepAgain() {
+    if (unswept != null) {
+      deleteUnnamed(unswept);
+    }
+  }
+
+  /** Keeps what has been written for the next commit, which must name it. A start sweeps it. */
+  void keepUnnamed() {
+    uncommitted.clear();
+  }
+
+  /** Deletes what was written since the last commit, and was not kept. */
   void abandon() {
     runs.keySet().removeIf(number -> uncommitted.contains(Manifest.Entry.name(number)));
-    uncommitted.forEach(name -> disk.delete(pathOf(name)));
+    uncommitted.forEach(name -> disk.deleteIfRoom(pathOf(name)));
     uncommitted.clear();
   }
 

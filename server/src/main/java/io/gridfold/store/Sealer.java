@@ -8,6 +8,7 @@ import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ final class Sealer {
   private final Contents contents;
   private final Folder folder;
   private volatile @Nullable Checkpoint durable;
+  private volatile boolean spilled;
 
   Sealer(NodeStores node, Contents contents, Folder folder, @Nullable Manifest manifest) {
     this.node = node;
@@ -32,11 +34,22 @@ final class Sealer {
     return durable;
   }
 
-  /** Moves the marked rows into segments, under a manifest at the mark's cut. */
+  /** Whether it has segments with rows that are newer than the manifest. Any thread may ask. */
+  boolean hasSpilled() {
+    return spilled;
+  }
+
+  /** Moves the marked rows into segments, under a manifest at the mark's cut unless it is partway. */
   Checkpoint seal(Contents.Mark mark, Box kept) {
-    Checkpoint checkpoint = commit(mark.cut(), mark.parts(), kept);
+    if (mark.partway()) {
+      replace(mark.parts(), within(mark.parts(), kept), List.of(), kept, _ -> folder.keepUnnamed());
+    } else {
+      commit(mark.cut(), mark.parts(), kept);
+    }
+    spilled = mark.partway();
     node.seals.accept(mark.parts().isEmpty() ? 0 : 1);
-    return checkpoint;
+    return Objects.requireNonNullElseGet(
+        durable, () -> describe(new Manifest(0, List.of()), List.of()));
   }
 
   /** Replaces some segments by one, or by none, at the same cut. */
@@ -54,33 +67,39 @@ final class Sealer {
     commit(Objects.requireNonNull(durable).cut(), runs, List.of(), written, Box.ALL);
   }
 
-  private Checkpoint commit(long cut, List<? extends Part> parts, Box kept) {
-    var wanted = parts.stream().filter(part -> part.bounds().overlaps(kept)).toList();
-    return commit(cut, parts, wanted, List.of(), kept);
+  private void commit(long cut, List<? extends Part> parts, Box kept) {
+    commit(cut, parts, within(parts, kept), List.of(), kept);
   }
 
-  private Checkpoint commit(
-      long cut,
-      List<? extends Part> parts,
-      List<? extends Part> wanted,
-      List<Segment> written,
-      Box kept) {
+  private static List<? extends Part> within(List<? extends Part> parts, Box kept) {
+    return parts.stream().filter(part -> part.bounds().overlaps(kept)).toList();
+  }
+
+  private void commit(long cut, List<? extends Part> parts, List<? extends Part> wanted, List<Segment> written, Box kept) {
+    List<Segment> segments =
+        replace(parts, wanted, written, kept, all -> folder.commit(manifest(cut, all)));
+    durable = describe(manifest(cut, segments), segments);
+  }
+
+  /**
+   * Replaces parts by segments that have been written, and by new ones of the wanted parts.
+   * The version takes the segments once {@code keep} has, and they are returned.
+   */
+  private List<Segment> replace(
+      List<? extends Part> parts, List<? extends Part> wanted, List<Segment> written, Box kept, Consumer<List<Segment>> keep) {
     List<Segment> before = contents.version().segments();
     var segments = new ArrayList<>(before);
     segments.removeIf(segment -> parts.contains(segment.run()));
     segments.addAll(written);
     int unchanged = segments.size();
-    Manifest manifest;
     try {
-
       for (var group : node.policy.groupsToSeal(wanted)) {
         if (node.mergeInto(folder, group, kept) instanceof Segment segment) {
           segments.add(segment);
           node.totalsCache.enroll(segment.run());
         }
       }
-      manifest = new Manifest(cut, segments.stream().map(Segment::file).toList());
-      folder.commit(manifest);
+      keep.accept(segments);
     } catch (DiskFullException | DamagedFileException e) {
       folder.abandon();
       throw e;
@@ -88,9 +107,11 @@ final class Sealer {
     contents.sealed(parts, List.copyOf(segments));
     before.stream().map(Segment::run).filter(parts::contains).forEach(node.filters::forget);
     segments.stream().skip(unchanged).map(Segment::run).forEach(node.filters::admit);
-    Checkpoint checkpoint = describe(manifest, segments);
-    durable = checkpoint;
-    return checkpoint;
+    return segments;
+  }
+
+  private static Manifest manifest(long cut, List<Segment> segments) {
+    return new Manifest(cut, segments.stream().map(Segment::file).toList());
   }
 
   private static Checkpoint describe(Manifest manifest, List<Segment> segments) {

@@ -32,8 +32,17 @@ final class Store implements TileStore {
 
   @Override
   public TileVersion add(long cut, List<Rows> rows) {
+    return add(cut, true, rows);
+  }
+
+  @Override
+  public void addSome(long cut, List<Rows> rows) {
+    add(cut, false, rows);
+  }
+
+  private TileVersion add(long cut, boolean ends, List<Rows> rows) {
     try {
-      return contents.add(cut, rows);
+      return contents.add(cut, ends, rows);
     } finally {
       Contents.Snapshot now = contents.snapshot();
       if ((now.mark() != null && !now.mark().settled())
@@ -41,6 +50,16 @@ final class Store implements TileStore {
         folding.run();
       }
     }
+  }
+
+  @Override
+  public long spareBytes(long rows) {
+    return contents.spareBytes(rows);
+  }
+
+  @Override
+  public boolean hasSpilled() {
+    return files.hasSpilled();
   }
 
   @Override

@@ -26,6 +26,19 @@ public interface TileStore {
    */
   TileVersion add(long cut, List<Rows> rows);
 
+  /**
+   * Adds some rows of a cut that is too large for memory; {@link #add} brings its last. Until then
+   * {@link #current} is of no cut, and a {@link #checkpoint} only spills: it frees the rows' memory
+   * by writing segments that no manifest names, and gives the durable state as it was.
+   */
+  void addSome(long cut, List<Rows> rows);
+
+  /** Whether some segments wait for a checkpoint between cuts. Until then none are merged. */
+  boolean hasSpilled();
+
+  /** The memory that adding so many rows may set aside for later ones. */
+  long spareBytes(long rows);
+
   /** {@link #add} copies rows that come in longer pieces than this. */
   int batchRows();
 

@@ -7,6 +7,7 @@ import io.gridfold.merge.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,12 @@ final class Backlog {
     }
   }
 
-  /** Everything that one cut adds to the tile. */
-  record Step(long cut, long seenAtNanos, List<Slice> slices) {
+  /**
+   * What one cut adds to the tile, or a piece of that.
+   *
+   * @param ends whether it is the last of its cut
+   */
+  record Step(long cut, long seenAtNanos, List<Slice> slices, boolean ends) {
     long bytes() {
       return slices.stream().mapToLong(Slice::bytes).sum();
     }
@@ -82,52 +87,100 @@ final class Backlog {
   }
 
   /**
-   * The needs without a slice among the first chunks, up to a size, and at least the first cut's.
+   * The first chunks.
+   *
+   * @param missing those that have no slice
+   * @param heldBytes the size of the others' slices
    */
-  List<Need> missing(long windowBytes) {
+  record Window(List<Need> missing, long heldBytes) {}
+
+  /** The first chunks up to a size, and as many more of the first cut as lack that much. */
+  Window window(long windowBytes) {
     var missing = new ArrayList<Need>();
+    long held = 0;
     long room = windowBytes;
+    long lackRoom = windowBytes;
     long cut = -1;
     for (Need need : needs.values()) {
-      if (need.cut != cut && room <= 0) {
+      if ((need.cut != cut && room <= 0) || lackRoom <= 0) {
         break;
       }
       cut = need.cut;
       room -= need.chunk.bytes() + 4_096;
       if (need.slice == null) {
         missing.add(need);
+        lackRoom -= need.chunk.bytes();
+      } else {
+        held += need.slice.bytes();
       }
     }
-    return missing;
+    return new Window(missing, held);
   }
 
-  /** Removes the first cuts that have all their slices, up to about a size. */
-  List<Step> takeWhole(long maxBytes) {
+  /**
+   * Removes the first cuts that have all their slices, up to about {@code maxBytes}. A cut of more
+   * than {@code pieceBytes} comes in pieces of about that size, as its slices arrive.
+   */
+  List<Step> take(long maxBytes, long pieceBytes) {
     var steps = new ArrayList<Step>();
     long bytes = 0;
-    for (Step step; bytes < maxBytes && (step = firstIfWhole()) != null; steps.add(step)) {
-      step.slices.forEach(_ -> needs.pollFirstEntry());
+    for (Step step; bytes < maxBytes && (step = takeFirst(pieceBytes)) != null; steps.add(step)) {
       bytes += step.bytes();
     }
     heldBytes -= bytes;
     return steps;
   }
 
-  private @Nullable Step firstIfWhole() {
+  /** Whether {@link #take} would give anything. */
+  boolean isReady(long pieceBytes) {
+    return !firstSlices(pieceBytes).isEmpty();
+  }
+
+  private @Nullable Step takeFirst(long pieceBytes) {
     Need first = first();
-    if (first == null || first.slice == null) {
+    List<Slice> slices = firstSlices(pieceBytes);
+    if (first == null || slices.isEmpty()) {
       return null;
     }
+    for (Slice taken : slices) {
+      Need need = needs.firstEntry().getValue();
+      Slice whole = Objects.requireNonNull(need.slice);
+      if (taken.parts().size() == whole.parts().size()) {
+        needs.pollFirstEntry();
+      } else {
+        need.slice = partsOf(whole, taken.parts().size(), whole.parts().size());
+      }
+    }
+    boolean ends = !(first() instanceof Need next && next.cut == first.cut);
+    return new Step(first.cut, first.seenAtNanos, slices, ends);
+  }
+
+  /** The first cut's slices, or their first parts up to about a size; none while one is lacking. */
+  private List<Slice> firstSlices(long pieceBytes) {
+    Need first = first();
+    if (first == null || first.slice == null) {
+      return List.of();
+    }
     var slices = new ArrayList<Slice>();
+    long room = pieceBytes;
     for (Need need : needs.values()) {
-      if (need.cut != first.cut) {
+      if (need.cut != first.cut || room <= 0) {
         break;
       }
       if (need.slice == null) {
-        return null;
+        return List.of();
       }
-      slices.add(need.slice);
+      List<byte[]> parts = need.slice.parts();
+      int count = 0;
+      while (count < parts.size() && room > 0) {
+        room -= parts.get(count++).length;
+      }
+      slices.add(count == parts.size() ? need.slice : partsOf(need.slice, 0, count));
     }
-    return new Step(first.cut, first.seenAtNanos, slices);
+    return slices;
+  }
+
+  private static Slice partsOf(Slice slice, int from, int until) {
+    return new Slice(slice.chunk(), slice.tile(), List.copyOf(slice.parts().subList(from, until)));
   }
 }

@@ -74,9 +74,9 @@ final class Checkpointer {
   }
 
   /** Counts slices that are about to be added, until the next tick measures them. */
-  void onAdding(long sliceBytes) {
-    memoryBytes += 2 * sliceBytes;
-    unfoldedRows += sliceBytes / SLICE_BYTES_A_ROW;
+  void onAdding(Follower follower) {
+    memoryBytes += 2 * follower.addingBytes() + follower.spareBytes();
+    unfoldedRows += follower.addingBytes() / SLICE_BYTES_A_ROW;
   }
 
   /**
@@ -127,7 +127,7 @@ final class Checkpointer {
     unfoldedRows = 0;
     for (Replica replica : tiles.awake()) {
       if (replica.follower instanceof Follower adding) {
-        onAdding(adding.addingBytes());
+        onAdding(adding);
       }
       if (replica.follower instanceof Follower follower && follower.dirtyNanos() > 0) {
         TileStore.Size size = follower.store.size();
@@ -144,6 +144,12 @@ final class Checkpointer {
     stores.hurryBuilds(memoryBytes > shareBytes() / 5 * 3);
     if (dirty.isEmpty() || running.size() >= AT_ONCE || !mayWrite()) {
       return;
+    }
+    for (Dirty one : dirty) {
+      if (follower(one.replica).awaitsCheckpoint()) {
+        start(one.replica);
+        return;
+      }
     }
     Tuning tuning = context.tuning();
     boolean urgent = context.bufferFill() > 0.4 || !context.map().header().pressure().isEmpty();

@@ -1,6 +1,7 @@
 package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.HeapShare;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
@@ -16,8 +17,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store that follows the cuts. It applies them in order, each only when it has all of that cut's
- * slices, and keeps the recent versions. Owned by the main loop; one task at a time writes the
+ * A store that follows the cuts. It applies them in order, and keeps the recent versions.
+ * A cut that is large for this node's memory goes in piece by piece, and counts with the last. Owned by the main loop; one task at a time writes the
  * store.
  */
 final class Follower {
@@ -25,6 +26,7 @@ final class Follower {
   private static final long FOLD_NANOS = 180 * Tuning.MILLIS;
 
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
+  private static final int LEAST_BYTES_A_ROW = 18;
 
   /**
    * What a follower needs from the node's set of tiles.
@@ -33,7 +35,7 @@ final class Follower {
    */
   record Host(
       BooleanSupplier hasRoom,
-      LongConsumer adding,
+      Consumer<Follower> adding,
       Bundler bundler,
       Runnable progress,
       LongConsumer lagTimer) {
@@ -42,7 +44,8 @@ final class Follower {
     }
   }
 
-  private record Applied(Backlog.Step step, int rows, TileVersion version) {}
+  /** It has no version unless the step ends its cut. */
+  private record Applied(Backlog.Step step, int rows, @Nullable TileVersion version) {}
 
   private record Result(List<Applied> applied, @Nullable DamagedFileException damage) {}
 
@@ -58,6 +61,11 @@ final class Follower {
   private Backlog.@Nullable Step applying;
   private @Nullable Runnable onStopped;
   private boolean caughtUp;
+
+  /** Whether the store holds some rows of the backlog's first cut. */
+  private boolean partway;
+
+  private long spareBytes;
   private long addingBytes;
   private long lastTouch;
   private long durableCut;
@@ -160,6 +168,26 @@ final class Follower {
     return addingBytes;
   }
 
+  /** The memory that the store may set aside as it adds them. */
+  long spareBytes() {
+    return spareBytes;
+  }
+
+  /** Whether it will free some of its slices without being given another. */
+  boolean canGoOn() {
+    return applying != null || backlog.isReady(pieceBytes());
+  }
+
+  /** A large cut's spills make nothing durable, so a checkpoint must come before the next cut. */
+  boolean awaitsCheckpoint() {
+    return !partway && store.hasSpilled();
+  }
+
+  /** Decoded and in tails, a piece takes about five times its size. */
+  private long pieceBytes() {
+    return context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 16;
+  }
+
   long durableCut() {
     return durableCut;
   }
@@ -170,7 +198,7 @@ final class Follower {
   }
 
   long dirtyNanos() {
-    return versions.newestCut() > durableCut ? context.nowNanos() - dirtySinceNanos : 0;
+    return partway || versions.newestCut() > durableCut ? context.nowNanos() - dirtySinceNanos : 0;
   }
 
   /** The buffer may be trimmed through this cut without this replica's losing anything. */
@@ -203,14 +231,15 @@ final class Follower {
   }
 
   void apply() {
-    if (applying != null || onStopped != null || !host.hasRoom.getAsBoolean()) {
+    if (applying != null || onStopped != null || awaitsCheckpoint() || !host.hasRoom.getAsBoolean()) {
       return;
     }
-    List<Backlog.Step> steps = backlog.takeWhole(context.tuning().pageBytes() / 4);
+    List<Backlog.Step> steps = backlog.take(context.tuning().pageBytes() / 4, pieceBytes());
     if (!steps.isEmpty()) {
       applying = steps.getFirst();
       addingBytes = steps.stream().mapToLong(Backlog.Step::bytes).sum();
-      host.adding().accept(addingBytes);
+      spareBytes = store.spareBytes(addingBytes / LEAST_BYTES_A_ROW);
+      host.adding().accept(this);
       host.bundler()
           .offload(
               addingBytes,
@@ -230,7 +259,7 @@ final class Follower {
   }
 
   private void rearrange() {
-    if (applying == null && onStopped == null) {
+    if (applying == null && !partway && onStopped == null) {
       versions.rearrange(store.current());
     }
   }
@@ -244,7 +273,12 @@ final class Follower {
         var batches = new ArrayList<Rows>(1);
         RowsCodec.decode(parts, store.batchRows(), batches::add);
         int rows = batches.stream().mapToInt(Rows::size).sum();
-        applied.add(new Applied(step, rows, store.add(step.cut(), batches)));
+        if (step.ends()) {
+          applied.add(new Applied(step, rows, store.add(step.cut(), batches)));
+        } else {
+          store.addSome(step.cut(), batches);
+          applied.add(new Applied(step, rows, null));
+        }
       }
       return new Result(applied, null);
     } catch (DamagedFileException damage) {
@@ -255,6 +289,7 @@ final class Follower {
   private void onWritten(Result result) {
     applying = null;
     addingBytes = 0;
+    spareBytes = 0;
     if (onStopped != null) {
       stop(onStopped);
       return;
@@ -266,7 +301,10 @@ final class Follower {
     }
     long now = context.nowNanos();
     for (Applied done : result.applied) {
-      versions.add(done.step.cut(), done.version, now);
+      partway = done.version == null;
+      if (done.version != null) {
+        versions.add(done.step.cut(), done.version, now);
+      }
       mergeLag.onApplied(done.step.seenAtNanos(), done.rows, caughtUp);
     }
     checkTail(now);

@@ -6,6 +6,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.StreamInfo;
@@ -14,12 +15,11 @@ import io.gridfold.merge.MergeMessage.Pulled;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.peer.Peers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
@@ -55,13 +55,20 @@ final class Puller {
   /** Replicas that are catching up pull apart from the others, so as not to hold them up. */
   private record Lane(int stream, boolean caughtUp) {}
 
+  /** A late chunk, and the tiles that lack it. */
+  private record Wanted(long cut, ChunkRef chunk, List<Shape> shapes) {}
+
   private final Context context;
   private final Tiles tiles;
   private final MergeWorker worker;
   private final Pacer pacer;
   private final Pacer hurrier;
   private final LongConsumer pulledCounter;
-  private final Set<Lane> pulling = new HashSet<>();
+
+  /** The pulls that are under way, with the size of their chunks. */
+  private final Map<Lane, Long> pulling = new HashMap<>();
+
+
   private final Map<Integer, Source> sources = new HashMap<>();
 
   /** Whether the pushes of some open stream have stopped. */
@@ -120,45 +127,77 @@ final class Puller {
   }
 
   private void pull() {
-    var wanted = new LinkedHashMap<Lane, TreeMap<Long, List<Shape>>>();
-    for (Replica replica : tiles.awake()) {
-      Follower follower = replica.follower;
-      if (follower == null || follower.backlog.first() == null) {
-        continue;
-      }
-      boolean caughtUp = follower.hasCaughtUp();
-      for (Backlog.Need need :
-          follower.backlog.missing(context.tuning().bytesFor(HeapShare.PULLED_SLICES))) {
-        pacer.later();
-        ChunkKey key = need.chunk.key();
-        var lane = new Lane(key.stream(), caughtUp);
-        if (!pulling.contains(lane) && !worker.isSlicing(key) && isLate(need)) {
-          wanted
-              .computeIfAbsent(lane, _ -> new TreeMap<>())
-              .computeIfAbsent(key.index(), _ -> new ArrayList<>())
-              .add(replica.tile.shape());
-        }
-      }
-    }
-    wanted.forEach(this::send);
+    List<Replica> behind =
+        tiles.awake().stream()
+            .filter(replica -> replica.follower != null && replica.follower.backlog.first() != null)
+            .toList();
+    pull(behind, true);
+    pull(behind, false);
     sources.keySet().removeIf(stream -> context.map().stream(stream) == null);
     hurrying =
         sources.entrySet().stream()
             .anyMatch(entry -> entry.getValue().unpushed && context.map().isOpen(entry.getKey()));
   }
 
-  private void send(Lane lane, Map<Long, List<Shape>> shapesByIndex) {
+  /**
+   * Pulls for one kind of replica, oldest first, while their slices stay within one sum, however
+   * many tiles they are. Past that it pulls only what none of them can go on without.
+   */
+  private void pull(List<Replica> behind, boolean caughtUp) {
+    long windowBytes = context.tuning().bytesFor(HeapShare.PULLED_SLICES);
+    long room = windowBytes + context.tuning().bytesFor(HeapShare.WRITE_QUEUES) / 2;
+    boolean stuck = true;
+    for (var pull : pulling.entrySet()) {
+      if (pull.getKey().caughtUp == caughtUp) {
+        room -= pull.getValue();
+        stuck = false;
+      }
+    }
+    var wanted = new LinkedHashMap<Lane, TreeMap<Long, Wanted>>();
+    for (Replica replica : behind) {
+      if (!(replica.follower instanceof Follower follower) || follower.hasCaughtUp() != caughtUp) {
+        continue;
+      }
+      Backlog.Window window = follower.backlog.window(windowBytes);
+      room -= window.heldBytes() + follower.addingBytes();
+      stuck = stuck && !follower.canGoOn();
+      for (Backlog.Need need : window.missing()) {
+        pacer.later();
+        ChunkKey key = need.chunk.key();
+        var lane = new Lane(key.stream(), caughtUp);
+        if (!pulling.containsKey(lane) && !worker.isSlicing(key) && isLate(need)) {
+          wanted
+              .computeIfAbsent(lane, _ -> new TreeMap<>())
+              .computeIfAbsent(key.index(), _ -> new Wanted(need.cut, need.chunk, new ArrayList<>()))
+              .shapes
+              .add(replica.tile.shape());
+        }
+      }
+    }
+    var inTurn = new ArrayList<>(wanted.entrySet());
+    inTurn.sort(Comparator.comparingLong(lane -> lane.getValue().firstEntry().getValue().cut));
+    room = stuck ? Math.max(room, windowBytes) : room;
+    for (var lane : inTurn) {
+      var some = new ArrayList<Wanted>();
+      for (Wanted next : lane.getValue().values()) {
+        if (room > 0 && some.size() < MAX_CHUNKS) {
+          some.add(next);
+          room -= next.chunk.bytes();
+        }
+      }
+      if (!some.isEmpty()) {
+        send(lane.getKey(), some);
+      }
+    }
+  }
+
+  private void send(Lane lane, List<Wanted> wanted) {
     StreamInfo stream = context.map().stream(lane.stream);
     if (stream == null) {
       return;
     }
-    var chunks =
-        shapesByIndex.keySet().stream()
-            .limit(MAX_CHUNKS)
-            .map(index -> new ChunkKey(lane.stream, index))
-            .toList();
-    var shapes =
-        shapesByIndex.values().stream().limit(MAX_CHUNKS).flatMap(List::stream).distinct().toList();
+    var chunks = wanted.stream().map(one -> one.chunk.key()).toList();
+    var shapes = wanted.stream().flatMap(one -> one.shapes.stream()).distinct().toList();
     ChunkKey first = chunks.getFirst();
     if (stream.replicas().equals(List.of(context.self()))
         && !worker.holds(first)
@@ -174,7 +213,7 @@ final class Puller {
             .bestFirst(
                 stream.replicas(), (own >= 0 ? own : context.self().hashCode() & 0xffff) + failed)
             .getFirst();
-    pulling.add(lane);
+    pulling.put(lane, wanted.stream().mapToLong(one -> one.chunk.bytes()).sum());
     source.unpushed |= lane.caughtUp;
     context.peers().probe(replica);
     context

@@ -94,7 +94,10 @@ public final class Tiles {
     host =
         new Follower.Host(
             checkpointer::hasRoom,
-            ((LongConsumer) checkpointer::onAdding).andThen(pace::onAdding),
+            follower -> {
+              checkpointer.onAdding(follower);
+              pace.onAdding(follower.addingBytes());
+            },
             new Bundler(context.env()),
             this::onApplied,
             lagTimer);
@@ -343,11 +346,13 @@ public final class Tiles {
         .loop()
         .offload(
             context.env().background(),
-            () -> {
-              context.env().disk().delete(replica.folder());
-              return replica.id();
-            },
-            id -> {
+            () -> context.env().disk().deleteIfRoom(replica.folder()),
+            deleted -> {
+              if (!deleted) {
+                context.loop().schedule(Tuning.SECONDS, () -> settle(replica));
+                return;
+              }
+              int id = replica.id();
               replicas.remove(id);
               ids.clear(id);
               awake.remove(replica);

@@ -6,6 +6,7 @@ import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.TileSet;
 import io.gridfold.merge.Slice;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,23 @@ class BacklogTest {
   }
 
   @Test
+  void aLargeCutComesInPiecesAsItsSlicesArriveAndOnlyTheLastEndsIt() {
+    backlog.add(5, chunk(1), 0);
+    backlog.add(5, chunk(2), 0);
+    backlog.offer(new Slice(chunk(1).key(), 1, Collections.nCopies(5, new byte[10])), true, 0);
+
+    assertEquals(List.of("20 false", "20 false"), takePieces());
+    assertEquals(5, backlog.first().cut);
+    offer(2);
+    assertEquals(List.of("20 true"), takePieces());
+    assertEquals(0, backlog.heldBytes());
+  }
+
+  private List<String> takePieces() {
+    return backlog.take(1_000, 20).stream().map(step -> step.bytes() + " " + step.ends()).toList();
+  }
+
+  @Test
   void aSliceThatComesBeforeItsCutCountsOnlyWithIt() {
     offer(1, 2);
     assertEquals(List.of(), take(1_000));
@@ -56,7 +74,7 @@ class BacklogTest {
   }
 
   private List<String> take(long bytes) {
-    return backlog.takeWhole(bytes).stream()
+    return backlog.take(bytes, 1_000).stream()
         .map(step ->
             "cut "
                 + step.cut()

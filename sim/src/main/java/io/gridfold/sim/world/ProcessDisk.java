@@ -137,7 +137,11 @@ final class ProcessDisk implements Disk {
 
   @Override
   public void delete(String path) {
-    step().delete(path);
+    Names names = step();
+    if (disk.refusesToDelete) {
+      throw new DiskFullException(path);
+    }
+    names.delete(path);
   }
 
   @Override

@@ -23,6 +23,7 @@ public final class SimDisk {
   private static final class FailedSync extends IOException {}
 
   final Names names = new Names();
+  boolean refusesToDelete;
   private final World world;
   private final String host;
   private long capacityBytes = ROOMY_BYTES;
@@ -136,6 +137,11 @@ public final class SimDisk {
   public void makeRoom() {
     world.trace(() -> "ROOM on " + host);
     capacityBytes = ROOMY_BYTES;
+  }
+
+  /** While set, deleting fails for want of room, as it can on btrfs or ZFS. */
+  public void setRefusesToDelete(boolean refuses) {
+    refusesToDelete = refuses;
   }
 
   /** While set, the next sync of a file fails, and may lose what it was to make durable. */
