@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file of frames, each a length, a CRC-32C and a body. It begins atomically with one frame, and
  * each later one is synced before the next is written. So a crash can tear only the last, and never
- * the first. Frames are read and written in steps, and never held whole. Owned by the consensus loop.
+ * the first. Frames are read and written in steps, and never held whole. Owned by the consensus
+ * loop.
  */
 final class FrameFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -98,7 +99,7 @@ final class FrameFile {
     output = file;
     forget();
     crc = written;
-    size = HEADER_BYTES + body.length();
+    size = (long) HEADER_BYTES + body.length();
   }
 
   /** Durably adds a frame, with one sync. After a failure the file must be read or replaced. */
@@ -106,7 +107,7 @@ final class FrameFile {
     AtomicFile file = Objects.requireNonNull(output);
     write(file, body, crc);
     file.sync();
-    size += HEADER_BYTES + body.length();
+    size += (long) HEADER_BYTES + body.length();
   }
 
   long size() {

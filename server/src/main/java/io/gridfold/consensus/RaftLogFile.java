@@ -73,7 +73,8 @@ final class RaftLogFile {
   /** An index that a sole voter's log has reached, or 0. */
   long readReach() {
     var last = new MutableLong();
-    reach.read(body -> last.set((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt())));
+    reach.read(
+        body -> last.set((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt())));
     return last.get();
   }
 

@@ -49,7 +49,8 @@ final class VersionedCbor {
   Object read(byte[] bytes, int from, Type type) {
     return read(
         bytes.length == from ? 0 : bytes[from],
-        () -> mapper.readValue(bytes, from + 1, bytes.length - from - 1, mapper.constructType(type)));
+        () ->
+            mapper.readValue(bytes, from + 1, bytes.length - from - 1, mapper.constructType(type)));
   }
 
   <T> T read(FileRange bytes, Class<T> type) {

@@ -64,7 +64,8 @@ final class AdmittedWrites {
   /** Admits the write if there is room. One of any size fits while there is no other. */
   Room admit(Write write, long nowNanos) {
     Account account =
-        accounts.computeIfAbsent(write.flow(), _ -> new Account(memory.newGatewayShare(), nowNanos));
+        accounts.computeIfAbsent(
+            write.flow(), _ -> new Account(memory.newGatewayShare(), nowNanos));
     Room room = room(account, nowNanos);
     if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(write.bytes())) {
       room = nowNanos - earnedAtNanos < QUEUE_NANOS ? Room.OVERLOADED : Room.STALLED;

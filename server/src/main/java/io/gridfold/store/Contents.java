@@ -236,7 +236,14 @@ final class Contents {
 
   /** Only the folding job calls it. */
   synchronized void settle(Mark folded) {
-    mark = new Mark(folded.cut(), folded.partway(), folded.parts(), folded.offeredRows(), true, folded.result());
+    mark =
+        new Mark(
+            folded.cut(),
+            folded.partway(),
+            folded.parts(),
+            folded.offeredRows(),
+            true,
+            folded.result());
   }
 
   /** Ends a mark whose rows are all in segments now. */

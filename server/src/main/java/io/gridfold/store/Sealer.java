@@ -39,7 +39,9 @@ final class Sealer {
     return spilled;
   }
 
-  /** Moves the marked rows into segments, under a manifest at the mark's cut unless it is partway. */
+  /**
+   * Moves the marked rows into segments, under a manifest at the mark's cut unless it is partway.
+   */
   Checkpoint seal(Contents.Mark mark, Box kept) {
     if (mark.partway()) {
       replace(mark.parts(), within(mark.parts(), kept), List.of(), kept, _ -> folder.keepUnnamed());
@@ -75,18 +77,27 @@ final class Sealer {
     return parts.stream().filter(part -> part.bounds().overlaps(kept)).toList();
   }
 
-  private void commit(long cut, List<? extends Part> parts, List<? extends Part> wanted, List<Segment> written, Box kept) {
+  private void commit(
+      long cut,
+      List<? extends Part> parts,
+      List<? extends Part> wanted,
+      List<Segment> written,
+      Box kept) {
     List<Segment> segments =
         replace(parts, wanted, written, kept, all -> folder.commit(manifest(cut, all)));
     durable = describe(manifest(cut, segments), segments);
   }
 
   /**
-   * Replaces parts by segments that have been written, and by new ones of the wanted parts.
-   * The version takes the segments once {@code keep} has, and they are returned.
+   * Replaces parts by segments that have been written, and by new ones of the wanted parts. The
+   * version takes the segments once {@code keep} has, and they are returned.
    */
   private List<Segment> replace(
-      List<? extends Part> parts, List<? extends Part> wanted, List<Segment> written, Box kept, Consumer<List<Segment>> keep) {
+      List<? extends Part> parts,
+      List<? extends Part> wanted,
+      List<Segment> written,
+      Box kept,
+      Consumer<List<Segment>> keep) {
     List<Segment> before = contents.version().segments();
     var segments = new ArrayList<>(before);
     segments.removeIf(segment -> parts.contains(segment.run()));

@@ -17,9 +17,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store that follows the cuts. It applies them in order, and keeps the recent versions.
- * A cut that is large for this node's memory goes in piece by piece, and counts with the last. Owned by the main loop; one task at a time writes the
- * store.
+ * A store that follows the cuts. It applies them in order, and keeps the recent versions. A cut
+ * that is large for this node's memory goes in piece by piece, and counts with the last. Owned by
+ * the main loop; one task at a time writes the store.
  */
 final class Follower {
   /** A tail that fills more slowly than this is folded as it is. */
@@ -231,7 +231,10 @@ final class Follower {
   }
 
   void apply() {
-    if (applying != null || onStopped != null || awaitsCheckpoint() || !host.hasRoom.getAsBoolean()) {
+    if (applying != null
+        || onStopped != null
+        || awaitsCheckpoint()
+        || !host.hasRoom.getAsBoolean()) {
       return;
     }
     List<Backlog.Step> steps = backlog.take(context.tuning().pageBytes() / 4, pieceBytes());

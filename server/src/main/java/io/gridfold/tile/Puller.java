@@ -68,7 +68,6 @@ final class Puller {
   /** The pulls that are under way, with the size of their chunks. */
   private final Map<Lane, Long> pulling = new HashMap<>();
 
-
   private final Map<Integer, Source> sources = new HashMap<>();
 
   /** Whether the pushes of some open stream have stopped. */
@@ -168,7 +167,8 @@ final class Puller {
         if (!pulling.containsKey(lane) && !worker.isSlicing(key) && isLate(need)) {
           wanted
               .computeIfAbsent(lane, _ -> new TreeMap<>())
-              .computeIfAbsent(key.index(), _ -> new Wanted(need.cut, need.chunk, new ArrayList<>()))
+              .computeIfAbsent(
+                  key.index(), _ -> new Wanted(need.cut, need.chunk, new ArrayList<>()))
               .shapes
               .add(replica.tile.shape());
         }

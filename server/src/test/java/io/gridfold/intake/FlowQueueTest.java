@@ -29,7 +29,8 @@ class FlowQueueTest implements Loop {
     for (int batch = 0; batch < 2_000; batch++) {
       var chunk = new Chunk(List.of(new Chunk.Part(1, new byte[45])));
       var tiles = new TileSet(new int[] {batch / 100, batch / 100 + 1});
-      queue.offer(new Sender(new NodeId("a"), batch, 1), new Append(batch, 1, FLOW, chunk, tiles, 0));
+      queue.offer(
+          new Sender(new NodeId("a"), batch, 1), new Append(batch, 1, FLOW, chunk, tiles, 0));
       queue.take().onCommitted(batch + 1);
       nowNanos += Tuning.SECONDS / 2;
     }

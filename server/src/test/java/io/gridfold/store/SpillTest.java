@@ -9,7 +9,9 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-/** A cut that is added in pieces leaves memory as it goes, and is in the files whole or not at all. */
+/**
+ * A cut that is added in pieces leaves memory as it goes, and is in the files whole or not at all.
+ */
 class SpillTest {
   private Rig rig;
   private long cutBefore;

@@ -28,6 +28,7 @@ class TailMemoryTest {
     rig.add(List.of(LATE));
     assertTrue(rig.store.size().memoryBytes() < 1_000, rig.store.size()::toString);
   }
+
   @Test
   void whatAnAddSetsAsideIsKnownBeforehand() {
     for (int add = 0; add < 60; add++) {

@@ -47,9 +47,7 @@ class LargeWritesTest {
   void aNodeThatCannotApplyStopsPullingHoweverManyTilesItHas() {
     var scene =
         new Scene(
-            1,
-            SETTINGS.with("checkpointNanos", 60 * SECONDS).with("memoryBytes", 2L << 20),
-            3);
+            1, SETTINGS.with("checkpointNanos", 60 * SECONDS).with("memoryBytes", 2L << 20), 3);
     Member slow = scene.nodes().getFirst();
     Member other = scene.nodes().getLast();
     scene.swallow((to, message) -> to.equals(slow.host()) && message instanceof Slices);
