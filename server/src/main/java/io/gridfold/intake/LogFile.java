@@ -105,7 +105,7 @@ public final class LogFile {
     body.write(
         header.array(),
         bytes -> {
-          unwritten.write(bytes.array(), bytes.position(), bytes.remaining());
+          unwritten.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
           if (unwritten.size() >= WRITE_BYTES) {
             write();
           }
