@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class NodeService implements Service {
   private static final long READY_CHECK_NANOS = 100 * Tuning.MILLIS;
 
+  /** As long as a node may be out of touch with its ledger. */
+  private static final long STUCK_NANOS = 2_500 * Tuning.MILLIS;
+
   /**
    * The queries that a node holds at once before it is ready: about a fifth of a second of a cold
    * core's work. After a power loss more would only wait until their clients had gone.
@@ -53,6 +56,7 @@ final class NodeService implements Service {
   private volatile @Nullable RunningNode running;
   private volatile long tokensDigest;
   private volatile boolean ready;
+  private volatile long checkedAtNanos;
 
   /** Whether it has once been able to serve. */
   volatile boolean caughtUp;
@@ -80,6 +84,7 @@ final class NodeService implements Service {
               if (serves) {
                 caughtUp = true;
               }
+              checkedAtNanos = env.loop().nanoTime();
               ready = serves && whileWarming == null;
               started.roles.ready = ready;
               whyUnready = level ? "this node is warming up" : started.whyUnready();
@@ -205,12 +210,16 @@ final class NodeService implements Service {
 
   @Override
   public String whyUnready() {
-    return whyUnready;
+    return ready && isStuck() ? "this node's main loop stands still" : whyUnready;
   }
 
   @Override
   public boolean isReady() {
-    return ready;
+    return ready && !isStuck();
+  }
+
+  private boolean isStuck() {
+    return env.loop().nanoTime() - checkedAtNanos > STUCK_NANOS;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.gridfold.query;
 
+import io.gridfold.api.Refusal;
+import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Dataset;
@@ -16,13 +18,16 @@ import java.util.concurrent.CompletableFuture;
 final class AggregateQuestion implements Question {
   private final String dataset;
   private final List<Buckets> parts;
+  private final int mostShares;
   private final CompletableFuture<Service.Answer> future;
   private final List<Totals> totals = new ArrayList<>(2);
   private final List<List<PieceCells>> pieces = new ArrayList<>(0);
   private final List<NodeId> nodes = new ArrayList<>(2);
   private long cut;
 
-  AggregateQuestion(String dataset, List<Buckets> parts, CompletableFuture<Service.Answer> future) {
+  /** {@code mostShares} bounds a question of many parts. The map bounds any other. */
+  AggregateQuestion(String dataset, List<Buckets> parts, int mostShares, CompletableFuture<Service.Answer> future) {
+    this.mostShares = mostShares;
     this.dataset = dataset;
     this.parts = parts;
     this.future = future;
@@ -46,6 +51,14 @@ final class AggregateQuestion implements Question {
       totals.add(new Totals(isPiece ? 0 : parts.get(part).count()));
       pieces.add(isPiece ? new ArrayList<>(1) : List.of());
       map.addShares(found, parts.get(part).bounds(), part, shares);
+      if (shares.size() > mostShares && parts.size() > Read.SMALL_PARTS) {
+        throw new Refusal(
+            Refusal.Reason.INVALID,
+            "this query needs over "
+                + mostShares
+                + " searches, which is this node's limit: one for each tile that a piece or a"
+                + " group of 64 regions meets; send it in parts, or ask for a shorter time");
+      }
     }
     return shares;
   }

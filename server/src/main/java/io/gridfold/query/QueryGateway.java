@@ -1,5 +1,7 @@
 package io.gridfold.query;
 
+import io.gridfold.tile.TileMessage.Read;
+import io.gridfold.tile.TileMessage.Share;
 import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
@@ -36,6 +38,11 @@ public final class QueryGateway {
   static final long NO_CUT = 0;
 
   private static final int MAX_READS = 4_096;
+  private static final int HEAP_BYTES_A_SHARE = 500;
+
+  /** So many shares are planned and sent within about a tenth of a second. */
+  private static final int MOST_SHARES = 100_000;
+
   private static final long RESTART_NANOS = 10 * Tuning.MILLIS;
   private static final Backoff SWEEP = new Backoff(Peers.PROBE_AFTER_NANOS / 3, 50 * Tuning.MILLIS);
 
@@ -43,7 +50,11 @@ public final class QueryGateway {
     final Question question;
     final long deadlineNanos;
     final boolean large;
-    final long bytes;
+    final long bucketBytes;
+
+    /** What it counts for in the sum. */
+    long bytes;
+
     @Nullable Scatter scatter;
     int restarts;
 
@@ -59,7 +70,7 @@ public final class QueryGateway {
         // A piece comes packed, in about 8 bytes a cell, and its request holds a lease besides.
         buckets += part.asked() == null ? part.count() : part.count() / 16;
       }
-      bytes = 8_192 + 128 * buckets;
+      bucketBytes = 8_192 + 128 * buckets;
     }
   }
 
@@ -160,21 +171,11 @@ public final class QueryGateway {
   /** Takes a read, with a cut that is fresh for it or {@link #NO_CUT}. */
   void admit(Question question, long deadlineNanos, long cut, boolean large) {
     var read = new Admitted(question, deadlineNanos, large);
-    boolean full =
-        reads.size() >= MAX_READS
-            || admittedBytes + read.bytes > context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
-    // Opening a scan is cheap, and hand-overs must go on under overload.
-    if (full && !reads.isEmpty() && !question.parts().isEmpty()) {
-      aggregator.load(large).onReplicaFull();
-      question
-          .future()
-          .completeExceptionally(
-              Refusals.unlessCutOff(
-                  context, Reason.OVERLOADED, "this node has too many queries in hand"));
+    reads.add(read);
+    if (!charge(read, read.bucketBytes)) {
+      forget(read, Set.of());
       return;
     }
-    reads.add(read);
-    admittedBytes += read.bytes;
     admittedAtNanos = context.nowNanos();
     sweeper.later();
     if (cut == NO_CUT) {
@@ -182,6 +183,35 @@ public final class QueryGateway {
     } else {
       scatter(read, cut);
     }
+  }
+
+  /** The most shares of one query. Any thread may ask. */
+  int mostShares() {
+    long mostBytes = 2 * context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
+    return Math.clamp(mostBytes / HEAP_BYTES_A_SHARE, MOST_SHARES / 10, MOST_SHARES);
+  }
+
+  /**
+   * Sets what a read counts for, or refuses it. The largest counts for three quarters of the room,
+   * so that it keeps out its like but not the small ones.
+   */
+  private boolean charge(Admitted read, long bytes) {
+    long roomBytes = context.tuning().bytesFor(HeapShare.OPEN_QUERIES);
+    long moreBytes = Math.min(bytes, roomBytes / 4 * 3) - read.bytes;
+    read.bytes += moreBytes;
+    admittedBytes += moreBytes;
+    boolean full = moreBytes > 0 && (reads.size() > MAX_READS || admittedBytes > roomBytes);
+    // Opening a scan is cheap, and hand-overs must go on under overload.
+    if (!full || reads.size() == 1 || read.question.parts().isEmpty()) {
+      return true;
+    }
+    aggregator.load(read.large).onReplicaFull();
+    read.question
+        .future()
+        .completeExceptionally(
+            Refusals.unlessCutOff(
+                context, Reason.OVERLOADED, "this node has too many queries in hand"));
+    return false;
   }
 
   private void begin(Admitted read) {
@@ -197,10 +227,14 @@ public final class QueryGateway {
       return;
     }
     try {
-      var request = new Scatter.Request(read.question, read.deadlineNanos, read.large);
-      var scatter = new Scatter(context, chooser, request, cut, tiles);
-      read.scatter = scatter;
-      byScatter.put(scatter.id, read);
+      List<Share> shares = read.question.plan(cut, tiles);
+      long shareBytes = (long) HEAP_BYTES_A_SHARE * Math.max(0, shares.size() - Read.SMALL_SHARES);
+      if (charge(read, read.bucketBytes + shareBytes)) {
+        var request = new Scatter.Request(read.question, read.deadlineNanos, read.large);
+        var scatter = new Scatter(context, chooser, request, cut, shares);
+        read.scatter = scatter;
+        byScatter.put(scatter.id, read);
+      }
     } catch (Refusal refusal) {
       read.question.future().completeExceptionally(refusal);
     }

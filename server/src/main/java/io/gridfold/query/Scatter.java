@@ -32,6 +32,9 @@ final class Scatter {
   /** A small read that ends within this has no long search behind it. */
   private static final long BRIEF_NANOS = 500 * Tuning.MILLIS;
 
+  /** Looking at a share takes well under this, so a read of very many leaves the loop time. */
+  private static final long LOOK_GAP_NANOS_A_SHARE = 5_000;
+
   /** Where a read stands. */
   enum State {
     WAITING,
@@ -80,21 +83,28 @@ final class Scatter {
   private final ReplicaChooser chooser;
   private final Request request;
   private final long cut;
+
+  /** Whether it is a query that is small by its parts, however many tiles it meets. */
+  private final boolean ordinary;
+
   private final List<Pending> shares = new ArrayList<>();
   private final Set<NodeId> nodes = new LinkedHashSet<>();
+  private long lookAtNanos;
   private int unanswered;
   private boolean stuck;
   private boolean overloaded;
   private boolean hedged;
 
-  Scatter(Context context, ReplicaChooser chooser, Request request, long cut, TileMap map) {
+  Scatter(Context context, ReplicaChooser chooser, Request request, long cut, List<Share> planned) {
     this.context = context;
     this.chooser = chooser;
     this.request = request;
     this.cut = cut;
     peers = context.peers();
     id = peers.newId();
-    request.question.plan(cut, map).forEach(share -> shares.add(new Pending(share)));
+    planned.forEach(share -> shares.add(new Pending(share)));
+    ordinary = !request.question.parts().isEmpty() && !Read.isLarge(request.question.parts());
+    lookAtNanos = context.nowNanos();
     unanswered = shares.size();
     large =
         request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
@@ -182,8 +192,12 @@ final class Scatter {
 
   /** Probes the replicas that are late, passes over those that are silent, and asks again. */
   void hedge() {
-    var again = new ArrayList<Pending>(0);
     long now = context.nowNanos();
+    if (now - lookAtNanos < 0) {
+      return;
+    }
+    lookAtNanos = now + shares.size() * LOOK_GAP_NANOS_A_SHARE;
+    var again = new ArrayList<Pending>(0);
     for (Pending pending : shares) {
       if (pending.done || pending.asked.isEmpty()) {
         continue;
@@ -211,8 +225,7 @@ final class Scatter {
   private boolean isLastChance(Pending pending) {
     return pending.asked.size() == 1
         && untilLastChanceNanos() <= 0
-        && !request.question.parts().isEmpty()
-        && !Read.isLarge(request.question.parts())
+        && ordinary
         && hasAnother(pending);
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import java.util.BitSet;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.QueryLoops;
@@ -76,14 +77,13 @@ public final class Aggregator {
     turnedAwayCounter.accept(1);
   }
 
-  /** Whether an earlier copy of the read is still being computed for this share. */
-  boolean isComputing(long read, Share share) {
+  /** The numbers of the shares for which an earlier copy of the read is still being computed. */
+  BitSet computing(long read) {
+    var numbers = new BitSet();
     for (Job job : jobs.getOrDefault(read, List.of())) {
-      if (job.shares.stream().anyMatch(pinned -> pinned.share().number() == share.number())) {
-        return true;
-      }
+      job.shares.forEach(pinned -> numbers.set(pinned.share().number()));
     }
-    return false;
+    return numbers;
   }
 
   void start(NodeId from, Read read, List<Pinned> shares, long deadlineNanos) {
@@ -207,7 +207,8 @@ public final class Aggregator {
     private void search() {
       var results = new ArrayList<Result>();
       long startedAtNanos = context.nowNanos();
-      while (context.nowNanos() - startedAtNanos < TURN_NANOS
+      // A turn that did nothing would not be queued again.
+      while ((results.isEmpty() || context.nowNanos() - startedAtNanos < TURN_NANOS)
           && hasTime(begun.get() == 0 ? LEAST_LEFT_NANOS : 0)) {
         int next = begun.getAndIncrement();
         if (next >= shares.size()) {

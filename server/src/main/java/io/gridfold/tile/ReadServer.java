@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import java.util.BitSet;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.ledger.Context;
@@ -169,8 +170,9 @@ public final class ReadServer {
     }
     var pinned = new ArrayList<Pinned>(read.shares().size());
     var results = new ArrayList<Result>();
+    BitSet computing = aggregator.computing(read.read());
     for (Share share : read.shares()) {
-      if (aggregator.isComputing(read.read(), share)) {
+      if (computing.get(share.number())) {
         continue;
       }
       Replica replica = tiles.replica(share.tile());

@@ -49,11 +49,13 @@ final class Scans {
       this.memoryBytes = memoryBytes;
     }
 
-    boolean sharesRowsWith(Scan other) {
-      return pinned != null
-          && other.pinned != null
-          && pinned.share().tile() == other.pinned.share().tile()
-          && Math.abs(openedAtNanos - other.openedAtNanos) < Tuning.REQUEST_NANOS;
+    /** Only before its last page. */
+    int tile() {
+      return Objects.requireNonNull(pinned).share().tile();
+    }
+
+    boolean wasOpenedWith(Scan other) {
+      return Math.abs(openedAtNanos - other.openedAtNanos) < Tuning.REQUEST_NANOS;
     }
   }
 
@@ -128,12 +130,13 @@ final class Scans {
   private void shed() {
     long[] keptBytes = {0};
     long shareBytes = context.tuning().bytesFor(HeapShare.EXPORTS);
-    var counted = new ArrayList<Scan>();
+    var countedByTile = new HashMap<Integer, List<Scan>>();
     reads.endIf(scans -> {
       shedder.later();
       var own =
           scans.values().stream()
-              .filter(scan -> isLingering(scan) && counted.stream().noneMatch(scan::sharesRowsWith))
+              .filter(this::isLingering)
+              .filter(scan -> countedByTile.getOrDefault(scan.tile(), List.of()).stream().noneMatch(scan::wasOpenedWith))
               .toList();
       long bytes = own.stream().mapToLong(scan -> scan.memoryBytes).sum();
       long limitBytes = bytes > shareBytes / 5 ? shareBytes / 5 * 4 : shareBytes;
@@ -143,7 +146,7 @@ final class Scans {
         return true;
       }
       keptBytes[0] += bytes;
-      counted.addAll(own);
+      own.forEach(scan -> countedByTile.computeIfAbsent(scan.tile(), _ -> new ArrayList<>()).add(scan));
       return false;
     });
   }

@@ -44,18 +44,24 @@ public sealed interface TileMessage extends Message {
     public static final long ASK_AGAIN_NANOS = 1_500 * Tuning.MILLIS;
 
     private static final int SMALL_BUCKETS = 256;
-    private static final int SMALL_PARTS = 2;
+
+    /** A box across the antimeridian is two parts. */
+    public static final int SMALL_PARTS = 2;
+
     private static final int SMALL_CORNERS = 1_000;
 
     /** Whether a read of these parts is sure to take long. */
     public static boolean isLarge(List<Buckets> parts) {
+      if (parts.size() > SMALL_PARTS) {
+        return true;
+      }
       for (Buckets part : parts) {
         if (part.count() > SMALL_BUCKETS
             || (part.selection() instanceof Selection some && some.corners() > SMALL_CORNERS)) {
           return true;
         }
       }
-      return parts.size() > SMALL_PARTS;
+      return false;
     }
   }
 
