@@ -15,6 +15,9 @@ final class AggregateQuery {
   private static final int TEXT_BYTES_A_WINDOW = 200;
   private static final int HEAP_BYTES_A_WINDOW = 1000;
 
+  /** Text is held as it is built, as one array, and gzipped or as an event. */
+  private static final int COPIES_OF_TEXT = 3;
+
   private final String dataset;
   private final Scope scope;
   private final Windows windows;
@@ -64,7 +67,7 @@ final class AggregateQuery {
           if (format == AggregateFormat.CSV) {
             exchange.replyHeaders.set("Gridfold-Cut", answer.cut());
           }
-          AnswerBody.reply(exchange, format.type, textBytes() + echoedBytes(), () -> print(answer));
+          AnswerBody.reply(exchange, format.type, textBytes(), () -> print(answer));
         });
   }
 
@@ -73,25 +76,32 @@ final class AggregateQuery {
    * filled the budget.
    */
   void claim(Exchange exchange) {
-    exchange.permit.claim(scope, (long) scope.places() * windows.ranges().size());
+    exchange.permit.claim(scope, figures());
+    scope.lease(exchange.lease);
     if (textBytes() > Shared.INLINE_BYTES) {
-      exchange.lease.grow(textBytes() / TEXT_BYTES_A_WINDOW * HEAP_BYTES_A_WINDOW);
+      exchange.lease.grow(figures() * HEAP_BYTES_A_WINDOW + COPIES_OF_TEXT * echoedBytes());
     }
-    if (echoedBytes() > Shared.INLINE_BYTES) {
-      exchange.lease.grow(2 * echoedBytes());
-    }
+  }
+
+  private long figures() {
+    return (long) scope.places() * windows.ranges().size();
   }
 
   /** How much of the body the reply repeats. */
   private long echoedBytes() {
-    return format == AggregateFormat.GEOJSON && scope.features() instanceof Features features
-        ? features.text.length
-        : 0;
+    if (!(scope.features() instanceof Features features)) {
+      return 0;
+    }
+    return switch (format) {
+      case JSON -> features.idBytes;
+      case CSV -> features.idBytes * windows.ranges().size();
+      case GEOJSON -> features.text.length;
+    };
   }
 
-  /** About how long the reply's figures are. */
+  /** About how long the reply is. */
   long textBytes() {
-    return (long) scope.places() * windows.ranges().size() * TEXT_BYTES_A_WINDOW;
+    return figures() * TEXT_BYTES_A_WINDOW + echoedBytes();
   }
 
   CompletableFuture<Service.Answer> ask(Service service, long waitedNanos) {

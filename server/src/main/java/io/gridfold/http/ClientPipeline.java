@@ -1,15 +1,22 @@
 package io.gridfold.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedWriteHandler;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class ClientPipeline {
   private static final WriteBufferWaterMark UNSENT =
       new WriteBufferWaterMark(HttpLimits.UNSENT_BYTES / 2, HttpLimits.UNSENT_BYTES);
+
+  /** What Netty's objects for one header line take, and those for one message. */
+  private static final int HEAP_BYTES_A_LINE = 130;
+
+  private static final int HEAP_BYTES_A_MESSAGE = 400;
 
   private final Channel channel;
   private final @Nullable Tls tls;
@@ -39,10 +51,32 @@ final class ClientPipeline {
     channel.pipeline().addLast(decoder, new HttpResponseEncoder(), new ChunkedWriteHandler());
   }
 
+  /** About how much heap a decoded head or piece of a body takes. */
+  static long heapBytes(HttpObject message) {
+    return HEAP_BYTES_A_MESSAGE
+        + (message instanceof HttpRequest head
+            ? head.uri().length() + heapBytes(head.headers())
+            : 0)
+        + (message instanceof HttpContent piece ? 2L * piece.content().readableBytes() : 0)
+        + (message instanceof LastHttpContent last ? heapBytes(last.trailingHeaders()) : 0);
+  }
+
+  private static long heapBytes(HttpHeaders headers) {
+    long bytes = 0;
+    for (var lines = headers.iteratorCharSequence(); lines.hasNext(); ) {
+      var line = lines.next();
+      bytes += HEAP_BYTES_A_LINE + line.getKey().length() + line.getValue().length();
+    }
+    return bytes;
+  }
+
   /**
-   * The size of the buffers that wait for the client. One byte left in a buffer holds all of it.
+   * The size of the buffers that wait for the client, and of the heap that its heads take beyond
+   * the usual. One byte left in a buffer holds all of it.
+   *
+   * @param headBytes the heap of the head that is being served
    */
-  long heldBytes() {
+  long heldBytes(long headBytes) {
     if (!channel.isActive()) {
       return 0;
     }
@@ -50,7 +84,8 @@ final class ClientPipeline {
         channel.isWritable()
             ? UNSENT.high() + 1 - channel.bytesBeforeUnwritable()
             : UNSENT.low() - 1 + channel.bytesBeforeWritable();
-    return unsentBytes + decoder.heldBytes() + (tls == null ? 0 : tls.heldBytes());
+    long unusualBytes = Math.max(0, headBytes + decoder.heapBytes() - HttpLimits.USUAL_HEAD_BYTES);
+    return unsentBytes + unusualBytes + decoder.heldBytes() + (tls == null ? 0 : tls.heldBytes());
   }
 
   /**
@@ -89,6 +124,14 @@ final class ClientPipeline {
   private static final class Decoder extends HttpRequestDecoder {
     private final Runnable onInput;
 
+    /** The heap of the lines that have been decoded since the last message. */
+    private long unfinishedBytes;
+
+    /** Netty keeps a buffer that is as long as the longest line so far. */
+    private long lineBufferBytes;
+
+    private boolean failed;
+
     Decoder(Runnable onInput) {
       super(
           new HttpDecoderConfig()
@@ -102,6 +145,40 @@ final class ClientPipeline {
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
       onInput.run();
       super.channelRead(context, bytes);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+        throws Exception {
+      int from = in.readerIndex();
+      super.decode(context, in, out);
+      int taken = in.readerIndex() - from;
+      // After a failure Netty passes over all input.
+      failed |= !out.isEmpty() && ((HttpObject) out.getLast()).decoderResult().isFailure();
+      if (failed) {
+        unfinishedBytes = 0;
+        return;
+      }
+      if (out.isEmpty() || out.getFirst() instanceof HttpRequest) {
+        lineBufferBytes = Math.max(lineBufferBytes, Math.min(taken, HttpLimits.HEADER_BYTES));
+      }
+      unfinishedBytes = out.isEmpty() ? unfinishedBytes + taken : 0;
+      if (out.isEmpty()) {
+        unfinishedBytes += (long) HEAP_BYTES_A_LINE * headerLines(in, from, in.readerIndex());
+      }
+    }
+
+    private static int headerLines(ByteBuf text, int from, int until) {
+      int lines = 0;
+      for (int at = text.indexOf(from, until, (byte) ':'); at >= 0; lines++) {
+        int end = text.indexOf(at, until, (byte) '\n');
+        at = end < 0 ? -1 : text.indexOf(end, until, (byte) ':');
+      }
+      return lines;
+    }
+
+    long heapBytes() {
+      return unfinishedBytes + lineBufferBytes;
     }
 
     int heldBytes() {

@@ -41,7 +41,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final long NEVER = Long.MAX_VALUE;
-  private static final int PARKED_HEAD_BYTES = 1024;
 
   /**
    * A client that shuts its sending side right after its request may still wait for the reply. One
@@ -63,6 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private boolean holding;
   private boolean inputEnded;
+  private long headBytes;
   private long lastInputNanos;
   private long deadlineNanos;
 
@@ -105,7 +105,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       // Reading stays on until now so that a client's leaving is noticed.
       channel.config().setAutoRead(false);
       parked.add(onHeap((HttpObject) message));
-      parkedLease.grow(parkedBytes(parked.getLast()));
+      parkedLease.grow(ClientPipeline.heapBytes(parked.getLast()));
     }
   }
 
@@ -119,12 +119,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return message;
   }
 
-  private static long parkedBytes(HttpObject message) {
-    return message instanceof HttpContent content
-        ? 2L * content.content().readableBytes()
-        : PARKED_HEAD_BYTES;
-  }
-
   private boolean wantsInput() {
     return current == null || !current.isRead();
   }
@@ -134,6 +128,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (message instanceof HttpRequest request) {
         betweenRequests = false;
         current = new Exchange(this, channel, shared, request);
+        headBytes = ClientPipeline.heapBytes(request);
         if (overLimit) {
           current.closeAfterReply();
         }
@@ -179,6 +174,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     betweenRequests = true;
     allow(shared.limits.idle());
+    countBuffers();
     if (!resuming && !parked.isEmpty()) {
       resume();
     }
@@ -187,7 +183,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void resume() {
     resuming = true;
     while (!closing && !parked.isEmpty() && wantsInput()) {
-      parkedLease.grow(-parkedBytes(parked.element()));
+      parkedLease.grow(-ClientPipeline.heapBytes(parked.element()));
       handle(parked.remove());
     }
     resuming = false;
@@ -263,7 +259,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Reports what waits for this client, and drops the slowest clients if that is too much. */
   void countBuffers() {
-    long bytes = pipeline.heldBytes();
+    long bytes = pipeline.heldBytes(current == null ? 0 : headBytes);
     if (bytes > 0 || holding) {
       holding = bytes > 0;
       for (Channel slow : shared.buffers.hold(channel, bytes)) {

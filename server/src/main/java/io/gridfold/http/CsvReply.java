@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.util.ByteArrayBuilder;
 
 /** Prints an aggregate as CSV, with an empty cell where JSON has null. Any thread may call. */
 final class CsvReply {
@@ -20,15 +21,19 @@ final class CsvReply {
   static byte[] print(
       @Nullable Features features, List<TimeRange> windows, IntFunction<Totals> totalsOfPlace) {
     List<String> bounds = windows.stream().map(CsvReply::bounds).toList();
-    var text = new StringBuilder("region,from,to,count,sum,avg,min,max\n");
+    // It grows in segments, so a long reply is never held more than twice.
+    var text = new ByteArrayBuilder();
+    text.write("region,from,to,count,sum,avg,min,max\n".getBytes(StandardCharsets.UTF_8));
     for (int place = 0; place < (features == null ? 1 : features.all.size()); place++) {
       String region = features == null ? "" : region(features.all.get(place));
       Totals totals = totalsOfPlace.apply(place);
       for (int window = 0; window < windows.size(); window++) {
-        appendFigures(text.append(region).append(bounds.get(window)), totals, window);
+        var line = new StringBuilder(region).append(bounds.get(window));
+        appendFigures(line, totals, window);
+        text.write(line.toString().getBytes(StandardCharsets.UTF_8));
       }
     }
-    return text.toString().getBytes(StandardCharsets.UTF_8);
+    return text.toByteArray();
   }
 
   private static String region(Features.Feature feature) {

@@ -133,7 +133,22 @@ final class Exchange {
     if (pool == null) {
       next.accept(work.get());
     } else {
-      await(CompletableFuture.supplyAsync(work, pool), next);
+      var computed = new Computation<T>();
+      await(computed, next);
+      computed.completeAsync(
+          () -> {
+            lease.requireOpen();
+            return work.get();
+          },
+          pool);
+    }
+  }
+
+  /** Cancelling would not stop the work, which holds its memory until it ends. */
+  private static final class Computation<T> extends CompletableFuture<T> {
+    @Override
+    public boolean cancel(boolean interrupt) {
+      return false;
     }
   }
 
@@ -362,7 +377,7 @@ final class Exchange {
     }
   }
 
-  /** Lets go of everything. Memory stays leased for as long as a write is still being stored. */
+  /** Lets go of everything. Memory stays leased for as long as work or a write still holds it. */
   void end() {
     if (ended) {
       return;
@@ -370,6 +385,7 @@ final class Exchange {
     ended = true;
     body = null;
     permit.ended(null);
+    lease.close();
     if (awaited == null) {
       lease.resize(0);
     } else if (changesNothing()) {

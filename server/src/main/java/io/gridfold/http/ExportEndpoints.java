@@ -36,6 +36,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
     Scope scope = Scope.parse(parameters);
     List<Box> boxes = scope.area().boxes(TimeRange.parse(parameters, clock.millis()));
     exchange.permit.claim(scope, 1);
+    scope.lease(exchange.lease);
     var csv = new CsvStream();
     var form =
         new Form(
@@ -70,7 +71,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
       String what,
       Supplier<CompletableFuture<Export>> opener,
       Function<Service.Catalog, Form> forms) {
-    exchange.lease.resize(STREAM_BYTES);
+    exchange.lease.grow(STREAM_BYTES);
     CompletableFuture<Export> opened = opener.get();
     exchange.onEnd(() -> {
       var _ = opened.thenAccept(Export::close);

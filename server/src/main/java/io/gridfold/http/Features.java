@@ -41,10 +41,21 @@ final class Features {
 
   final RegionGroups groups;
 
+  /** The most bytes that the ids take in a reply that has each once. */
+  final long idBytes;
+
   private Features(byte[] text, int windows, MemoryBudget.Lease lease) {
     this.text = text;
     all = new GeoJsonRegions(windows, lease).read(text);
     groups = new RegionGroups(all.stream().map(Feature::region).toList());
+    idBytes =
+        all.stream().flatMapToInt(one -> one.id.chars()).mapToLong(Features::printedBytes).sum();
+  }
+
+  private static int printedBytes(int character) {
+    return character < ' '
+        ? 6
+        : character > '~' ? 3 : character == '"' || character == '\\' ? 2 : 1;
   }
 
   /** Reads the body of a query for so many windows. Its memory stays leased. */

@@ -2,19 +2,19 @@ package io.gridfold.http;
 
 import static io.gridfold.input.BadInputException.quote;
 import static io.gridfold.region.Region.HEAP_BYTES_A_CORNER;
-import static io.gridfold.region.Region.HEAP_BYTES_A_STROKE;
 
 import io.gridfold.http.Features.Feature;
 import io.gridfold.http.GeoJsonObject.Nest;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.ReferenceSystem;
-import io.gridfold.region.Extent;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -27,11 +27,25 @@ import tools.jackson.core.JsonToken;
 final class GeoJsonRegions {
   static final int MOST_CORNERS = 500_000;
 
+  /** A MultiPolygon's coordinates nest deepest. */
+  private static final int MOST_DEPTH = 4;
+
+  /** For a geometry within another, and for a list of lists. */
+  private static final int HEAP_BYTES_AN_OBJECT = 160;
+
+  private static final Set<String> MEMBERS =
+      Set.of(
+          "type", "id", "crs", "properties", "coordinates", "geometry", "geometries", "features");
+
   private final int windows;
   private final MemoryBudget.Lease lease;
   private final List<Feature> features = new ArrayList<>();
   private long[] line = new long[16];
   private int corners;
+
+  /** How many objects are open. Those down to a feature's geometry last only until it ends. */
+  private int depth;
+
   private boolean inFeature;
 
   GeoJsonRegions(int windows, MemoryBudget.Lease lease) {
@@ -40,7 +54,7 @@ final class GeoJsonRegions {
   }
 
   List<Feature> read(byte[] text) {
-    try (JsonParser in = Json.MAPPER.createParser(text)) {
+    try (JsonParser in = Json.parser(text)) {
       in.nextToken();
       GeoJsonObject top = object(in, true);
       if (in.nextToken() != null) {
@@ -57,15 +71,20 @@ final class GeoJsonRegions {
       String where = inFeature ? "the feature at index " + features.size() : "the GeoJSON body";
       throw HttpError.badRequest(where + ": " + e.getMessage());
     } catch (JacksonException e) {
-      throw HttpError.badRequest("the body is not JSON: " + e.getOriginalMessage());
+      throw Json.refusal(e);
     }
   }
 
   private GeoJsonObject object(JsonParser in, boolean top) {
     expect(in, JsonToken.START_OBJECT, "an object");
     var members = new GeoJsonObject();
+    var seen = new HashSet<String>();
+    if (++depth > 3) {
+      lease.grow(HEAP_BYTES_AN_OBJECT);
+    }
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       JsonToken value = in.nextToken();
+      requireOnce(!MEMBERS.contains(name) || seen.add(name), name);
       if (value == JsonToken.VALUE_NULL) {
         continue;
       }
@@ -85,7 +104,14 @@ final class GeoJsonRegions {
       }
       in.skipChildren();
     }
+    depth--;
     return members;
+  }
+
+  private static void requireOnce(boolean isFirst, String name) {
+    if (!isFirst) {
+      throw new BadInputException("Duplicate member " + quote(name));
+    }
   }
 
   private boolean features(JsonParser in) {
@@ -103,6 +129,7 @@ final class GeoJsonRegions {
     var geometries = new ArrayList<GeoJsonObject>();
     while (in.nextToken() != JsonToken.END_ARRAY) {
       GeoJsonObject geometry = object(in, false);
+      lease.grow(depth < 3 ? HEAP_BYTES_AN_OBJECT : 0);
       if (geometry.coordinates == null && geometry.geometries == null) {
         throw new BadInputException("a geometry has no coordinates");
       }
@@ -111,12 +138,17 @@ final class GeoJsonRegions {
     return GeoJsonObject.nonEmpty(geometries);
   }
 
-  private static @Nullable String radius(JsonParser in) {
+  private @Nullable String radius(JsonParser in) {
     String radius = null;
+    boolean seen = false;
     if (in.currentToken() == JsonToken.START_OBJECT) {
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         JsonToken value = in.nextToken();
-        radius = (name.equals("radius") && value != JsonToken.VALUE_NULL) ? in.getString() : radius;
+        if (name.equals("radius")) {
+          requireOnce(!seen, name);
+          seen = true;
+          radius = value == JsonToken.VALUE_NULL ? null : text(in);
+        }
         in.skipChildren();
       }
     }
@@ -130,11 +162,11 @@ final class GeoJsonRegions {
       return new Nest(1, corners(1), List.of());
     }
     in.nextToken();
-    return list(in);
+    return list(in, 2);
   }
 
-  /** Reads a list from the first token inside its first element. */
-  private Nest list(JsonParser in) {
+  /** Reads a list from the first token inside its first element, so many brackets deep. */
+  private Nest list(JsonParser in, int brackets) {
     if (in.currentToken() != JsonToken.START_ARRAY) {
       int count = 0;
       do {
@@ -142,11 +174,15 @@ final class GeoJsonRegions {
       } while (entersNext(in));
       return new Nest(2, corners(count), List.of());
     }
+    if (brackets == MOST_DEPTH) {
+      throw new BadInputException("its coordinates are nested to the wrong depth");
+    }
+    lease.grow(HEAP_BYTES_AN_OBJECT);
     var inner = new ArrayList<Nest>();
     do {
       expect(in, JsonToken.START_ARRAY, "an array of coordinates");
       in.nextToken();
-      inner.add(list(in));
+      inner.add(list(in, brackets + 1));
     } while (entersNext(in));
     return new Nest(inner.getFirst().depth() + 1, new long[0], inner);
   }
@@ -213,11 +249,9 @@ final class GeoJsonRegions {
         new Feature(id, feature.idIsText, !feature.type.equals("Feature"), Region.of(strokes)));
   }
 
-  /** A ring is prepared once more for each antimeridian that it crosses. */
+  /** Its corners have been leased once, as they were read. */
   private Stroke leased(Stroke stroke) {
-    long copies = Extent.turns(stroke.east()) - Extent.turns(stroke.west());
-    long cornerBytes = (long) HEAP_BYTES_A_CORNER * stroke.cornersE7().length / 2;
-    lease.grow(HEAP_BYTES_A_STROKE + copies * (HEAP_BYTES_A_STROKE + cornerBytes));
+    lease.grow(stroke.heapBytes() - (long) HEAP_BYTES_A_CORNER * stroke.cornersE7().length / 2);
     return stroke;
   }
 
@@ -228,10 +262,15 @@ final class GeoJsonRegions {
     return in.getString();
   }
 
-  private static String scalar(JsonParser in, String name) {
+  private String scalar(JsonParser in, String name) {
     if (!in.currentToken().isScalarValue()) {
       throw unexpected(in, "text or a number as the " + name);
     }
+    return text(in);
+  }
+
+  private String text(JsonParser in) {
+    lease.grow(2L * in.getStringLength());
     return in.getString();
   }
 

@@ -5,6 +5,7 @@ import io.gridfold.reading.Totals;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -28,6 +29,9 @@ record GeoJsonReply(Features features, List<TimeRange> windows, IntFunction<Tota
           in.nextToken();
           writeFeature(in, out, place);
         }
+      } catch (JacksonException e) {
+        // The first reading passed over the text of other properties.
+        throw Json.refusal(e);
       }
       out.writeEndArray();
       Figures.writeStats(out, answer);
@@ -35,7 +39,7 @@ record GeoJsonReply(Features features, List<TimeRange> windows, IntFunction<Tota
   }
 
   private JsonParser beforeFirstFeature() {
-    JsonParser in = Json.MAPPER.createParser(features.text);
+    JsonParser in = Json.parser(features.text);
     in.nextToken();
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       if (in.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
@@ -44,7 +48,7 @@ record GeoJsonReply(Features features, List<TimeRange> windows, IntFunction<Tota
       in.skipChildren();
     }
     in.close();
-    return Json.MAPPER.createParser(features.text);
+    return Json.parser(features.text);
   }
 
   private void writeFeature(JsonParser in, JsonGenerator out, int place) {

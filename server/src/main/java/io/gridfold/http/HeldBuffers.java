@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * Bounds the direct memory that connections hold while they wait for their clients: replies that a
- * socket has not taken, and input that ends within a head or a TLS record. Netty has one limit for
- * the whole process, so without this slow clients would take the peers' share. Any thread may use
- * it.
+ * Bounds the memory that connections hold while they wait for their clients: replies that a socket
+ * has not taken, input that ends within a head or a TLS record, and unusually large heads. Netty
+ * has one limit on direct memory for the whole process, so without this slow clients would take the
+ * peers' share. Any thread may use it.
  */
 final class HeldBuffers {
   private final long limitBytes;

@@ -15,9 +15,22 @@ final class MemoryBudget {
     return usedBytes.get();
   }
 
-  /** One request's share. One thread uses it at a time. */
+  /** One request's share. Any thread may use it. */
   final class Lease {
     private long bytes;
+    private boolean closed;
+
+    /** From now on it can only shrink, which ends any work that would take more. */
+    synchronized void close() {
+      closed = true;
+    }
+
+    /** Throws if its request has ended. */
+    synchronized void requireOpen() {
+      if (closed) {
+        throw new HttpError(HttpError.Code.UNAVAILABLE, "the request has ended");
+      }
+    }
 
     /** The largest share that there can ever be room for. */
     long mostBytes() {
@@ -25,16 +38,19 @@ final class MemoryBudget {
     }
 
     /** Throws a 429 now if there is no room for an estimated share. It takes nothing. */
-    void expect(long estimatedBytes) {
+    synchronized void expect(long estimatedBytes) {
       long shareBytes = Math.min(estimatedBytes, limitBytes);
       check(shareBytes, usedBytes.get() + shareBytes - bytes);
     }
 
     /** Changes the share's size, or throws a 429 or 413. Shrinking always works. */
-    void resize(long newBytes) {
+    synchronized void resize(long newBytes) {
       long growth = newBytes - bytes;
       if (growth == 0) {
         return;
+      }
+      if (growth > 0) {
+        requireOpen();
       }
       long used;
       do {
@@ -46,7 +62,7 @@ final class MemoryBudget {
       bytes = newBytes;
     }
 
-    void grow(long moreBytes) {
+    synchronized void grow(long moreBytes) {
       resize(bytes + moreBytes);
     }
   }

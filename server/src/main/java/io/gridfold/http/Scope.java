@@ -80,6 +80,16 @@ record Scope(Area area, Selection selection, @Nullable Features features) implem
     }
   }
 
+  /**
+   * Leases for the URL's region, unless it is small. A body's regions are leased as they are read.
+   */
+  void lease(MemoryBudget.Lease lease) {
+    for (Region region : selection.regions()) {
+      long bytes = region.heapBytes();
+      lease.grow(bytes > Shared.INLINE_BYTES ? bytes : 0);
+    }
+  }
+
   Scope of(Features body) {
     return new Scope(area, selection, body);
   }

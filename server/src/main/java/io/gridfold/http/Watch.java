@@ -3,6 +3,7 @@ package io.gridfold.http;
 import io.gridfold.api.Service;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
@@ -133,7 +134,11 @@ final class Watch {
 
   /** The JSON is one line with its line end, and an empty line ends the event. */
   private static byte[] event(String fields, byte[] json) {
-    return (fields + new String(json, StandardCharsets.UTF_8) + "\n")
-        .getBytes(StandardCharsets.UTF_8);
+    byte[] start = fields.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(start.length + json.length + 1)
+        .put(start)
+        .put(json)
+        .put((byte) '\n')
+        .array();
   }
 }

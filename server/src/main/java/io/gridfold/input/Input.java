@@ -18,6 +18,9 @@ public final class Input {
 
   public static final int MAX_JSON_DEPTH = 64;
 
+  /** Jackson keeps up to 6,000 names from one parser to the next, and each parser far more. */
+  public static final int MAX_JSON_NAME_BYTES = 256;
+
   /** The most bad rows that one request may skip. A full body holds fewer rows of usual length. */
   public static final int MAX_SKIPPED_ROWS = 1_000_000;
 

@@ -23,6 +23,7 @@ final class JsonTokens extends InputStream {
               StreamReadConstraints.builder()
                   .maxNestingDepth(Input.MAX_JSON_DEPTH)
                   .maxStringLength(Input.MAX_LINE_CHARS)
+                  .maxNameLength(Input.MAX_JSON_NAME_BYTES)
                   .maxDocumentLength(-1)
                   .maxTokenCount(-1)
                   .build())

@@ -127,7 +127,8 @@ final class TimePattern {
           .parseDefaulting(ChronoField.ERA, 1)
           .toFormatter(pattern.contains("W'w") ? ISO_WEEKS : Locale.US)
           .withResolverStyle(ResolverStyle.STRICT);
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | ClassCastException e) {
+      // The JDK throws the second for a padded field just before another.
       throw wrong(
           "is not a java.time pattern such as dd/MM/yyyy HH:mm: "
               + quote(String.valueOf(e.getMessage())));

@@ -1,13 +1,13 @@
 package io.gridfold.query;
 
 import io.gridfold.api.Refusal;
-import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Totals;
+import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,11 @@ final class AggregateQuestion implements Question {
   private long cut;
 
   /** {@code mostShares} bounds a question of many parts. The map bounds any other. */
-  AggregateQuestion(String dataset, List<Buckets> parts, int mostShares, CompletableFuture<Service.Answer> future) {
+  AggregateQuestion(
+      String dataset,
+      List<Buckets> parts,
+      int mostShares,
+      CompletableFuture<Service.Answer> future) {
     this.mostShares = mostShares;
     this.dataset = dataset;
     this.parts = parts;

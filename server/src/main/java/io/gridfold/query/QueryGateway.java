@@ -1,7 +1,5 @@
 package io.gridfold.query;
 
-import io.gridfold.tile.TileMessage.Read;
-import io.gridfold.tile.TileMessage.Share;
 import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Refusal.Reason;
@@ -18,7 +16,9 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Selection;
 import io.gridfold.tile.Aggregator;
+import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Results;
+import io.gridfold.tile.TileMessage.Share;
 import io.gridfold.tile.Tiles;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -68,7 +68,8 @@ public final class ShortPath {
       return CompletableFuture.failedFuture(QueryGateway.tooManyQueries());
     }
     var done = new CompletableFuture<Service.Answer>();
-    var query = new Query(new AggregateQuestion(dataset, parts, gateway.mostShares(), done), deadlineNanos);
+    var query =
+        new Query(new AggregateQuestion(dataset, parts, gateway.mostShares(), done), deadlineNanos);
     if (!large && !load.isWorthPassingOn() && load.admit()) {
       loops.enter(loop -> await(loop, cuts.next(), query));
     } else {

@@ -75,11 +75,7 @@ public final class Region {
 
   /** About how much heap it takes once it is prepared. */
   public long heapBytes() {
-    long bytes = 0;
-    for (int at = 0; at < words.length; at += HEAD_WORDS + (int) words[at + 2]) {
-      bytes += HEAP_BYTES_A_STROKE + HEAP_BYTES_A_CORNER * words[at + 2] / 2;
-    }
-    return bytes;
+    return strokes().stream().mapToLong(Stroke::heapBytes).sum();
   }
 
   /** It holds nothing outside this, which has all longitudes if it crosses the antimeridian. */

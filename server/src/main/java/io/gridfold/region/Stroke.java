@@ -22,6 +22,12 @@ public record Stroke(Kind kind, double metres, long[] cornersE7) {
   /** In the order of their numbers in a {@link Region}. */
   static final List<Kind> KINDS = List.of(Kind.SHELL, Kind.HOLE, Kind.LINE);
 
+  /** The most that it takes once prepared, which it is once more for each antimeridian crossed. */
+  public long heapBytes() {
+    long copies = 1 + Extent.turns(east()) - Extent.turns(west());
+    return copies * (Region.HEAP_BYTES_A_STROKE + (long) Region.HEAP_BYTES_A_CORNER * corners());
+  }
+
   int corners() {
     return cornersE7.length / 2;
   }

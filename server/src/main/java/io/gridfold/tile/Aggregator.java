@@ -1,6 +1,5 @@
 package io.gridfold.tile;
 
-import java.util.BitSet;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.QueryLoops;
@@ -13,8 +12,8 @@ import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
-import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,6 +1,5 @@
 package io.gridfold.tile;
 
-import java.util.BitSet;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.ledger.Context;
@@ -13,6 +12,7 @@ import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -136,7 +136,9 @@ final class Scans {
       var own =
           scans.values().stream()
               .filter(this::isLingering)
-              .filter(scan -> countedByTile.getOrDefault(scan.tile(), List.of()).stream().noneMatch(scan::wasOpenedWith))
+              .filter(scan ->
+                  countedByTile.getOrDefault(scan.tile(), List.of()).stream()
+                      .noneMatch(scan::wasOpenedWith))
               .toList();
       long bytes = own.stream().mapToLong(scan -> scan.memoryBytes).sum();
       long limitBytes = bytes > shareBytes / 5 ? shareBytes / 5 * 4 : shareBytes;
@@ -146,7 +148,8 @@ final class Scans {
         return true;
       }
       keptBytes[0] += bytes;
-      own.forEach(scan -> countedByTile.computeIfAbsent(scan.tile(), _ -> new ArrayList<>()).add(scan));
+      own.forEach(
+          scan -> countedByTile.computeIfAbsent(scan.tile(), _ -> new ArrayList<>()).add(scan));
       return false;
     });
   }

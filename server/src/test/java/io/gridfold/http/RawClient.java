@@ -47,6 +47,12 @@ final class RawClient implements AutoCloseable {
     return this;
   }
 
+  /** Leaves as a killed client does. */
+  void reset() throws IOException {
+    socket.setSoLinger(true, 0);
+    socket.close();
+  }
+
   /** Copies all that comes until the server closes. */
   void copyTo(OutputStream out) throws IOException {
     in.transferTo(out);

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No time-out can pass here, so only the bound on buffers drops a client. */
 class SlowClientsTest {
@@ -72,6 +74,24 @@ class SlowClientsTest {
 
     clients.getLast().send("\r\n\r\n").reply().ok();
     assertThrows(IOException.class, () -> clients.getFirst().send("\r\n\r\n").reply());
+  }
+
+  /** Each line of five bytes takes over a hundred on the heap. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /healthz HTTP/1.1\r\n%s",
+        "POST /v1/nothing HTTP/1.1\r\nContent-Length: 9\r\n%s\r\n",
+        "POST /v1/nothing HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n%s"
+      })
+  void soAreThoseWhoseHeadersTakeMuchHeap(String unfinished) throws Exception {
+    for (int i = 0; i < CLIENTS; i++) {
+      RawClient client = connect();
+      client.get("/healthz").reply().ok();
+      client.send(unfinished.replace("%s", "a:b\r\n".repeat(800)));
+    }
+    eventually("most are dropped", () -> node.server.openConnections() <= 4);
+    connect().send("GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(800) + "\r\n").reply().ok();
   }
 
   @Test

@@ -55,7 +55,8 @@ class ManyRegionsTest {
     makeTiles(60);
     world
         .network()
-        .setWrapper((_, message) -> message instanceof TileMessage.Results ? Scene.NOTHING : message);
+        .setWrapper(
+            (_, message) -> message instanceof TileMessage.Results ? Scene.NOTHING : message);
     assertTrue(await(askSegments()).isCompletedExceptionally());
   }
 

@@ -1,0 +1,11 @@
+# Watches with polygons in their URLs ended a node
+
+**Found by** an independent test of the limits.
+
+**How it showed.** A thousand watches, each with 2,000 corners across the antimeridian, ran a `512m` node out of heap.
+
+**Cause.** Only a body's regions were leased. And a replica's account of regions missed that a ring is prepared once for each turn of the world.
+
+**Fix.** `Stroke.heapBytes` is the one measure. Aggregates, watches and exports lease a URL's region by it, unless that is under 16 KiB.
+
+**Test.** `RequestMemoryTest.aPolygonInAUrlIsLeasedForEachTurnOfTheWorld`.

@@ -1,0 +1,143 @@
+package io.gridfold.http;
+
+import static io.gridfold.http.TestNode.SPEED;
+import static io.gridfold.http.TestNode.eventually;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query leases what it takes before it takes it, and gives all of it back. */
+class RequestMemoryTest {
+  private static final String POINT =
+      "{'type':'Feature','id':'%s','properties':{'radius':9},'geometry':{'type':'Point','coordinates':[1,1]}}";
+  private static final String SERIES = "from=now-10000s&to=now&step=1s";
+
+  @AutoClose private final TestNode node = new TestNode(TestNode.LIMITS, 64 << 20);
+
+  @BeforeEach
+  void write() {
+    node.write("tug,1799136000000,1,1,2\n").ok();
+  }
+
+  private TestNode.Reply post(String parameters, String body) {
+    return node.send(
+        "POST",
+        SPEED + "/aggregate?" + parameters,
+        body.replace('\'', '"'),
+        "Content-Type",
+        "application/json");
+  }
+
+  private static String point(String id) {
+    return POINT.replace("%s", id);
+  }
+
+  @Test
+  void aCsvReplyLeasesItsIdForEveryLine() {
+    post(SERIES + "&format=csv", point("x".repeat(10_000))).refused(413, "--memory");
+    assertEquals(200, post(SERIES + "&format=json", point("x".repeat(10_000))).status());
+    String id = "ü".repeat(200);
+    String text = post(SERIES + "&format=csv", point(id)).text();
+    assertEquals(10_000, text.lines().filter(line -> line.startsWith(id + ",")).count());
+  }
+
+  @Test
+  void coordinatesAreRefusedAtTheFirstBracketTooMany() {
+    post("", "{'type':'Polygon','coordinates':[[[[[1,1]]]]], this is never read")
+        .refused(400, "wrong depth");
+  }
+
+  @Test
+  void eachGeometryOfACollectionIsLeased() {
+    String triangle = "{'type':'Polygon','coordinates':[[[0,0],[4,0],[4,4],[0,0]]]}";
+    String open = "{'type':'GeometryCollection','geometries':[";
+    String nested = open.repeat(200) + triangle + "]}".repeat(200);
+    post("", open + nested + "]}").ok();
+    post("", open + String.join(",", Collections.nCopies(2_000, nested)) + "]}")
+        .refused(413, "--memory");
+  }
+
+  /** To find a repeated name, the parser would have to keep every name. */
+  @Test
+  void onlyTheMembersThatMatterAreCheckedForRepeats() {
+    post("", point("a").replace("'radius':9", "'radius':9,'note':1,'note':2")).ok();
+    post("", point("a").replace("'radius':9", "'radius':9,'radius':8")).refused(400, "Duplicate");
+  }
+
+  /** The parsers keep the names that they have seen, from one request to the next. */
+  @Test
+  void namesAreShort() {
+    for (int length : new int[] {256, 257}) {
+      String member = "'" + "n".repeat(length) + "':{},";
+      String row = "{" + member + "'sensor':'a','time':1799136000000,'lat':1,'lon':1,'value':2}";
+      var write =
+          node.send(
+              "POST",
+              SPEED + "/readings",
+              row.replace('\'', '"'),
+              "Content-Type",
+              "application/x-ndjson");
+      assertEquals(length == 256 ? 200 : 400, write.status(), write.text());
+      var query = post("", point("a").replace("'radius'", member + "'radius'"));
+      assertEquals(length == 256 ? 200 : 400, query.status(), query.text());
+    }
+  }
+
+  @Test
+  void whatCannotBeRepeatedIsTheClientsMistake() {
+    for (int depth = 495; depth < 502; depth++) {
+      String deep = "'deep':" + "[".repeat(depth) + "]".repeat(depth) + ",'radius'";
+      var reply = post("format=geojson", point("a").replace("'radius'", deep));
+      assertEquals(depth <= 498 ? 200 : 400, reply.status());
+    }
+    String note = "'note':'" + "x".repeat(2 << 20) + "','radius'";
+    post("format=geojson", point("a").replace("'radius'", note)).refused(400, "limit");
+    node.send("POST", SPEED + "/readings?time_format=ppHHmm", "a", "Content-Type", "text/csv")
+        .refused(400, "time_format");
+  }
+
+  @Test
+  void aPolygonInAUrlIsLeasedForEachTurnOfTheWorld() throws Exception {
+    String zigzag =
+        IntStream.range(0, 500)
+            .mapToObj(at -> (at - 250) + "," + at % 2)
+            .collect(Collectors.joining(",", "", ",90,9,-90,9"));
+    try (RawClient watcher = node.connect()) {
+      assertEquals(200, watcher.get(SPEED + "/watch?window=1m&polygon=" + zigzag).reply().status());
+      assertTrue(node.server.memoryInUseBytes() > 3 * 500 * 130);
+    }
+    eventually("all is given back", () -> node.server.memoryInUseBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aggregate", "watch?window=1m"})
+  void aClientThatLeavesWhileItsRegionsAreReadLeavesNothingLeased(String path) throws Exception {
+    String body =
+        ("{'type':'FeatureCollection','features':["
+                + String.join(",", Collections.nCopies(20_000, point("a")))
+                + "]}")
+            .replace('\'', '"');
+    for (int client = 0; client < 5; client++) {
+      try (RawClient leaving = node.connect()) {
+        leaving
+            .send("POST " + SPEED + "/" + path + " HTTP/1.1\r\nHost: localhost\r\n")
+            .send("Content-Type: application/json\r\nContent-Length: " + body.length() + "\r\n\r\n")
+            .send(body);
+        eventually("it is read", () -> node.server.memoryInUseBytes() > 2L * body.length());
+        leaving.reset();
+      }
+      // The work that goes on after the client has left would lease more within this.
+      Thread.sleep(300);
+      eventually("all is given back", () -> node.server.memoryInUseBytes() == 0);
+    }
+    assertTrue(post("", body).ok().has("regions"));
+  }
+}
