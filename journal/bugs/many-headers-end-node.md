@@ -6,10 +6,10 @@
 
 **Cause.** The limit on connections took a head's heap for its bytes. Netty keeps about 130 bytes for each line, so a head of 16 KiB took 400 KB.
 
-**Fix.** What a connection's heads really take, past 12 KiB, counts among the buffers that wait for clients, of which the stalest are closed. That covers unfinished heads and trailers,
-the head of a request that is being served, and Netty's line buffer. Pipelined heads and pieces are leased by the same measure.
+**Fix.** A head or a trailer may have 128 lines, and gets 431 past that. What a connection's heads really take, past 12 KiB, counts among the buffers that wait for clients, of which the stalest are closed.
+That covers unfinished heads and trailers, the head of a request that is being served, and Netty's line buffer. Pipelined heads and pieces are leased by the same measure.
 
-A limit on the number of lines would have refused heads that work today, and left 30 KB a connection uncounted. A lease from the memory for requests would have let clients with no token keep writers out.
-A first version counted every line end, and so dropped a client for the blank lines after a malformed request.
+The counting alone was tried first, to refuse no head that worked before. Its test passed, but the real node still ran out of heap: a loop reads all its ready sockets before it frees those that it has closed.
+A lease from the memory for requests would have let clients with no token keep writers out.
 
-**Test.** `SlowClientsTest.soAreThoseWhoseHeadersTakeMuchHeap`.
+**Tests.** `SlowClientsTest`: `aHeadMayHaveOnlySoManyLines` and `soAreThoseWhoseHeadersTakeMuchHeap`.

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedWriteHandler;
@@ -44,7 +46,7 @@ final class ClientPipeline {
     channel.config().setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     tls = security == null ? null : new Tls(security.newEngine(channel.alloc()));
-    decoder = new Decoder(onInput);
+    decoder = new Decoder(new Lines(), onInput);
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }
@@ -121,23 +123,39 @@ final class ClientPipeline {
     }
   }
 
+  /** Counts the header lines of the head or the trailer that is being decoded. */
+  private static final class Lines {
+    int count;
+
+    DefaultHttpHeadersFactory counting(DefaultHttpHeadersFactory factory) {
+      return factory.withNameValidator(name -> {
+        if (++count > HttpLimits.HEADER_LINES) {
+          throw new TooLongHttpHeaderException();
+        }
+        factory.getNameValidator().validateName(name);
+      });
+    }
+  }
+
   private static final class Decoder extends HttpRequestDecoder {
+    private final Lines lines;
     private final Runnable onInput;
 
-    /** The heap of the lines that have been decoded since the last message. */
+    /** The bytes that have been decoded since the last message. */
     private long unfinishedBytes;
 
     /** Netty keeps a buffer that is as long as the longest line so far. */
     private long lineBufferBytes;
 
-    private boolean failed;
-
-    Decoder(Runnable onInput) {
+    Decoder(Lines lines, Runnable onInput) {
       super(
           new HttpDecoderConfig()
               .setMaxInitialLineLength(HttpLimits.LINE_BYTES)
               .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
-              .setMaxChunkSize(Integer.MAX_VALUE));
+              .setMaxChunkSize(Integer.MAX_VALUE)
+              .setHeadersFactory(lines.counting(DefaultHttpHeadersFactory.headersFactory()))
+              .setTrailersFactory(lines.counting(DefaultHttpHeadersFactory.trailersFactory())));
+      this.lines = lines;
       this.onInput = onInput;
     }
 
@@ -152,33 +170,22 @@ final class ClientPipeline {
         throws Exception {
       int from = in.readerIndex();
       super.decode(context, in, out);
-      int taken = in.readerIndex() - from;
-      // After a failure Netty passes over all input.
-      failed |= !out.isEmpty() && ((HttpObject) out.getLast()).decoderResult().isFailure();
-      if (failed) {
-        unfinishedBytes = 0;
-        return;
-      }
+      // Netty keeps no more, though it passes over blank lines and whatever follows a failure.
+      long taken = Math.min(in.readerIndex() - from, HttpLimits.HEADER_BYTES);
       if (out.isEmpty() || out.getFirst() instanceof HttpRequest) {
-        lineBufferBytes = Math.max(lineBufferBytes, Math.min(taken, HttpLimits.HEADER_BYTES));
+        lineBufferBytes = Math.max(lineBufferBytes, taken);
       }
-      unfinishedBytes = out.isEmpty() ? unfinishedBytes + taken : 0;
       if (out.isEmpty()) {
-        unfinishedBytes += (long) HEAP_BYTES_A_LINE * headerLines(in, from, in.readerIndex());
+        unfinishedBytes =
+            Math.min(unfinishedBytes + taken, HttpLimits.LINE_BYTES + HttpLimits.HEADER_BYTES);
+      } else {
+        unfinishedBytes = 0;
+        lines.count = 0;
       }
-    }
-
-    private static int headerLines(ByteBuf text, int from, int until) {
-      int lines = 0;
-      for (int at = text.indexOf(from, until, (byte) ':'); at >= 0; lines++) {
-        int end = text.indexOf(at, until, (byte) '\n');
-        at = end < 0 ? -1 : text.indexOf(end, until, (byte) ':');
-      }
-      return lines;
     }
 
     long heapBytes() {
-      return unfinishedBytes + lineBufferBytes;
+      return unfinishedBytes + (long) HEAP_BYTES_A_LINE * lines.count + lineBufferBytes;
     }
 
     int heldBytes() {

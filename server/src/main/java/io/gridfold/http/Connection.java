@@ -158,7 +158,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       case TooLongHttpHeaderException _ ->
           new HttpError(
               HttpError.Code.HEADERS_TOO_LARGE,
-              "the headers are longer than " + HttpLimits.HEADER_BYTES + " bytes");
+              "the headers are longer than "
+                  + HttpLimits.HEADER_BYTES
+                  + " bytes or "
+                  + HttpLimits.HEADER_LINES
+                  + " lines");
       default ->
           HttpError.badRequest("not valid HTTP/1.1: " + quote(String.valueOf(cause.getMessage())));
     };

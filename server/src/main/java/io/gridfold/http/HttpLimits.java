@@ -15,6 +15,7 @@ record HttpLimits(
     int connections, int watches, Duration timeout, Duration replyTimeout, Duration idle) {
   static final int LINE_BYTES = 8192;
   static final int HEADER_BYTES = 16_384;
+  static final int HEADER_LINES = 128;
 
   /** Each connection's head may take this much heap uncounted. See {@link HeldBuffers}. */
   static final int USUAL_HEAD_BYTES = 12 << 10;

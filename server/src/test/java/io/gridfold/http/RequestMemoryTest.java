@@ -77,14 +77,11 @@ class RequestMemoryTest {
   void namesAreShort() {
     for (int length : new int[] {256, 257}) {
       String member = "'" + "n".repeat(length) + "':{},";
-      String row = "{" + member + "'sensor':'a','time':1799136000000,'lat':1,'lon':1,'value':2}";
+      String row = "{'sensor':'a','time':1799136000000,'lat':1,'lon':1,'value':2}";
+      String body = ("{" + member + "'data':[" + row + "]}").replace('\'', '"');
       var write =
           node.send(
-              "POST",
-              SPEED + "/readings",
-              row.replace('\'', '"'),
-              "Content-Type",
-              "application/x-ndjson");
+              "POST", SPEED + "/readings?rows=data", body, "Content-Type", "application/json");
       assertEquals(length == 256 ? 200 : 400, write.status(), write.text());
       var query = post("", point("a").replace("'radius'", member + "'radius'"));
       assertEquals(length == 256 ? 200 : 400, query.status(), query.text());

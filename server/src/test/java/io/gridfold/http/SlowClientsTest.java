@@ -76,7 +76,7 @@ class SlowClientsTest {
     assertThrows(IOException.class, () -> clients.getFirst().send("\r\n\r\n").reply());
   }
 
-  /** Each line of five bytes takes over a hundred on the heap. */
+  /** Each line takes over a hundred bytes of heap besides its own. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -88,10 +88,21 @@ class SlowClientsTest {
     for (int i = 0; i < CLIENTS; i++) {
       RawClient client = connect();
       client.get("/healthz").reply().ok();
-      client.send(unfinished.replace("%s", "a:b\r\n".repeat(800)));
+      client.send(unfinished.replace("%s", ("a:" + "b".repeat(100) + "\r\n").repeat(120)));
     }
-    eventually("most are dropped", () -> node.server.openConnections() <= 4);
-    connect().send("GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(800) + "\r\n").reply().ok();
+    eventually("most are dropped", () -> node.server.openConnections() <= 13);
+  }
+
+  @Test
+  void aHeadMayHaveOnlySoManyLines() throws Exception {
+    RawClient client = connect();
+    for (int request = 0; request < 3; request++) {
+      client.send("GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(128) + "\r\n").reply().ok();
+    }
+    client
+        .send("GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(3_200))
+        .reply()
+        .refused(431, "128 lines");
   }
 
   @Test
