@@ -75,6 +75,7 @@ public final class Main {
     }
     commands.forEach((name, command) -> line.addSubcommand(name, withHelp(command.get())));
     line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false) // A column may be named @timestamp.
         .setParameterExceptionHandler((wrong, _) -> explainUsage(wrong))
         .setExecutionExceptionHandler((failure, failed, _) -> explainFailure(failure, failed));
     System.exit(line.execute(args.length == 0 ? new String[] {"--help"} : args));

@@ -127,7 +127,7 @@ final class CsvInput {
       batches.doubts.presumePoint();
     }
     var draft = new RowDraft(options, layout.likelyMark(), clockMillis, batches);
-    var rows = new CsvRows(layout, options, draft, linesLeftOut);
+    var rows = new CsvRows(layout, options, draft, linesLeftOut, top.linesAboveRows());
     CsvReader<CsvRows> reader =
         open.apply(
             builder()

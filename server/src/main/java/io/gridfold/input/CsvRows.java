@@ -23,13 +23,18 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private boolean maybeSplitNumber;
   private boolean hidesRows;
 
-  CsvRows(CsvLayout layout, InputOptions options, RowDraft draft, long linesLeftOut) {
+  CsvRows(
+      CsvLayout layout,
+      InputOptions options,
+      RowDraft draft,
+      long linesLeftOut,
+      long linesAboveRows) {
     this.linesLeftOut = linesLeftOut;
     this.layout = layout;
     this.draft = draft;
     hasHeader = options.columns == null;
     joinsTime = layout.column(Field.DATE) >= 0;
-    laterHeader = new LaterHeader(layout, options);
+    laterHeader = new LaterHeader(layout, options, linesAboveRows);
   }
 
   /** Where the latest record starts. */

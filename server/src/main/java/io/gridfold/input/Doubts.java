@@ -78,23 +78,34 @@ final class Doubts {
     }
   }
 
+  /** Lets the good rows go on that wait above a fault which ends the input. */
+  void endAbove(long line) {
+    waiting.removeIf(row -> row.line >= line || fault(row) != null);
+    end();
+  }
+
   private boolean isSettled(Row row) {
     return (row.mark == NO_MARK || shownMark != NO_MARK)
         && (row.coarseTime == null || hasFineTimes);
   }
 
   private void judge(Row row) {
-    if (row.coarseTime != null && !hasFineTimes) {
-      batches.reject(row.line, TimeDigits.lost(row.coarseTime));
-    } else if (row.mark != NO_MARK
-        && row.mark != (shownMark == NO_MARK ? presumedMark : shownMark)) {
-      batches.reject(row.line, ambiguity(row));
+    if (fault(row) instanceof String fault) {
+      batches.reject(row.line, fault);
     } else {
       batches
           .rows()
           .add(row.sensor, 0, row.sensor.length, row.timeMillis, row.latE7, row.lonE7, row.valueE6);
       batches.handOnIfFull();
     }
+  }
+
+  private @Nullable String fault(Row row) {
+    if (row.coarseTime != null && !hasFineTimes) {
+      return TimeDigits.lost(row.coarseTime);
+    }
+    char decimalMark = shownMark == NO_MARK ? presumedMark : shownMark;
+    return row.mark == NO_MARK || row.mark == decimalMark ? null : ambiguity(row);
   }
 
   private String ambiguity(Row row) {

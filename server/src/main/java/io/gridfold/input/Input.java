@@ -82,7 +82,12 @@ public final class Input {
     byte[] head = whole.readNBytes(OtherFormats.HEAD_BYTES);
     OtherFormats.refuse(format, head);
     whole.unread(head);
-    read(format, options, whole, Integer.MAX_VALUE, clockMillis, batches);
+    try {
+      read(format, options, whole, Integer.MAX_VALUE, clockMillis, batches);
+    } catch (BadInputException e) {
+      batches.doubts.endAbove(e.line());
+      throw e;
+    }
     batches.doubts.end();
     sink.accept(batches.current());
   }

@@ -21,7 +21,11 @@ final class LaterHeader {
   /** For each kept cell, its column and where it ends. */
   private final IntArrayList places = new IntArrayList();
 
-  LaterHeader(CsvLayout layout, InputOptions options) {
+  /** The last line of the latest header, with any lines of words below it, such as units. */
+  private long headerEnd;
+
+  LaterHeader(CsvLayout layout, InputOptions options, long linesAboveRows) {
+    headerEnd = linesAboveRows;
     this.layout = layout;
     this.options = options;
   }
@@ -61,19 +65,22 @@ final class LaterHeader {
     String row = String.join(",", cells);
     List<String> pieces = CsvLines.pieces(row);
     int names = Integer.bitCount(options.names.namedAmong(pieces));
-    if (names < (pieces.size() < 4 || CsvLines.hasDigit(row) ? 2 : 1)) {
+    boolean words = pieces.size() >= 4 && !CsvLines.hasDigit(row);
+    if (names < (words ? 1 : 2)) {
+      if (words && line == headerEnd + 1) {
+        headerEnd = line;
+      } else if (words && options.columns == null && mayNameColumns(cells)) {
+        throw secondHeader(line);
+      }
       return false;
     }
     CsvLayout later = CsvLayout.of(layout.separator(), cells, options);
     if (layout.readsLike(later)) {
+      headerEnd = line;
       return true;
     }
     if (options.columns == null) {
-      throw new BadInputException(
-          InputFormat.CSV,
-          line,
-          "this is a second header, whose columns differ from the first's; send each file by"
-              + " itself");
+      throw secondHeader(line);
     }
     if (later.movesAFieldOf(layout)) {
       throw new BadInputException(
@@ -82,5 +89,22 @@ final class LaterHeader {
           "this is a header that orders the columns otherwise than columns=; leave one of them out");
     }
     return false;
+  }
+
+  /**
+   * Whether they are as many as a row's, and differ from one another, as fillers like n/a do not.
+   */
+  private boolean mayNameColumns(List<String> cells) {
+    List<String> filled = cells.stream().filter(cell -> !cell.isBlank()).toList();
+    return cells.size() >= layout.named()
+        && filled.size() >= cells.size() - 1
+        && filled.stream().distinct().count() == filled.size();
+  }
+
+  private static BadInputException secondHeader(long line) {
+    return new BadInputException(
+        InputFormat.CSV,
+        line,
+        "this is a second header, whose columns differ from the first's; send each file by itself");
   }
 }

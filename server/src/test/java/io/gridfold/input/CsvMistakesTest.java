@@ -117,7 +117,7 @@ class CsvMistakesTest {
 
   @Test
   void otherBadRowsAreStillSkipped() {
-    String bad = "not,a,row,at,all\nLON," + TIME + ",51.5,0,n/a\nvalue\n";
+    String bad = "not,a,row,not,one\nLON," + TIME + ",51.5,0,n/a\nvalue\n";
     Parsed parsed = Inputs.parse(CSV, Inputs.utf8(HEAD + ONE + bad + TWO), SKIP);
     assertEquals(BOTH, Inputs.show(parsed.rows()));
     assertEquals(3, parsed.rejected());

@@ -10,7 +10,10 @@ import static io.gridfold.input.Inputs.parse;
 import static io.gridfold.input.Inputs.read;
 import static io.gridfold.input.Inputs.utf8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -200,5 +203,27 @@ class MisreadsTest {
   @Test
   void rowsThatAllStartWithAHashAreNoComments() {
     assertRefused(1, "no header", CSV, ("#17," + TIME + ",52.5,13.4,47\n").repeat(2));
+  }
+
+  @Test
+  void aSecondHeaderOfUnknownNamesStopsEvenSkipping() {
+    String row = "a," + TIME + ",52.5,13.4,47\n";
+    assertRefused(
+        3, "second header", CSV, HEADER + row + "id,ts,x,y,speed\n" + row, "on_error=skip");
+    String units = HEADER + "name,UTC,degrees_north,degrees_east,km/h\n" + row;
+    String notes = "a,n/a,n/a,n/a,n/a\nSource: the city, its police\n";
+    assertEquals(2, values(CSV, units + notes + units, "on_error=skip").size());
+  }
+
+  @Test
+  void goodRowsThatWaitAreHandedOnBeforeALaterFault() {
+    var rows = new ArrayList<Parsed>();
+    var in = new ByteArrayInputStream(utf8(csv(',', "52 13 1.234", "52 13 2") + "a,179"));
+    var fault =
+        assertThrows(
+            BadInputException.class,
+            () -> Input.stream(CSV, InputOptions.DEFAULTS, in, () -> Inputs.NOW, 1, rows::add));
+    assertEquals(4, fault.line());
+    assertEquals(2, rows.size());
   }
 }

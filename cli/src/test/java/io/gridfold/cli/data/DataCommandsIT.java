@@ -236,4 +236,14 @@ class DataCommandsIT {
       assertTrue(again.status() == 1 && again.err().contains("--merge"), again.err());
     }
   }
+
+  @Test
+  void aColumnsNameIsNeverAFileOfArguments() throws Exception {
+    Files.writeString(dir.resolve("timestamp"), "received");
+    Files.writeString(
+        dir.resolve("log.csv"), "sensor,@timestamp,lat,lon,value\na,1600000000000,1,2,3\n");
+    var check =
+        Gridfold.command("import", "--dry-run", "--dataset=log", "--time", "@timestamp", "log.csv");
+    assertTrue(Gridfold.run(check.directory(dir.toFile()), "").succeeded().contains("1 reading"));
+  }
 }

@@ -1,0 +1,15 @@
+# A second header with none of the known names was skipped as one bad row
+
+**Found by** an independent test of loading.
+
+**How it showed.** With `on_error=skip`, the rows below `id,ts,x,y,speed` were read in the first header's order.
+
+**Cause.** `LaterHeader` took a row for a header only if it had a known name.
+
+**Fix.** A row of full width whose cells are distinct words with no digit stops the input too. Such lines directly below a header are units,
+and stay bad rows.
+
+**Cost.** A line of junk that has just that shape stops the input too, since nothing tells it from a header. `CsvMistakesTest` had one, and now
+repeats a word in it.
+
+**Test.** `MisreadsTest.aSecondHeaderOfUnknownNamesStopsEvenSkipping`.
