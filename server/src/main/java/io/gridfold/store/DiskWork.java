@@ -33,8 +33,11 @@ final class DiskWork {
   /** The box for which no segment is worth trimming. */
   private Box trimmedTo = Box.ALL;
 
-  /** Set by a full disk or by damage. Segments are then left alone until the next checkpoint. */
+  /** Set by a full disk or by damage. Segments are then not merged until a commit succeeds. */
   private boolean stalled;
+
+  /** The box for which it has tried to drop the segments that lie wholly outside. */
+  private Box droppedTo = Box.ALL;
 
   DiskWork(
       NodeStores node,
@@ -103,7 +106,28 @@ final class DiskWork {
       scrubs.forEach(left -> left.ended.complete(null));
       return false;
     }
-    return scrubSome(now.version()) || (!stalled && !hasSpilled() && tidy(now.version()));
+    Box kept = contents.retained();
+    return scrubSome(now.version())
+        || (!hasSpilled()
+            && (dropOutside(now.version(), kept) || (!stalled && tidy(now.version(), kept))));
+  }
+
+  /** It gives room back and needs next to none, so each new box is tried even while stalled. */
+  private boolean dropOutside(Version version, Box kept) {
+    if (kept.equals(stalled ? droppedTo : trimmedTo) || regrouping.isUnderWay()) {
+      return false;
+    }
+    droppedTo = kept;
+    List<Run> outside =
+        version.segments().stream()
+            .map(Segment::run)
+            .filter(run -> !run.bounds().overlaps(kept))
+            .toList();
+    if (!outside.isEmpty()) {
+      sealer.compact(outside, kept);
+      stalled = false;
+    }
+    return !outside.isEmpty();
   }
 
   private void seal(Contents.Mark mark) {
@@ -142,21 +166,15 @@ final class DiskWork {
     return true;
   }
 
-  private boolean tidy(Version version) {
+  private boolean tidy(Version version, Box kept) {
     if (regrouping.isUnderWay()) {
       return regrouping.step(job);
     }
-    Box kept = contents.retained();
     List<Run> all = version.segments().stream().map(Segment::run).toList();
     // A segment copied from a larger node may be too big to unpack here.
     List<Run> workable =
         all.stream().filter(run -> run.weight() <= 3L * node.settings.segmentRows() / 2).toList();
     if (!kept.equals(trimmedTo)) {
-      List<Run> outside = all.stream().filter(run -> !run.bounds().overlaps(kept)).toList();
-      if (!outside.isEmpty()) {
-        sealer.compact(outside, kept);
-        return true;
-      }
       for (Run run : workable) {
         if (worthTrimming(run, kept)) {
           return compact(List.of(run), kept);

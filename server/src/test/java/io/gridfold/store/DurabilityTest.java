@@ -75,6 +75,20 @@ class DurabilityTest {
     rig.verify();
   }
 
+  @Example
+  void anIdleTileDropsExpiredSegmentsThoughItsDiskWasOnceFull() {
+    Rig rig = sealed(1);
+    rig.disk.roomBytes = 0;
+    rig.store.retain(Box.ALL.during(Box.FOREVER - 3, Box.FOREVER));
+    rig.settle();
+    assertTrue(rig.disk.list("tile").size() > 1);
+
+    rig.disk.roomBytes = Long.MAX_VALUE;
+    rig.store.retain(Box.ALL.during(Box.FOREVER - 2, Box.FOREVER));
+    rig.settle();
+    assertEquals(List.of("manifest"), rig.disk.list("tile"));
+  }
+
   @Property(tries = 30)
   void aCopyInstallsEvenAfterItsSourceHasMovedOn(@ForAll long seed) {
     Rig rig = sealed(seed);
