@@ -3,6 +3,9 @@ package io.gridfold.client;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
+import java.security.cert.CertificateException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,11 @@ public sealed class GridfoldException extends RuntimeException permits RejectedR
   }
 
   static boolean isTransient(int status) {
-    return status == 0 || status == 408 || status == 429 || status >= 500;
+    return status == 0
+        || status == 408
+        || status == AdminCut.OUTDATED
+        || status == 429
+        || status >= 500;
   }
 
   static GridfoldException interrupted(InterruptedException e) {
@@ -47,7 +54,14 @@ public sealed class GridfoldException extends RuntimeException permits RejectedR
     return new GridfoldException(0, "cannot reach " + node + ": " + why, cause);
   }
 
-  static boolean neverConnected(Throwable cause) {
+  /** Other failures of TLS prove nothing: the JDK may blame the handshake for a later close. */
+  static boolean neverSent(Throwable failure) {
+    return neverConnected(failure)
+        || Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .anyMatch(CertificateException.class::isInstance);
+  }
+
+  private static boolean neverConnected(Throwable cause) {
     return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
   }
 }

@@ -182,7 +182,7 @@ final class Round {
   private void failed(URI node, Throwable cause) {
     var unreachable = GridfoldException.unreachable(node, cause);
     passOver(node);
-    if (GridfoldException.neverConnected(cause)) {
+    if (GridfoldException.neverSent(cause)) {
       attempts.hadNoEffect();
     } else if (hedge == null) {
       throw unreachable;

@@ -143,6 +143,16 @@ class GridfoldTest {
   }
 
   @Test
+  void aWriteOutlastsAnyNumberOfDeletionsOfOtherDatasets() throws IOException {
+    var calls = new AtomicInteger();
+    Gridfold client =
+        cluster((exchange, seen) ->
+                (calls.incrementAndGet() < 110 ? reply(409, "{}") : ACCEPT).answer(exchange, seen))
+            .build();
+    assertEquals(7, client.write("speed", List.of(READING)).cut());
+  }
+
+  @Test
   void aWriteIsRetriedUntilTheClusterRecoversOrTimeIsUp() throws IOException {
     var calls = new AtomicInteger();
     ClientBuilder builder =
