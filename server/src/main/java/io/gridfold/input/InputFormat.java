@@ -25,6 +25,9 @@ public enum InputFormat {
           "\"type\"\\s*+:\\s*+\"Feature(Collection)?\"|^[^\"]*+\"(features|geometry|crs)\"\\s*+:"
               + "[^]]*?\"(coordinates|properties)\"");
 
+  /** A first cell such as a GUID in braces, which no JSON starts with. */
+  private static final Pattern BRACED_CELL = Pattern.compile("\\[?\\{[\\w-]");
+
   /** Below any comments, a measurement with a tag, and then a field. */
   private static final Pattern TAGGED_LINE =
       Pattern.compile(
@@ -49,6 +52,10 @@ public enum InputFormat {
     var head =
         new String(start, 0, Math.min(start.length, HEAD_BYTES), StandardCharsets.ISO_8859_1);
     int first = nextVisible(head, 0);
+    if (options.columns != null
+        && BRACED_CELL.matcher(head).region(first, head.length()).lookingAt()) {
+      return CSV;
+    }
     if (head.startsWith("{", first)) {
       // Whoever names the position's keys wants a feature read as any other object.
       boolean feature =

@@ -4,23 +4,18 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 
 /** Repacks pages of any size into full batches for an {@link Uploader}. One thread uses it. */
-public final class Packer {
+final class Packer {
   private final Uploader uploader;
   private final boolean stored;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
-
-  /** For new readings. */
-  public Packer(Uploader uploader) {
-    this(uploader, false);
-  }
 
   Packer(Uploader uploader, boolean stored) {
     this.uploader = uploader;
     this.stored = stored;
   }
 
-  public void add(String pageDataset, Rows rows) {
+  void add(String pageDataset, Rows rows) {
     if (!pageDataset.equals(dataset)) {
       send();
       dataset = pageDataset;
@@ -34,7 +29,7 @@ public final class Packer {
   }
 
   /** Returns once every row added so far is acknowledged. */
-  public void flush() {
+  void flush() {
     send();
     uploader.await();
   }

@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
  * Runs a bounded number of writes at once, on threads of its own, and makes callers wait for a free
  * place. Once a write has failed, every later call throws that failure. Thread-safe.
  */
-final class Pipeline implements AutoCloseable {
+public final class Pipeline implements AutoCloseable {
   private final int width;
   private final Semaphore places;
   private final ExecutorService threads;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-  Pipeline(int width) {
+  public Pipeline(int width) {
     if (width < 1) {
       throw new IllegalArgumentException("at least 1 write must be in flight, not " + width);
     }
@@ -26,7 +26,7 @@ final class Pipeline implements AutoCloseable {
   }
 
   /** Starts a write, as soon as there is a place for it. */
-  void submit(Runnable write) {
+  public void submit(Runnable write) {
     acquire(1);
     threads.execute(() -> {
       try {
@@ -40,7 +40,7 @@ final class Pipeline implements AutoCloseable {
   }
 
   /** Returns once every write submitted so far has succeeded. */
-  void await() {
+  public void await() {
     acquire(width);
     places.release(width);
   }

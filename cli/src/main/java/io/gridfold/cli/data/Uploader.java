@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe.
  */
 public final class Uploader implements AutoCloseable {
-  static final int BATCH_ROWS = 10_000;
+  public static final int BATCH_ROWS = 10_000;
   public static final int IN_FLIGHT = 8;
 
   private static final long NOTICE_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -79,10 +79,12 @@ public final class Uploader implements AutoCloseable {
   }
 
   /** For the end of a summary: how many rows were not stored for their age, if any. */
-  public String expiredNote() {
-    return expired.get() == 0
-        ? ""
-        : "; " + Progress.count(expired.get(), "reading") + " expired and not stored";
+  public static String expiredNote(long rows) {
+    return rows == 0 ? "" : "; " + Progress.count(rows, "reading") + " expired and not stored";
+  }
+
+  String expiredNote() {
+    return expiredNote(expired.get());
   }
 
   /** Fails if every row was past its dataset's retention. */
@@ -105,11 +107,15 @@ public final class Uploader implements AutoCloseable {
     pipeline.close();
   }
 
-  private void write(String dataset, Rows rows, String type) {
+  /** The rows as CSV, below a header. */
+  public static byte[] body(Rows rows) {
     byte[] header = CsvExport.header();
     byte[] page = CsvExport.page(rows);
-    byte[] body = ByteBuffer.allocate(header.length + page.length).put(header).put(page).array();
-    WriteResult result = cluster.write(dataset, type, body, Map.of());
+    return ByteBuffer.allocate(header.length + page.length).put(header).put(page).array();
+  }
+
+  private void write(String dataset, Rows rows, String type) {
+    WriteResult result = cluster.write(dataset, type, body(rows), Map.of());
     acknowledged.addAndGet(result.accepted());
     expired.addAndGet(result.expired());
     cut.accumulateAndGet(result.cut(), Math::max);

@@ -5,7 +5,8 @@ import java.io.IOException;
 
 /**
  * Tells a run with the wrong options from one that meets some bad records. While nine records in
- * ten are bad the run commits nothing, so a corrected run reads them again. One thread uses it.
+ * ten are bad, or every reading has expired, as with a wrong unit of time, the run commits nothing,
+ * so a corrected run reads them again. One thread uses it.
  */
 final class BadRecordRatio {
   /** Fewer do not hold up a group that has worked before. */
@@ -19,6 +20,7 @@ final class BadRecordRatio {
   private final boolean keepsGoing;
   private long good;
   private long bad;
+  private long expired;
   private String firstCause = "";
 
   BadRecordRatio(boolean keepsGoing) {
@@ -29,24 +31,44 @@ final class BadRecordRatio {
     good++;
   }
 
+  /** Counts a record that would be good, were its readings not past the retention. */
+  void expired() {
+    expired++;
+  }
+
   void bad(String cause) {
     firstCause = bad++ == 0 ? cause : firstCause;
   }
 
-  boolean isNearlyAll(boolean groupHasCommitted) {
-    return !keepsGoing && bad >= (groupHasCommitted ? FEW : 1) && bad >= 9 * good;
+  boolean isNearlyAll(boolean groupHasRead) {
+    int least = groupHasRead ? FEW : 1;
+    return !keepsGoing && (isMostlyBad() ? bad >= least : good == 0 && expired >= least);
   }
 
   /** Whether more records are unlikely to change the picture. */
   boolean isSettled(boolean idle) {
-    return bad >= (idle ? ENOUGH_WHEN_IDLE : ENOUGH);
+    // A backlog may start with any number of expired readings.
+    return isMostlyBad()
+        ? bad >= (idle ? ENOUGH_WHEN_IDLE : ENOUGH)
+        : idle && expired >= ENOUGH_WHEN_IDLE;
   }
 
   IOException failure() {
+    if (!isMostlyBad()) {
+      return new IOException(
+          ("stopped without committing, since the readings of %s are all past the dataset's retention."
+                  + " Correct --time-unit or the retention and run it again, or give --keep-going if"
+                  + " they are that old")
+              .formatted(Progress.count(expired, "record")));
+    }
     return new IOException(
         ("stopped without committing, at %s and %s. The first cause: %s. Correct the options and"
                 + " run it again, or give --keep-going if the records are at fault")
             .formatted(
                 Progress.count(bad, "bad record"), Progress.count(good, "good one"), firstCause));
+  }
+
+  private boolean isMostlyBad() {
+    return bad >= 9 * (good + expired);
   }
 }

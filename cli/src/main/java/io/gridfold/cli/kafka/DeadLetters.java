@@ -6,11 +6,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -60,13 +63,38 @@ final class DeadLetters {
     if (waiting.size() == 0) {
       return;
     }
-    try (var channel =
-            FileChannel.open(
-                file,
-                Set.of(
-                    StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(
-                    PosixFilePermissions.fromString("rw-------")));
+    try {
+      // A move to another file system deletes the file, and its copy may lack what was written.
+      Object written;
+      do {
+        open().close();
+        written = identity();
+        append();
+      } while (written == null || !written.equals(identity()));
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot keep bad records in " + file + ", so they stay unread: " + e, e);
+    }
+    waiting.reset();
+  }
+
+  private FileChannel open() throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  private @Nullable Object identity() throws IOException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException moved) {
+      return null;
+    }
+  }
+
+  private void append() throws IOException {
+    try (var channel = open();
         var _ = channel.lock();
         var folder = FileChannel.open(folder())) {
       endLastLine(channel.position(channel.size()));
@@ -75,11 +103,7 @@ final class DeadLetters {
       }
       channel.force(true);
       folder.force(true);
-    } catch (IOException e) {
-      throw new IOException(
-          "cannot keep bad records in " + file + ", so they stay unread: " + e, e);
     }
-    waiting.reset();
   }
 
   /** A run that was killed may have left half a line. */
@@ -90,7 +114,7 @@ final class DeadLetters {
     }
   }
 
-  private Path folder() {
+  Path folder() {
     return file.resolveSibling(".");
   }
 }

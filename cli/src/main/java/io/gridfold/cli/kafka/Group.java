@@ -1,43 +1,67 @@
 package io.gridfold.cli.kafka;
 
 import java.io.IOException;
-import java.util.Map;
+import java.util.Collection;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * What a consumer group's offsets say: how much of a topic is in one dataset of one cluster. So the
- * default group is named after both, and every commit is marked with both.
+ * default group is named after both, and every commit is marked with both and with the topic's id.
  *
  * @param cluster empty if its nodes name none
  */
-record Group(String dataset, Optional<String> cluster) {
-  private static final String MARK_START = "gridfold dataset ";
+record Group(String name, String dataset, Optional<String> cluster) {
+  private static final String OWNER_START = "gridfold dataset ";
 
-  String defaultName() {
-    return nameWithoutCluster() + cluster.map(id -> "-" + id).orElse("");
+  /** The topic comes first, since a member of 0.4.0 refuses a mark that only starts as its own. */
+  private static final Pattern MARK =
+      Pattern.compile("(?:(start of )?topic (\\S+) for )?(.*)", Pattern.DOTALL);
+
+  static Group byDefault(String dataset, Optional<String> cluster) {
+    return new Group(
+        "gridfold-" + dataset + cluster.map(id -> "-" + id).orElse(""), dataset, cluster);
   }
 
-  /** The default name before 0.4.0. */
-  String nameWithoutCluster() {
-    return "gridfold-" + dataset;
+  /** The group that this one takes over from: the default before 0.4.0, if this is the default. */
+  Optional<String> predecessor() {
+    return Optional.of(byDefault(dataset, Optional.empty()).name())
+        .filter(_ -> equals(byDefault(dataset, cluster)));
   }
 
-  String mark() {
-    return cluster.map(id -> MARK_START + dataset + " of cluster " + id).orElse("");
+  String owner() {
+    return cluster.map(id -> OWNER_START + dataset + " of cluster " + id).orElse("");
   }
 
-  void requireOwn(String name, Map<TopicPartition, OffsetAndMetadata> committed)
-      throws IOException {
-    for (OffsetAndMetadata offset : committed.values()) {
-      String found = offset.metadata();
-      if (cluster.isPresent() && found.startsWith(MARK_START) && !found.equals(mark())) {
+  OffsetAndMetadata mark(Position position) {
+    String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
+    return new OffsetAndMetadata(position.offset(), position.epoch(), topic + " for " + owner());
+  }
+
+  static Position position(OffsetAndMetadata committed) {
+    Matcher mark = parse(committed);
+    String topicId = mark.group(2) == null ? "" : mark.group(2);
+    return new Position(
+        committed.offset(), committed.leaderEpoch(), topicId, mark.group(1) != null);
+  }
+
+  void requireOwn(Collection<OffsetAndMetadata> committed) throws IOException {
+    for (OffsetAndMetadata offset : committed) {
+      String found = parse(offset).group(3);
+      if (cluster.isPresent() && found.startsWith(OWNER_START) && !found.equals(owner())) {
         throw new IOException(
             ("the offsets of group %s belong to the %s, not to the %s, which would miss records."
                     + " Give another --group, or leave it out")
-                .formatted(name, found, mark()));
+                .formatted(name, found, owner()));
       }
     }
+  }
+
+  private static Matcher parse(OffsetAndMetadata committed) {
+    Matcher mark = MARK.matcher(committed.metadata());
+    var _ = mark.matches();
+    return mark;
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +78,14 @@ final class KafkaCommand implements Callable<Integer> {
                 ? Path.of("gridfold-" + dataset + ".rejected.ndjson")
                 : deadLetterFile);
     try (var uploader =
-        Uploader.connect(cluster, Uploader.IN_FLIGHT, ChronoUnit.FOREVER.getDuration())) {
+            Uploader.connect(cluster, Uploader.IN_FLIGHT, ChronoUnit.FOREVER.getDuration());
+        var writer = new RecordWriter(uploader.cluster(), dataset)) {
       var badRatio = new BadRecordRatio(keepGoing);
-      var sink = new RecordSink(uploader, dataset, records, deadLetters, badRatio);
-      var owner = new Group(dataset, uploader.cluster().clusterId());
-      new KafkaIngest(properties, owner, sink, badRatio).run(topics, exitAtEnd);
+      var sink = new RecordSink(writer, records, deadLetters, badRatio);
+      Optional<String> clusterId = uploader.cluster().clusterId();
+      String name = properties.getProperty("group.id", Group.byDefault(dataset, clusterId).name());
+      new KafkaIngest(properties, new Group(name.strip(), dataset, clusterId), sink, badRatio)
+          .run(topics, exitAtEnd, deadLetters.folder());
     }
     return 0;
   }
@@ -100,7 +104,6 @@ final class KafkaCommand implements Callable<Integer> {
     }
     properties.putIfAbsent("isolation.level", "read_committed");
     properties.putIfAbsent("allow.auto.create.topics", "false");
-    properties.putIfAbsent("max.poll.records", "100000");
     // Whatever the file says: a commit before the acknowledgement could lose readings.
     properties.setProperty("enable.auto.commit", "false");
     return properties;

@@ -1,150 +1,160 @@
 package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
+import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Where one consumer starts, what it commits, and when it is done. The consumer's thread owns it.
+ * One consumer's positions. Kafka never picks one: a partition is paused until {@link Starts} has.
+ * A position keeps the id that its topic had then, so if the topic is made again unnoticed, what is
+ * committed meanwhile is never taken for a position in the new one. The consumer's thread owns it.
  */
 final class Offsets implements ConsumerRebalanceListener {
-  static final Duration BROKER_TIMEOUT = Duration.ofSeconds(15);
-
   private final Consumer<?, ?> consumer;
-  private final String name;
-  private final Group group;
-  private final Set<TopicPartition> partitions;
-  private final Map<TopicPartition, Long> endsAtStart;
-  private final Set<TopicPartition> neverCommitted;
-  private final Map<TopicPartition, Long> inherited = new HashMap<>();
-  private final Map<TopicPartition, OffsetAndMetadata> uncommitted = new HashMap<>();
-  private final Map<TopicPartition, Long> goneUntil = new HashMap<>();
-  private long gone;
+  private final Brokers brokers;
+  private final GroupOffsets group;
+  private final Starts starts;
+  private final Compaction compaction;
+  private final Set<TopicPartition> unplaced = new HashSet<>();
+  private final Map<TopicPartition, Position> positions = new HashMap<>();
+  private final Map<TopicPartition, Position> uncommitted = new HashMap<>();
+  private final Map<TopicPartition, Position> lastCommitted = new HashMap<>();
+  private final Map<TopicPartition, Position> lostWhileUncommitted = new HashMap<>();
+  private boolean joined;
 
-  Offsets(Consumer<?, ?> consumer, String name, Group group, Set<TopicPartition> partitions)
-      throws IOException {
+  Offsets(
+      Consumer<?, ?> consumer,
+      Brokers brokers,
+      GroupOffsets group,
+      Starts starts,
+      Compaction compaction) {
     this.consumer = consumer;
-    this.name = name;
+    this.brokers = brokers;
     this.group = group;
-    this.partitions = partitions;
-    endsAtStart = consumer.endOffsets(partitions);
-    var committed = committed(consumer, partitions);
-    group.requireOwn(name, committed);
-    neverCommitted = new HashSet<>(partitions);
-    neverCommitted.removeAll(committed.keySet());
-  }
-
-  static Map<TopicPartition, OffsetAndMetadata> committed(
-      Consumer<?, ?> consumer, Set<TopicPartition> partitions) {
-    var committed = new HashMap<>(consumer.committed(partitions));
-    committed.values().removeIf(Objects::isNull);
-    return committed;
-  }
-
-  Set<TopicPartition> neverCommitted() {
-    return Set.copyOf(neverCommitted);
-  }
-
-  boolean groupHasCommitted() {
-    return neverCommitted.size() < partitions.size();
-  }
-
-  /** Starts these partitions where another group stopped. */
-  void inherit(Map<TopicPartition, OffsetAndMetadata> offsets) {
-    offsets.forEach((partition, offset) -> inherited.put(partition, offset.offset()));
+    this.starts = starts;
+    this.compaction = compaction;
   }
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
     Progress.say("assigned partitions: " + assigned);
-    for (TopicPartition partition : assigned) {
-      Long start = inherited.remove(partition);
-      if (start != null) {
-        consumer.seek(partition, start);
-      }
-    }
+    joined = true;
+    unplaced.addAll(assigned);
+    consumer.pause(assigned);
+    // With any position, the consumer does not look for one itself.
+    assigned.forEach(partition -> consumer.seek(partition, 0));
   }
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
-    revoked.forEach(uncommitted::remove);
-  }
-
-  /** Goes to the oldest record where there is no offset, or Kafka has deleted the next record. */
-  void rewind(InvalidOffsetException cause) {
-    var lost = new HashSet<>(cause.partitions());
-    lost.retainAll(consumer.assignment());
-    if (cause instanceof OffsetOutOfRangeException outside) {
-      consumer
-          .beginningOffsets(lost)
-          .forEach((partition, oldest) -> {
-            long position = outside.offsetOutOfRangePartitions().getOrDefault(partition, oldest);
-            Progress.say(
-                "offset %d is out of range for partition %s, so it goes on from the oldest, %d"
-                    .formatted(position, partition, oldest));
-            gone += Math.max(0, oldest - Math.max(position, goneUntil.getOrDefault(partition, 0L)));
-            goneUntil.put(partition, oldest);
-            consumer.seek(partition, oldest);
-            uncommitted.put(partition, new OffsetAndMetadata(oldest));
-          });
-    } else if (!lost.isEmpty()) {
-      consumer.seekToBeginning(lost);
-    }
-  }
-
-  /** How many offsets Kafka deleted before they were read. */
-  long gone() {
-    return gone;
-  }
-
-  /** The markers of transactions move the offsets on too, with no record. */
-  void advance(Map<TopicPartition, OffsetAndMetadata> next) {
-    uncommitted.putAll(next);
-  }
-
-  /** A start such as "latest" must be committed, or the next run would skip what came between. */
-  void pinStarts() {
-    try {
-      for (TopicPartition partition : consumer.assignment()) {
-        if (neverCommitted.contains(partition)) {
-          long start = consumer.position(partition, BROKER_TIMEOUT);
-          uncommitted.putIfAbsent(partition, new OffsetAndMetadata(start));
-        }
+    for (TopicPartition partition : revoked) {
+      unplaced.remove(partition);
+      positions.remove(partition);
+      if (uncommitted.remove(partition) instanceof Position stored) {
+        lostWhileUncommitted.put(partition, stored);
       }
-    } catch (TimeoutException e) {
-      Progress.say("the starting offsets are not known yet: " + e.getMessage());
     }
+  }
+
+  /** Whether the consumer has been given its partitions, if any, and has a position in each. */
+  boolean isPlaced() {
+    return joined && unplaced.isEmpty() && !group.awaitsFirstStart();
+  }
+
+  /** Lets the consumer read the partitions that it has been given since the last call. */
+  void place() throws IOException, TopicMadeAgain {
+    if (!joined || isPlaced()) {
+      return;
+    }
+    group.refresh();
+    group.commitFirstStarts(consumer);
+    if (group.awaitsFirstStart()) {
+      return;
+    }
+    var existing = new HashSet<>(unplaced);
+    existing.retainAll(group.topicIds().keySet());
+    for (TopicPartition partition : existing) {
+      String id = Objects.requireNonNull(group.topicIds().get(partition));
+      Position committed = group.committed().get(partition);
+      Position start = starts.resume(partition, id, committed, () -> oldest(partition));
+      // Without this, a batch that always outlasts max.poll.interval.ms would be read for ever.
+      Position stored = lostWhileUncommitted.remove(partition);
+      Position before = lastCommitted.put(partition, start);
+      if (stored != null && start.equals(before)) {
+        start = stored;
+      }
+      seek(partition, start);
+      if (!start.equals(committed)) {
+        uncommitted.put(partition, start);
+      }
+      unplaced.remove(partition);
+      consumer.resume(List.of(partition));
+    }
+  }
+
+  /** Goes on where Kafka has deleted the next record, or has lost the last ones that were read. */
+  void recover(OffsetOutOfRangeException cause) throws IOException, TopicMadeAgain {
+    group.refresh();
+    var lost = new HashSet<>(cause.partitions());
+    lost.retainAll(positions.keySet());
+    lost.retainAll(group.topicIds().keySet());
+    Map<TopicPartition, OffsetAndMetadata> divergent =
+        cause instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
+    brokers
+        .oldest(lost)
+        .forEach((partition, oldest) -> {
+          Position from = Objects.requireNonNull(positions.get(partition));
+          Position next = starts.recover(partition, from, divergent.get(partition), oldest);
+          seek(partition, next);
+          uncommitted.put(partition, next);
+        });
+  }
+
+  /**
+   * Moves past what will be stored before the next commit. The markers of transactions move it on
+   * too, with no record.
+   */
+  void advance(ConsumerRecords<?, ?> polled) {
+    polled
+        .nextOffsets()
+        .forEach((partition, next) -> {
+          Position from = positions.get(partition);
+          // An empty fetch gives the same offset again, without its epoch.
+          if (from != null && next.offset() > from.offset()) {
+            long expected = from.offset();
+            for (ConsumerRecord<?, ?> record : polled.records(partition)) {
+              compaction.passedOver(partition, from.topicId(), expected, record.offset());
+              expected = record.offset() + 1;
+            }
+            compaction.passedOver(partition, from.topicId(), expected, next.offset());
+            var position =
+                new Position(
+                    next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
+            positions.put(partition, position);
+            uncommitted.put(partition, position);
+          }
+        });
   }
 
   void commit() {
-    if (uncommitted.isEmpty()) {
-      return;
-    }
-    var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
-    uncommitted.forEach((partition, offset) ->
-        marked.put(
-            partition, new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), group.mark())));
-    try {
-      consumer.commitSync(marked, BROKER_TIMEOUT);
-      neverCommitted.removeAll(marked.keySet());
+    if (!uncommitted.isEmpty() && group.commit(consumer, uncommitted)) {
+      lastCommitted.putAll(uncommitted);
       uncommitted.clear();
-    } catch (CommitFailedException | RebalanceInProgressException | TimeoutException e) {
-      Progress.say("offsets are not committed yet, which is safe: " + e.getMessage());
     }
   }
 
@@ -152,38 +162,12 @@ final class Offsets implements ConsumerRebalanceListener {
     return uncommitted.isEmpty();
   }
 
-  /** Two ingests for different clusters may have started a new group at the same time. */
-  void requireOwn() throws IOException {
-    try {
-      group.requireOwn(name, committed(consumer, partitions));
-    } catch (TimeoutException e) {
-      Progress.say("cannot read the group's offsets just now: " + e.getMessage());
-    }
+  private long oldest(TopicPartition partition) {
+    return Objects.requireNonNull(brokers.oldest(List.of(partition)).get(partition));
   }
 
-  /**
-   * Whether this consumer has read its partitions to their ends, and the others' are committed as
-   * far as they went at its start. A killed member keeps its partitions for a while, so having none
-   * proves nothing.
-   */
-  boolean isAtEnd() throws IOException {
-    Set<TopicPartition> own = consumer.assignment();
-    for (var end : consumer.endOffsets(own).entrySet()) {
-      if (consumer.position(end.getKey()) < end.getValue()) {
-        return false;
-      }
-    }
-    var committed = committed(consumer, partitions);
-    group.requireOwn(name, committed);
-    var others = new HashSet<>(partitions);
-    others.removeAll(own);
-    for (var oldest : consumer.beginningOffsets(others).entrySet()) {
-      OffsetAndMetadata offset = committed.get(oldest.getKey());
-      long read = offset == null ? oldest.getValue() : offset.offset();
-      if (read < endsAtStart.getOrDefault(oldest.getKey(), 0L)) {
-        return false;
-      }
-    }
-    return true;
+  private void seek(TopicPartition partition, Position position) {
+    consumer.seek(partition, new OffsetAndMetadata(position.offset(), position.epoch(), ""));
+    positions.put(partition, position);
   }
 }

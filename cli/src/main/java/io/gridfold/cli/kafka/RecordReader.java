@@ -6,27 +6,69 @@ import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Reads one Kafka record's value: what a file may hold, or one JSON object. Immutable. */
 record RecordReader(InputOptions options) {
-  /** A record that cannot be read at all counts as one bad row. */
+  /** A fault that hides the rest of the record counts as one bad row. */
   Parsed read(byte[] value, long nowMillis) {
+    InputFormat format = InputFormat.ofContent(value, options);
+    if (format == InputFormat.NDJSON && !firstLineEndsAnObject(value)) {
+      var array = ByteBuffer.allocate(value.length + 2).put((byte) '[').put(value).put((byte) ']');
+      return orElse(parse(InputFormat.JSON, array.array(), nowMillis), format, value, nowMillis);
+    }
+    Parsed parsed = parse(format, value, nowMillis);
+    // Only a tag tells line protocol from CSV at a glance.
+    return format == InputFormat.CSV ? orElse(parsed, InputFormat.LINE, value, nowMillis) : parsed;
+  }
+
+  /** Reads a bad record in its other possible form, if that gives more rows. */
+  private Parsed orElse(Parsed parsed, InputFormat other, byte[] value, long nowMillis) {
+    if (parsed.rejected() == 0) {
+      return parsed;
+    }
+    Parsed second = parse(other, value, nowMillis);
+    return second.rows().size() > parsed.rows().size() ? second : parsed;
+  }
+
+  private Parsed parse(InputFormat format, byte[] value, long nowMillis) {
     try {
-      InputFormat format = InputFormat.ofContent(value, options);
-      if (format == InputFormat.NDJSON && !firstLineEndsAnObject(value)) {
-        var array =
-            ByteBuffer.allocate(value.length + 2).put((byte) '[').put(value).put((byte) ']');
-        return Input.parse(InputFormat.JSON, options, array.array(), nowMillis);
-      }
       return Input.parse(format, options, value, nowMillis);
     } catch (BadInputException e) {
-      return new Parsed(Rows.NONE, 1, List.of(new Parsed.BadRow(e.line(), e.reason())));
+      // A fault with no line is about all rows, as a foreign coordinate system is.
+      Rows above = e.line() == 0 ? Rows.NONE : rowsAboveFault(format, value, nowMillis);
+      return new Parsed(above, 1, List.of(new Parsed.BadRow(e.line(), e.reason())));
     }
   }
 
-  /** If not, the record is one object printed over several lines. */
+  private Rows rowsAboveFault(InputFormat format, byte[] value, long nowMillis) {
+    var above = new RowsBuilder(0);
+    try {
+      Input.stream(
+          format,
+          options,
+          new ByteArrayInputStream(value),
+          () -> nowMillis,
+          1,
+          batch -> {
+            for (int row = 0; row < batch.rows().size(); row++) {
+              above.add(batch.rows(), row);
+            }
+          });
+    } catch (BadInputException sameFault) {
+      // Each row was handed on as soon as it was read.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return above.build();
+  }
+
+  /** If not, the record is one object printed over several lines, or that line is broken. */
   private static boolean firstLineEndsAnObject(byte[] value) {
     byte last = 0;
     for (int at = 0; at < value.length; at++) {

@@ -1,11 +1,12 @@
 package io.gridfold.cli.kafka;
 
-import io.gridfold.cli.data.Packer;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.data.ReadOptions;
 import io.gridfold.cli.data.Uploader;
 import io.gridfold.input.Parsed;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 
@@ -13,36 +14,71 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 final class RecordSink {
   private static final int BAD_RECORDS_PER_REPORT = 100;
 
-  private final Uploader uploader;
-  private final Packer packer;
-  private final String dataset;
+  /** Enough to keep all writes in flight. It bounds the memory, and the time between commits. */
+  private static final int BATCH_BYTES = 8 << 20;
+
+  /** What a record weighs beside its value. */
+  private static final int RECORD_BYTES = 64;
+
+  private record Read(ConsumerRecord<byte[], byte[]> record, Parsed parsed) {}
+
+  private final RecordWriter writer;
   private final RecordReader reader;
   private final DeadLetters deadLetters;
   private final BadRecordRatio badRatio;
+  private final List<Read> read = new ArrayList<>();
+  private long batchBytes;
+  private long stored;
+  private long expired;
   private long records;
   private long badRecords;
   private long recordsAtReport;
   private long badRecordsAtReport;
 
   RecordSink(
-      Uploader uploader,
-      String dataset,
-      RecordReader reader,
-      DeadLetters deadLetters,
-      BadRecordRatio badRatio) {
-    this.uploader = uploader;
-    this.packer = new Packer(uploader);
-    this.dataset = dataset;
+      RecordWriter writer, RecordReader reader, DeadLetters deadLetters, BadRecordRatio badRatio) {
+    this.writer = writer;
     this.reader = reader;
     this.deadLetters = deadLetters;
     this.badRatio = badRatio;
   }
 
-  /** Returns once the cluster has acknowledged the good rows. */
-  void store(ConsumerRecords<byte[], byte[]> polled) {
+  /** Starts to store the records. */
+  void add(ConsumerRecords<byte[], byte[]> polled) {
     long nowMillis = System.currentTimeMillis();
-    polled.forEach(record -> store(record, nowMillis));
-    packer.flush();
+    for (ConsumerRecord<byte[], byte[]> record : polled) {
+      records++;
+      batchBytes += RECORD_BYTES + Math.max(0, record.serializedValueSize());
+      if (record.value() != null) {
+        Parsed parsed = reader.read(record.value(), nowMillis);
+        writer.add(parsed.rows());
+        read.add(new Read(record, parsed));
+      }
+    }
+  }
+
+  /** Whether any record was added since the last flush. */
+  boolean hasBatch() {
+    return batchBytes > 0;
+  }
+
+  boolean isFull() {
+    return batchBytes >= BATCH_BYTES;
+  }
+
+  /** Returns once the cluster has acknowledged the good rows. */
+  void flush() {
+    RecordWriter.Outcome outcome = writer.flush();
+    stored += outcome.stored();
+    expired += outcome.expired();
+    int row = 0;
+    for (Read one : read) {
+      int rows = one.parsed().rows().size();
+      count(one.record(), one.parsed(), outcome.refusals(row, row + rows), outcome.stored() == 0);
+      row += rows;
+    }
+    read.clear();
+    batchBytes = 0;
   }
 
   /** Returns once the bad records so far are on disk. */
@@ -71,21 +107,27 @@ final class RecordSink {
     System.out.println("Ingested " + counts() + ".");
   }
 
-  private void store(ConsumerRecord<byte[], byte[]> record, long nowMillis) {
-    records++;
-    if (record.value() == null) {
+  private void count(
+      ConsumerRecord<byte[], byte[]> record,
+      Parsed parsed,
+      List<String> refusals,
+      boolean allExpired) {
+    long goodRows = (long) parsed.rows().size() - refusals.size();
+    long badRows = parsed.rejected() + refusals.size();
+    boolean mostlyBad = badRows > goodRows;
+    if (!mostlyBad && goodRows > 0) {
+      if (allExpired) {
+        badRatio.expired();
+      } else {
+        badRatio.good();
+      }
+    }
+    if (badRows == 0) {
       return;
     }
-    Parsed parsed = reader.read(record.value(), nowMillis);
-    packer.add(dataset, parsed.rows());
-    boolean mostlyBad = parsed.rejected() > parsed.rows().size();
-    if (!mostlyBad && parsed.rows().size() > 0) {
-      badRatio.good();
-    }
-    if (parsed.rejected() == 0) {
-      return;
-    }
-    String cause = ReadOptions.withFlags(parsed.errors().getFirst().message());
+    String cause =
+        ReadOptions.withFlags(
+            parsed.rejected() > 0 ? parsed.errors().getFirst().message() : refusals.getFirst());
     deadLetters.add(record, cause);
     if (mostlyBad) {
       badRatio.bad(cause);
@@ -98,11 +140,11 @@ final class RecordSink {
   }
 
   private String counts() {
-    return Progress.count(uploader.acknowledgedRows(), "reading")
+    return Progress.count(stored, "reading")
         + " from "
         + Progress.count(records, "record")
         + "; "
         + Progress.count(badRecords, "bad record")
-        + uploader.expiredNote();
+        + Uploader.expiredNote(expired);
   }
 }

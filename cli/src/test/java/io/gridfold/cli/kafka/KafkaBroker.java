@@ -65,6 +65,7 @@ final class KafkaBroker implements AutoCloseable {
             group.consumer.heartbeat.interval.ms=500
             broker.heartbeat.interval.ms=500
             broker.session.timeout.ms=3000
+            log.cleaner.backoff.ms=500
             log.cleaner.dedupe.buffer.size=2097152
             """
                     .formatted(port, port + 1, dir, more)

@@ -12,46 +12,37 @@ import io.gridfold.cli.fixture.Gridfold.Result;
 import io.gridfold.cli.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 /** No offset is committed for a record that is neither in this cluster nor in the dead letters. */
-class KafkaOffsetsIT {
-  @TempDir static Path dir;
-  private static KafkaBroker broker;
-  private static TestCluster live;
-  private static TestCluster other;
-  private static Admin admin;
+class KafkaOffsetsIT extends KafkaFixture {
+  private TestCluster other;
 
   @BeforeAll
-  static void start() throws Exception {
-    broker = new KafkaBroker(dir.resolve("kafka"));
-    live = TestCluster.start(dir.resolve("live"), 1);
+  void startOther() throws Exception {
     other = TestCluster.start(dir.resolve("other"), 1);
-    admin = Admin.create(Map.of("bootstrap.servers", broker.address()));
   }
 
   @AfterAll
-  static void stop() throws Exception {
-    for (AutoCloseable started : new AutoCloseable[] {admin, live, other, broker}) {
-      if (started != null) {
-        started.close();
-      }
+  void stopOther() {
+    if (other != null) {
+      other.close();
     }
   }
 
@@ -180,58 +171,113 @@ class KafkaOffsetsIT {
     Samples.assertHolds(30, live, 0, "fresh");
   }
 
-  private static Result toEnd(TestCluster cluster, String name, String... more) throws Exception {
-    var command = ingest(cluster, name, more);
-    command.command().add("--exit-at-end");
-    return Gridfold.run(command, "");
+  @Test
+  void aGroupOfTheLastReleaseGoesOnWhereItWas() throws Exception {
+    createTopic("kept");
+    send("kept", 100, 110);
+    send("kept", 0, 30);
+    String mark =
+        "gridfold dataset kept of cluster " + group("kept").substring("gridfold-kept-".length());
+    var offsets =
+        Map.of(
+            new TopicPartition("kept", 0), new OffsetAndMetadata(5, Optional.of(0), mark),
+            new TopicPartition("kept", 1), new OffsetAndMetadata(5, mark));
+    admin.alterConsumerGroupOffsets(group("kept"), offsets).all().get();
+    assertFails("Give another --group", toEnd(other, "kept", "--group=" + group("kept")));
+    toEnd(live, "kept").succeeded();
+    Samples.assertHolds(30, live, 0, "kept");
   }
 
-  private static ProcessBuilder ingest(TestCluster cluster, String name, String... more) {
-    var command =
-        Gridfold.command(
-            "ingest",
-            "kafka",
-            "--url=" + cluster.urls(),
-            "--bootstrap-server=" + broker.address(),
-            "--topic=" + name,
-            "--dataset=" + name);
-    command.command().addAll(List.of(more));
-    return command.directory(dir.toFile());
+  @Test
+  void theOldGroupsOffsetsOutlastAFailedFirstCommit() throws Exception {
+    createTopic("heir");
+    send("heir", 100_000, 100_001);
+    // The other partition was quiet, so the old group has no offset there.
+    var left = Map.of(new TopicPartition("heir", 0), new OffsetAndMetadata(1));
+    admin.alterConsumerGroupOffsets("gridfold-heir", left).all().get();
+    send("heir", 0, 20_000);
+    String heir = group("heir");
+    var text = new StringDeserializer();
+    try {
+      // A member that does not poll keeps the ingest from its partitions until the node is paused.
+      try (var member =
+          new KafkaConsumer<>(
+              Map.<String, Object>of(
+                  "bootstrap.servers",
+                  broker.address(),
+                  "group.id",
+                  heir,
+                  "enable.auto.commit",
+                  false),
+              text,
+              text)) {
+        member.subscribe(List.of("heir"));
+        Gridfold.await(
+            "it to join",
+            () -> member.poll(Duration.ofMillis(50)).isEmpty() && !member.assignment().isEmpty());
+        follow("heir", properties("heir", "auto.offset.reset=latest\nmax.poll.interval.ms=3000"));
+        Gridfold.await("the ingest to start", () -> log("heir").contains("consumer group"));
+        live.signal(0, "STOP");
+      }
+      Gridfold.await("it to be put out", () -> log("heir").contains("poll timeout has expired"));
+    } finally {
+      live.signal(0, "CONT");
+    }
+    Gridfold.await("the last commit", () -> committed(heir) == 20_001);
+    Samples.assertHolds(20_000, live, 0, "heir");
   }
 
-  private static String properties(String name, String text) throws Exception {
-    return "--properties=" + Files.writeString(dir.resolve(name + ".properties"), text);
+  @Test
+  void theEndWaitsForAnOpenTransactionThatHidesLaterRecords() throws Exception {
+    createTopic("open");
+    var text = new StringSerializer();
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.address(),
+            "transactional.id",
+            "t",
+            "transaction.timeout.ms",
+            600_000);
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("open", 0, null, Samples.json(100))).get();
+      send("open", 0, 30);
+      Process ingest = follow("open", "--exit-at-end");
+      Gridfold.await(
+          "it to wait", () -> !ingest.isAlive() || log("open").contains("open transaction"));
+      producer.abortTransaction();
+      Gridfold.await("its end", () -> !ingest.isAlive());
+      assertEquals(0, ingest.exitValue(), log("open"));
+    }
+    Samples.assertHolds(30, live, 0, "open");
   }
 
-  private static void createTopic(String name) throws Exception {
-    admin.createTopics(List.of(new NewTopic(name, 2, (short) 1))).all().get();
+  @Test
+  void aFirstStartMayBeByDurationOrBeRefused() throws Exception {
+    createTopic("since");
+    var text = new StringSerializer();
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.address()), text, text)) {
+      long old = System.currentTimeMillis() - Duration.ofHours(5).toMillis();
+      for (int partition = 0; partition < 2; partition++) {
+        producer.send(new ProducerRecord<>("since", partition, old, null, Samples.json(100))).get();
+      }
+    }
+    send("since", 0, 1);
+    assertFails("is none", toEnd(live, "since", properties("since", "auto.offset.reset=none")));
+    assertFails(
+        "must be earliest", toEnd(live, "since", properties("since", "auto.offset.reset=last")));
+    toEnd(live, "since", properties("since", "auto.offset.reset=by_duration:PT1H")).succeeded();
+    Samples.assertHolds(1, live, 0, "since");
   }
 
   /** As the default group of 0.3.1 did, in both partitions. */
-  private static void commitAsBefore(String name, long offset) throws Exception {
+  private void commitAsBefore(String name, long offset) throws Exception {
     var at = new OffsetAndMetadata(offset);
     var offsets = Map.of(new TopicPartition(name, 0), at, new TopicPartition(name, 1), at);
     admin.alterConsumerGroupOffsets("gridfold-" + name, offsets).all().get();
-  }
-
-  private static void send(String topic, int from, int until) {
-    send(
-        topic,
-        IntStream.range(from, until).mapToObj(n -> Samples.json(n).getBytes(UTF_8)).toList());
-  }
-
-  private static void send(String topic, List<byte[]> values) {
-    var bytes = new ByteArraySerializer();
-    Map<String, Object> settings = Map.of("bootstrap.servers", broker.address());
-    try (var producer = new KafkaProducer<>(settings, bytes, bytes)) {
-      for (int i = 0; i < values.size(); i++) {
-        var _ = producer.send(new ProducerRecord<>(topic, i % 2, null, values.get(i)));
-      }
-    }
-  }
-
-  private static long committed(String group) throws Exception {
-    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
-    return offsets.get().values().stream().mapToLong(OffsetAndMetadata::offset).sum();
   }
 }

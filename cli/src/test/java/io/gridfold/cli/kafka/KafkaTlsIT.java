@@ -153,7 +153,7 @@ class KafkaTlsIT {
             "--columns=sensor,time,lat,lon,value",
             "--properties=" + Files.writeString(dir.resolve(dataset + ".properties"), properties));
     command.command().addAll(List.of(more));
-    return command;
+    return command.directory(dir.toFile());
   }
 
   private static String sasl(String password) {

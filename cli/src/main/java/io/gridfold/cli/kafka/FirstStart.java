@@ -1,0 +1,93 @@
+package io.gridfold.cli.kafka;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Where a group starts a topic that it has never read. This is all that {@code auto.offset.reset}
+ * decides. Immutable.
+ */
+record FirstStart(String setting) {
+  static final String KEY = "auto.offset.reset";
+
+  private static final String BY_DURATION = "by_duration:";
+
+  FirstStart {
+    if (!Set.of("earliest", "latest", "none").contains(setting)) {
+      var _ = age(setting);
+    }
+  }
+
+  /**
+   * The predecessor's offsets may be another cluster's, so a group that starts at the oldest record
+   * ignores them. One that is set to start later must not skip what came since that group stopped.
+   *
+   * @param ids all partitions of such topics
+   */
+  Map<TopicPartition, Position> choose(
+      Brokers brokers, Group group, Map<TopicPartition, String> ids) throws IOException {
+    var starts = new HashMap<TopicPartition, Position>();
+    brokers
+        .oldest(ids.keySet())
+        .forEach((partition, oldest) ->
+            starts.put(partition, Position.start(oldest, ids.getOrDefault(partition, ""))));
+    if (starts.isEmpty() || setting.equals("earliest")) {
+      return starts;
+    }
+    Map<TopicPartition, OffsetAndMetadata> inherited =
+        group.predecessor().map(brokers::committed).orElse(Map.of());
+    var fresh = new HashSet<>(ids.keySet());
+    inherited.forEach((partition, offset) -> {
+      fresh.removeIf(other -> other.topic().equals(partition.topic()));
+      starts.computeIfPresent(
+          partition,
+          (_, oldest) -> {
+            Position left = Group.position(offset);
+            return left.isIn(oldest.topicId())
+                ? new Position(left.offset(), left.epoch(), oldest.topicId(), true)
+                : oldest;
+          });
+    });
+    if (setting.equals("none") && !fresh.isEmpty()) {
+      throw new IOException(
+          "group %s has no offsets for %s, and %s is none".formatted(group.name(), fresh, KEY));
+    }
+    var found = new HashMap<>(brokers.find(fresh, OffsetSpec.latest()));
+    if (setting.startsWith(BY_DURATION)) {
+      long sinceMillis = Math.max(0, System.currentTimeMillis() - age(setting).toMillis());
+      var since = new HashMap<>(brokers.find(fresh, OffsetSpec.forTimestamp(sinceMillis)));
+      since.values().removeIf(info -> info.offset() < 0);
+      found.putAll(since);
+    }
+    found.forEach((partition, at) ->
+        starts.put(
+            partition,
+            new Position(at.offset(), at.leaderEpoch(), ids.getOrDefault(partition, ""), true)));
+    return starts;
+  }
+
+  private static Duration age(String setting) {
+    String fault =
+        KEY + " must be earliest, latest, none or such as by_duration:PT1H, not " + setting;
+    if (!setting.startsWith(BY_DURATION)) {
+      throw new IllegalArgumentException(fault);
+    }
+    try {
+      Duration age = Duration.parse(setting.substring(BY_DURATION.length()));
+      if (age.isNegative()) {
+        throw new IllegalArgumentException(fault);
+      }
+      return age;
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(fault, e);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.gridfold.cli.kafka;
+
+import io.gridfold.cli.data.Progress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+
+/** Reads and commits the offsets of the whole group, and notes them. One thread uses it. */
+final class GroupOffsets {
+  static final Duration BROKER_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The consumer's positions and leader epochs are those of a topic that no longer exists. */
+  static final class TopicMadeAgain extends Exception {
+    private final String topic;
+
+    TopicMadeAgain(String topic) {
+      this.topic = topic;
+    }
+
+    String topic() {
+      return topic;
+    }
+  }
+
+  private final Brokers brokers;
+  private final Group group;
+  private final OffsetNotes notes;
+  private final Map<TopicPartition, Position> firstStarts = new HashMap<>();
+  private final Map<TopicPartition, String> lastIds = new HashMap<>();
+  private Map<TopicPartition, String> ids = Map.of();
+  private Map<TopicPartition, Position> committed = Map.of();
+  private boolean hasRead;
+
+  GroupOffsets(Brokers brokers, Group group, OffsetNotes notes) {
+    this.brokers = brokers;
+    this.group = group;
+    this.notes = notes;
+  }
+
+  /** Picks the starts of the topics that the group has never read, and gives those topics' ends. */
+  Map<TopicPartition, Long> open(FirstStart firstStart) throws IOException {
+    read();
+    var fresh = new HashMap<>(ids);
+    fresh.keySet().removeIf(partition -> notes.knows(partition.topic()));
+    firstStarts.putAll(firstStart.choose(brokers, group, fresh));
+    return brokers.ends(fresh.keySet());
+  }
+
+  /** Asks again, also because two ingests for different clusters may start one group at once. */
+  void refresh() throws IOException, TopicMadeAgain {
+    Map<TopicPartition, String> before = Map.copyOf(lastIds);
+    read();
+    for (var now : ids.entrySet()) {
+      if (!before.getOrDefault(now.getKey(), now.getValue()).equals(now.getValue())) {
+        throw new TopicMadeAgain(now.getKey().topic());
+      }
+    }
+  }
+
+  /** The partitions that exist, with their topics' ids, as of the last refresh. */
+  Map<TopicPartition, String> topicIds() {
+    return ids;
+  }
+
+  /** As of the last refresh, or the commit of the first starts. */
+  Map<TopicPartition, Position> committed() {
+    return committed;
+  }
+
+  /** Whether the group has ever got past a record. */
+  boolean hasRead() {
+    return hasRead;
+  }
+
+  boolean awaitsFirstStart() {
+    return !firstStarts.isEmpty();
+  }
+
+  /**
+   * Commits the first starts of all partitions, whoever reads them, unless another member was
+   * quicker. From then on a partition with no offset is one that was added.
+   */
+  void commitFirstStarts(Consumer<?, ?> consumer) {
+    firstStarts
+        .keySet()
+        .removeIf(partition -> notes.knows(partition.topic()) || !ids.containsKey(partition));
+    if (awaitsFirstStart() && commit(consumer, firstStarts)) {
+      firstStarts.forEach((partition, start) -> {
+        if (start.offset() > 0) {
+          Progress.say(
+              "the group is new to partition %s, and starts at offset %d"
+                  .formatted(partition, start.offset()));
+        }
+      });
+      committed = new HashMap<>(committed);
+      committed.putAll(firstStarts);
+      firstStarts.clear();
+      notes.save();
+    }
+  }
+
+  /** Says whether it succeeded. */
+  boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
+    var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
+    positions.forEach((partition, position) -> marked.put(partition, group.mark(position)));
+    try {
+      consumer.commitSync(marked, BROKER_TIMEOUT);
+    } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
+      Progress.say("offsets are not committed yet, which is safe: " + e.getMessage());
+      return false;
+    }
+    positions.forEach(this::note);
+    return true;
+  }
+
+  private void read() throws IOException {
+    // The ids come first, so that an old topic's offset with no id is never given the new one's.
+    ids = brokers.topicIds();
+    Map<TopicPartition, OffsetAndMetadata> found = brokers.committed(group.name());
+    group.requireOwn(found.values());
+    committed = new HashMap<>();
+    found.forEach((partition, offset) -> {
+      Position position = Group.position(offset);
+      committed.put(partition, position);
+      String id = position.topicId().isEmpty() ? ids.get(partition) : position.topicId();
+      if (id != null) {
+        note(partition, position.in(id));
+      }
+    });
+    lastIds.putAll(ids);
+  }
+
+  private void note(TopicPartition partition, Position position) {
+    notes.note(partition, position);
+    hasRead |= !position.isStart();
+  }
+}

@@ -1,0 +1,144 @@
+package io.gridfold.cli.kafka;
+
+import io.gridfold.cli.data.Pipeline;
+import io.gridfold.cli.data.Uploader;
+import io.gridfold.client.Gridfold;
+import io.gridfold.client.GridfoldException;
+import io.gridfold.client.WriteResult;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Sends rows in batches, several at once, and learns which rows the node refused. It may refuse
+ * what this process accepted, since it has a clock and a version of its own. One thread uses it.
+ */
+final class RecordWriter implements AutoCloseable {
+  private static final int FORBIDDEN = 403;
+
+  /** What became of the rows since the last flush, which are numbered from 0. Thread-safe. */
+  static final class Outcome {
+    private final AtomicLong stored = new AtomicLong();
+    private final AtomicLong expired = new AtomicLong();
+    private final NavigableMap<Integer, String> refusals = new ConcurrentSkipListMap<>();
+
+    long stored() {
+      return stored.get();
+    }
+
+    long expired() {
+      return expired.get();
+    }
+
+    List<String> refusals(int fromRow, int untilRow) {
+      return refusals.isEmpty()
+          ? List.of()
+          : List.copyOf(refusals.subMap(fromRow, untilRow).values());
+    }
+  }
+
+  private final Gridfold cluster;
+  private final String dataset;
+  private final Pipeline pipeline = new Pipeline(Uploader.IN_FLIGHT);
+  private RowsBuilder batch = new RowsBuilder(0);
+  private Outcome outcome = new Outcome();
+  private int sentRows;
+
+  RecordWriter(Gridfold cluster, String dataset) {
+    this.cluster = cluster;
+    this.dataset = dataset;
+  }
+
+  void add(Rows rows) {
+    for (int row = 0; row < rows.size(); row++) {
+      batch.add(rows, row);
+      if (batch.size() == Uploader.BATCH_ROWS) {
+        send();
+      }
+    }
+  }
+
+  /** Returns once the node has answered for every row. */
+  Outcome flush() {
+    if (batch.size() > 0) {
+      send();
+    }
+    pipeline.await();
+    Outcome whole = outcome;
+    outcome = new Outcome();
+    sentRows = 0;
+    return whole;
+  }
+
+  @Override
+  public void close() {
+    pipeline.close();
+  }
+
+  private void send() {
+    Rows rows = batch.build();
+    int first = sentRows;
+    Outcome shared = outcome;
+    pipeline.submit(() -> write(rows, first, shared));
+    sentRows += rows.size();
+    batch = new RowsBuilder(rows.size());
+  }
+
+  private void write(Rows rows, int first, Outcome shared) {
+    WriteResult result;
+    try {
+      result = post(rows);
+    } catch (GridfoldException e) {
+      if (e.status() != FORBIDDEN || rows.size() == 0) {
+        throw e;
+      }
+      // One row outside the token's area refuses its whole request.
+      int half = rows.size() / 2;
+      write(slice(rows, 0, half), first, shared);
+      if (half == 0) {
+        // An empty write was just allowed, so the row is at fault and not the token.
+        shared.refusals.put(first, String.valueOf(e.getMessage()));
+      } else {
+        write(slice(rows, half, rows.size()), first + half, shared);
+      }
+      return;
+    }
+    shared.stored.addAndGet(result.accepted());
+    shared.expired.addAndGet(result.expired());
+    // A reply lists 100 bad rows at most, so the rest of the batch goes again to learn the others.
+    for (int row = 0; ; result = post(slice(rows, row, rows.size()))) {
+      long line = 2;
+      for (WriteResult.BadRow error : result.errors()) {
+        while (line < error.line()) {
+          line += lines(rows, row++);
+        }
+        shared.refusals.put(first + row, error.message());
+        line += lines(rows, row++);
+      }
+      if (result.rejected() == result.errors().size()) {
+        return;
+      }
+    }
+  }
+
+  private WriteResult post(Rows rows) {
+    return cluster.write(dataset, "text/csv", Uploader.body(rows), Map.of("on_error", "skip"));
+  }
+
+  /** A sensor may hold line ends. */
+  private static long lines(Rows rows, int row) {
+    return (rows.sensor(row) + ",").lines().count();
+  }
+
+  private static Rows slice(Rows rows, int from, int until) {
+    var slice = new RowsBuilder(until - from);
+    for (int row = from; row < until; row++) {
+      slice.add(rows, row);
+    }
+    return slice.build();
+  }
+}

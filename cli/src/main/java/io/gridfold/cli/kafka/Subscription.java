@@ -1,0 +1,91 @@
+package io.gridfold.cli.kafka;
+
+import io.gridfold.cli.data.Progress;
+import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls, stores, waits for the acknowledgement, keeps the bad records, and only then commits. So a
+ * crash, a rebalance or a lost commit merely repeats readings, which count once. The command's
+ * thread owns it.
+ *
+ * @param end null if it follows the topics until it is stopped
+ */
+record Subscription(
+    GroupOffsets group,
+    OffsetNotes notes,
+    RecordSink sink,
+    BadRecordRatio badRatio,
+    @Nullable End end,
+    BooleanSupplier stopping) {
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_UNKEPT_BYTES = 32 << 20;
+
+  private interface Step {
+    void run() throws IOException, TopicMadeAgain;
+  }
+
+  void follow(Consumer<byte[], byte[]> consumer, Offsets offsets)
+      throws IOException, TopicMadeAgain {
+    long reportNanos = System.nanoTime();
+    for (boolean last = false; !last; ) {
+      boolean idle = false;
+      try {
+        idle = !gather(consumer, offsets) && offsets.isPlaced();
+        patiently(offsets::place);
+        last = idle && end != null && !stopping.getAsBoolean() && end.isReached(consumer);
+      } catch (OffsetOutOfRangeException e) {
+        idle = false;
+        patiently(() -> offsets.recover(e));
+      }
+      sink.flush();
+      last |= stopping.getAsBoolean();
+      if (!badRatio.isNearlyAll(group.hasRead())) {
+        sink.keepBadRecords();
+        offsets.commit();
+        last &= stopping.getAsBoolean() || offsets.isAllCommitted();
+      } else if (last || badRatio.isSettled(idle) || sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
+        throw badRatio.failure();
+      }
+      if (!last && System.nanoTime() - reportNanos >= REPORT_NANOS) {
+        sink.report();
+        patiently(group::refresh);
+        notes.save();
+        reportNanos = System.nanoTime();
+      }
+    }
+  }
+
+  /**
+   * Takes what the consumer has at hand, up to a full batch, and says whether there was any. Only a
+   * count of records bounds a poll, so one that is large enough for small records would not do.
+   */
+  private boolean gather(Consumer<byte[], byte[]> consumer, Offsets offsets) {
+    Duration patience = offsets.isPlaced() ? POLL : POLL.dividedBy(10);
+    ConsumerRecords<byte[], byte[]> polled;
+    do {
+      polled = consumer.poll(sink.hasBatch() ? Duration.ZERO : patience);
+      sink.add(polled);
+      offsets.advance(polled);
+    } while (!polled.isEmpty() && !sink.isFull() && !stopping.getAsBoolean());
+    return sink.hasBatch();
+  }
+
+  /** For a step that comes up again if the brokers are away. */
+  private static void patiently(Step step) throws IOException, TopicMadeAgain {
+    try {
+      step.run();
+    } catch (RetriableException e) {
+      Progress.say("cannot read the offsets just now: " + e.getMessage());
+    }
+  }
+}

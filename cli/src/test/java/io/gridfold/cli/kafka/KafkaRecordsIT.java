@@ -1,0 +1,175 @@
+package io.gridfold.cli.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.data.Samples;
+import io.gridfold.cli.fixture.Gridfold;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Each row of a record is stored, or the record is counted as bad and kept. */
+class KafkaRecordsIT extends KafkaFixture {
+  @Test
+  void aBrokenLineCostsNoGoodRowThatCanBeToldApart() throws Exception {
+    createTopic("torn");
+    String cut = "{\"sensor\":\"car-0\",\"time\":17676";
+    String foreign =
+        """
+        {"type":"FeatureCollection","features":[{"type":"Feature","geometry":{"type":"Point",
+        "coordinates":[2,1]},"properties":{"sensor":"s","time":1600000000000,"value":1}}],
+        "crs":{"properties":{"name":"EPSG:3857"}}}\
+        """;
+    sendText(
+        "torn",
+        cut + "\n" + Samples.json(0) + "\n" + Samples.json(1),
+        Samples.csv(2, 4) + "\"car\"x,1,1,1,1\n",
+        "[" + Samples.json(4) + "," + cut,
+        foreign);
+    assertEquals(
+        "Ingested 5 readings from 4 records; 4 bad records.\n", toEnd(live, "torn").succeeded());
+    Samples.assertHolds(5, live, 0, "torn");
+    assertEquals(4, Files.readAllLines(letters("torn")).size());
+  }
+
+  @Test
+  void lineProtocolNeedsNoTag() throws Exception {
+    createTopic("bare");
+    sendText("bare", "cars sensor=\"a\",lat=1,lon=2,value=7 1600000000000000000");
+    toEnd(live, "bare", "--sensor=sensor").succeeded();
+    assertEquals(7, live.totals(0, "bare").get("sum").asInt());
+  }
+
+  /** The ingest's clock is a day ahead, so it accepts times that the node does not. */
+  @Test
+  void aRecordThatOnlyTheNodeRefusesIsKeptAndStopsNothing() throws Exception {
+    createTopic("ahead");
+    long future = System.currentTimeMillis() + Duration.ofHours(36).toMillis();
+    var values = new ArrayList<String>();
+    for (int n = 0; n < 500; n++) {
+      String json = Samples.json(n).replace("car-", "two\\r\\nlines\\n");
+      values.add(json);
+      if (n % 2 == 0) {
+        values.add(json.replace("" + (Samples.START_MILLIS + n), "" + future));
+      }
+    }
+    sendText("ahead", values.toArray(String[]::new));
+    ProcessBuilder ingest = ingest(live, "ahead", "--exit-at-end");
+    ingest.command().addAll(0, List.of("faketime", "-m", "--exclude-monotonic", "-f", "+1d"));
+    ingest.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+    assertEquals(
+        "Ingested 500 readings from 750 records; 250 bad records.\n",
+        Gridfold.run(ingest, "").succeeded());
+    Samples.assertHolds(500, live, 0, "ahead");
+    List<String> kept = Files.readAllLines(letters("ahead"));
+    assertEquals(250, kept.size());
+    for (String line : kept) {
+      var letter = JsonMapper.shared().readTree(line);
+      assertTrue(letter.get("value").asString().contains("" + future), line);
+      assertTrue(letter.get("cause").asString().contains("in the future"), line);
+    }
+  }
+
+  @Test
+  void aUnitOfTimeThatExpiresEveryReadingCommitsNothing() throws Exception {
+    createTopic("unit");
+    long seconds = System.currentTimeMillis() / 1000;
+    live.write(0, "unit", Samples.HEADER + "a," + 1000 * seconds + ",1,1,0\n");
+    Gridfold.run("retention", "unit", "1d", "--url", live.urls()).succeeded();
+    sendText("unit", Samples.HEADER + "b," + seconds + ",1,1,1\n");
+    assertFails("past the dataset's retention", toEnd(live, "unit", "--time-unit=ms"));
+    toEnd(live, "unit", "--time-unit=s").succeeded();
+    Samples.assertHolds(2, live, 0, "unit");
+  }
+
+  @Test
+  void aStartAtTheLatestIsKeptThoughEveryRecordIsBad() throws Exception {
+    createTopic("pinned");
+    String latest = properties("pinned", "auto.offset.reset=latest");
+    String group = group("pinned");
+    Process wrong = follow("pinned", latest, "--value=kmh");
+    Gridfold.await(
+        "its start",
+        () ->
+            log("pinned").contains("assigned")
+                && !admin
+                    .listConsumerGroupOffsets(group)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .isEmpty());
+    send("pinned", 0, 5);
+    wrong.destroy();
+    wrong.waitFor();
+    assertFails("stopped without committing", toEnd(live, "pinned", latest, "--value=kmh"));
+    toEnd(live, "pinned", latest).succeeded();
+    Samples.assertHolds(5, live, 0, "pinned");
+  }
+
+  /**
+   * A move to another file system is a copy and a deletion. The test's lock holds the ingest up.
+   */
+  @Test
+  void deadLettersThatAreMovedJustBeforeAWriteLoseNothing() throws Exception {
+    createTopic("moved");
+    sendText("moved", "junk");
+    Path file = Files.createFile(letters("moved")).toRealPath();
+    Process ingest;
+    try (var channel = FileChannel.open(file, StandardOpenOption.WRITE);
+        var _ = channel.lock()) {
+      ingest = follow("moved", "--exit-at-end", "--keep-going");
+      Path open = Path.of("/proc/" + ingest.pid() + "/fd");
+      Gridfold.await(
+          "the ingest to open the file",
+          () -> {
+            try (var links = Files.newDirectoryStream(open, link -> Files.isSameFile(link, file))) {
+              return links.iterator().hasNext();
+            } catch (DirectoryIteratorException closedMeanwhile) {
+              return false;
+            }
+          });
+      Files.delete(file);
+    }
+    Gridfold.await("its end", () -> !ingest.isAlive());
+    assertEquals(1, Set.copyOf(Files.readAllLines(file)).size());
+  }
+
+  @Test
+  void aBacklogThatIsLargerThanTheHeapOnceUnpackedIsStored() throws Exception {
+    createTopic("packed");
+    var text = new StringSerializer();
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "compression.type", "gzip");
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      for (int n = 0; n < 6000; n++) {
+        var _ = producer.send(new ProducerRecord<>("packed", Samples.json(n) + " ".repeat(40_000)));
+      }
+    }
+    ProcessBuilder ingest = ingest(live, "packed", "--exit-at-end");
+    ingest.environment().put("GRIDFOLD_JAVA_OPTS", "-Xmx128m");
+    Gridfold.run(ingest, "").succeeded();
+    Samples.assertHolds(6000, live, 0, "packed");
+  }
+
+  private void sendText(String topic, String... values) {
+    send(topic, Stream.of(values).map(text -> text.getBytes(UTF_8)).toList());
+  }
+
+  private Path letters(String name) {
+    return dir.resolve("gridfold-" + name + ".rejected.ndjson");
+  }
+}
