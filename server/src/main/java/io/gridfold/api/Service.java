@@ -6,6 +6,7 @@ import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public interface Service extends Changes {
    * @param expired how many were before the dataset's horizon at {@code cut}, and were not stored
    */
   record Written(long cut, long earliestCut, int expired) {}
+
+  /** This node's clock, or the cluster's if this one is far from that. */
+  Instant now();
 
   /** The last cut that ran an admin command, as far as this node knows. */
   long adminCut();

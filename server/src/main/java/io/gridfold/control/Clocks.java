@@ -36,7 +36,7 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
         : new Clocks(clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
   }
 
-  /** A node with a wrong clock works, but its {@code now} selects the wrong readings. */
+  /** A node with a wrong clock goes by the cluster's, which a second wrong one could mislead. */
   static List<String> warnings(ClusterMap map, LastHeartbeats heartbeats) {
     var warnings = new ArrayList<String>();
     if (read(map, heartbeats) instanceof Clocks clocks) {
@@ -45,7 +45,7 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
           long aheadMillis = beat.wallMillis() - clocks.middleMillis;
           if (Math.abs(aheadMillis) > OFF_MILLIS) {
             warnings.add(
-                "The clock of node %s is %d seconds %s the cluster's, so they differ on what 'now' is in a query."
+                "The clock of node %s is %d seconds %s the cluster's, so it goes by the cluster's. Set it right."
                     .formatted(
                         node.id(),
                         Math.abs(aheadMillis) / 1_000,

@@ -38,7 +38,7 @@ public final class HttpServer implements AutoCloseable {
   /** Binds, and serves until closed. */
   public static HttpServer start(HttpSettings settings, Service service) throws IOException {
     return new HttpServer(
-        settings, service, HttpLimits.forMemory(settings.memoryBytes()), InstantSource.system());
+        settings, service, HttpLimits.forMemory(settings.memoryBytes()), service::now);
   }
 
   HttpServer(HttpSettings settings, Service service, HttpLimits limits, InstantSource clock)

@@ -2,8 +2,9 @@ package io.gridfold.ledger;
 
 import io.gridfold.env.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Spreading committed entries, and fresh-cut rounds. */
+/** Spreading committed entries, fresh-cut rounds, and the voters' time. */
 public sealed interface LedgerMessage extends Message {
   /** Asks for the entries after a cut, and if subscribing, for new ones over the next seconds. */
   record Follow(long afterCut, boolean subscribe) implements LedgerMessage {}
@@ -37,5 +38,16 @@ public sealed interface LedgerMessage extends Message {
    * @param leaderless the sender knows of no leader, as {@link LeaderWatch} has it
    */
   record TellCut(long round, long cut, boolean relay, boolean early, boolean leaderless)
+      implements LedgerMessage {}
+
+  /** Asks for the time. {@code askedAtNanos} is the sender's own, and comes back. */
+  record AskClock(long askedAtNanos) implements LedgerMessage {}
+
+  /**
+   * Answers {@link AskClock}.
+   *
+   * @param agreedMillis the {@link ClusterClock}, or null if too few clocks agree
+   */
+  record TellClock(long askedAtNanos, long ownMillis, @Nullable Long agreedMillis)
       implements LedgerMessage {}
 }

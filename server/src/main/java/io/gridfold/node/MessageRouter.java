@@ -42,6 +42,8 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
       case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
       case LedgerMessage.Follow follow -> context.feed().onFollow(from, follow);
       case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
+      case LedgerMessage.AskClock ask -> roles.clock.onAsk(from, ask);
+      case LedgerMessage.TellClock tell -> roles.clock.onTell(from, tell);
       case PeerMessage peer -> context.peers().receive(from, peer);
       case Reply reply -> context.peers().receive(reply);
       case LeaderMessage forLeader -> {

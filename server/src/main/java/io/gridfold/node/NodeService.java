@@ -14,6 +14,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -98,6 +99,11 @@ final class NodeService implements Service {
   @Override
   public CompletableFuture<Written> write(String dataset, Rows rows) {
     return unconditional.write(dataset, rows);
+  }
+
+  @Override
+  public Instant now() {
+    return (running instanceof RunningNode node ? node.roles.clock : env.wallClock()).instant();
   }
 
   @Override

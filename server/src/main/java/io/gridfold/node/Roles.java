@@ -12,6 +12,7 @@ import io.gridfold.intake.TrafficSampler;
 import io.gridfold.intake.WriteGateway;
 import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.AdminCommands;
+import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Relays;
 import io.gridfold.merge.MergeWorker;
@@ -43,6 +44,7 @@ final class Roles {
   final Shuffle shuffle;
   final ProgressRelay progressRelay;
   final AdminCommands commands;
+  final ClusterClock clock;
   final WriteGateway writes;
   final QueryGateway queries;
   final ShortPath aggregates;
@@ -75,6 +77,7 @@ final class Roles {
     writers = new StreamWriters(context, memory);
     slices = new SliceServer(context, log);
     commands = new AdminCommands(context);
+    clock = new ClusterClock(context, relays);
 
     tiles =
         new Tiles(

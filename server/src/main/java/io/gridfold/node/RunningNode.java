@@ -97,6 +97,7 @@ final class RunningNode {
     admission.listen(new MessageRouter(context, sequencer, statusDesk, roles));
     context.freshness().start();
     context.feed().start();
+    roles.clock.start();
     roles.log.load(() -> keeper.read(roles.log.highestStream(), this::register));
   }
 

@@ -15,6 +15,7 @@ import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Geometry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -296,6 +297,11 @@ final class MemoryService implements Service {
   @Override
   public boolean isFullOfWrites(String dataset) {
     return dataset.equals(overloaded);
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.now();
   }
 
   @Override

@@ -10,8 +10,77 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WrongClockTest {
+  private static final long YEAR = 365 * 86_400_000L;
+
+  @ParameterizedTest
+  @CsvSource({"leader, 1", "member, 1", "member, -1", "none, 1", "none, -1"})
+  void aNodeWithAWrongClockGoesByTheClusters(String role, int years) {
+    Rig rig = start(Settings.tiny().with("fanOut", 3), 9);
+    Member wrong = rig.health().inLedger(role).getFirst();
+    wrong.host().skewWallClock(years * YEAR);
+    assertAllShow(rig, 0, 3);
+
+    wrong.host().crash();
+    assertTrue(rig.world().runUntil(wrong::isReady, 20 * SECONDS));
+    assertAllShow(rig, 0, 3);
+  }
+
+  @Test
+  void twoClocksThatAreWrongInDifferentWaysMisleadNobody() {
+    Rig rig = start(Settings.tiny(), 4);
+    List<Member> wrong = rig.health().inLedger("member");
+    wrong.getFirst().host().skewWallClock(YEAR);
+    wrong.getLast().host().skewWallClock(2 * YEAR);
+    assertAllShow(rig, 0, 5);
+  }
+
+  @Test
+  void oneOfAPairWithAWrongClockGoesByTheOthers() {
+    Rig rig = start(Settings.tiny(), 3);
+    rig.cluster().remove(rig.health().inLedger("member").getFirst());
+    rig.health().awaitPair(rig.world().nowNanos());
+    for (Member wrong : rig.cluster().members()) {
+      wrong.host().skewWallClock(YEAR);
+      assertAllShow(rig, 0, 3);
+      wrong.host().crash();
+      assertTrue(rig.world().runUntil(wrong::isReady, 30 * SECONDS));
+      assertAllShow(rig, 0, 3);
+      wrong.host().skewWallClock(0);
+      assertAllShow(rig, 0, 3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3", "5"})
+  void allNodesFollowWhenAllClocksAreSet(int nodes) {
+    Rig rig = start(Settings.tiny(), nodes);
+    rig.cluster().members().forEach(node -> node.host().skewWallClock(YEAR));
+    rig.world().runFor(2 * SECONDS);
+    assertAllShow(rig, YEAR, 1);
+  }
+
+  private static Rig start(Settings settings, int nodes) {
+    Rig rig = Rig.start(new World(1), settings, nodes, nodes);
+    rig.health().await();
+    rig.world().runFor(2 * SECONDS);
+    return rig;
+  }
+
+  private static void assertAllShow(Rig rig, long aheadMillis, int seconds) {
+    for (int look = 0; look < 10 * seconds; look++) {
+      for (Member node : rig.cluster().members()) {
+        long shown = node.service().orElseThrow().now().toEpochMilli();
+        long offMillis = shown - rig.world().nowMillis() - aheadMillis;
+        assertTrue(Math.abs(offMillis) < 1_000, node + " is off by " + offMillis);
+      }
+      rig.world().runFor(SECONDS / 10);
+    }
+  }
+
   @Test
   void theStatusNamesTheNodeWhoseClockIsOff() {
     var world = new World(1);

@@ -1,0 +1,140 @@
+package io.gridfold.ledger;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.LedgerMessage.AskClock;
+import io.gridfold.ledger.LedgerMessage.TellClock;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time for clients' requests: this node's clock, unless that is far from the one on which most
+ * voters agree. Voters ask each other, and any other node asks its parent. A time is kept as its
+ * distance from this node's monotonic clock, so a jump of the node's own changes no answer. Owned
+ * by the main loop, but any thread may read the time.
+ */
+public final class ClusterClock implements InstantSource {
+  /** Well above what a reply's delay can add. */
+  private static final long OFF_MILLIS = 2_000;
+
+  private static final long TICK_NANOS = 100 * Tuning.MILLIS;
+  private static final long ASK_NANOS = Tuning.SECONDS;
+
+  private final Context context;
+  private final Relays relays;
+
+  /** The other voters' offsets. A silent one's is still good. */
+  private final Map<NodeId, Long> heard = new HashMap<>();
+
+  private long askedAtNanos;
+  private long ownOffsetWhenAsked;
+  private volatile @Nullable Long agreedOffset;
+
+  public ClusterClock(Context context, Relays relays) {
+    this.context = context;
+    this.relays = relays;
+  }
+
+  public void start() {
+    context.loop().every(TICK_NANOS, this::tick);
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(millis());
+  }
+
+  @Override
+  public long millis() {
+    long ownMillis = context.env().wallClock().millis();
+    long agreedMillis = agreedOffset instanceof Long offset ? runningMillis() + offset : ownMillis;
+    return Math.abs(agreedMillis - ownMillis) > OFF_MILLIS ? agreedMillis : ownMillis;
+  }
+
+  public void onAsk(NodeId from, AskClock ask) {
+    context.send(
+        from,
+        new TellClock(
+            ask.askedAtNanos(),
+            context.env().wallClock().millis(),
+            agreedOffset == null ? null : millis()));
+  }
+
+  public void onTell(NodeId from, TellClock tell) {
+    long tookNanos = context.nowNanos() - tell.askedAtNanos();
+    if (tookNanos < 0 || tookNanos > ASK_NANOS) {
+      return;
+    }
+    Long theirs = tell.agreedMillis() instanceof Long millis ? millis - runningMillis() : null;
+    if (isVoter()) {
+      heard.put(from, tell.ownMillis() - runningMillis());
+      agree(theirs);
+    } else {
+      agreedOffset = theirs;
+    }
+  }
+
+  /** It asks at once when its own clock jumps, since all may have, as after a suspend. */
+  private void tick() {
+    boolean jumped = Math.abs(ownOffset() - ownOffsetWhenAsked) > OFF_MILLIS;
+    if (!jumped && agreedOffset != null && context.nowNanos() - askedAtNanos < ASK_NANOS) {
+      return;
+    }
+    askedAtNanos = context.nowNanos();
+    ownOffsetWhenAsked = ownOffset();
+    var ask = new AskClock(askedAtNanos);
+    if (isVoter()) {
+      voters().stream()
+          .filter(voter -> !voter.equals(context.self()))
+          .forEach(voter -> context.send(voter, ask));
+      agree(null);
+    } else if (!voters().isEmpty() && relays.parent() instanceof NodeId parent) {
+      context.send(parent, ask);
+    }
+  }
+
+  /**
+   * Takes the time on which most voters' clocks agree. Failing that, it keeps the one that was
+   * agreed before, here or by another voter, for as long as some clock bears it out.
+   */
+  private void agree(@Nullable Long othersOffset) {
+    heard.keySet().retainAll(voters());
+    long[] clocks =
+        LongStream.concat(heard.values().stream().mapToLong(x -> x), LongStream.of(ownOffset()))
+            .sorted()
+            .toArray();
+    long middle = clocks[clocks.length / 2];
+    Long before = agreedOffset == null ? othersOffset : agreedOffset;
+    if (near(middle, clocks) >= Voters.majority(voters().size())) {
+      agreedOffset = middle;
+    } else {
+      agreedOffset = before != null && near(before, clocks) > 0 ? before : null;
+    }
+  }
+
+  private static long near(long offset, long[] clocks) {
+    return Arrays.stream(clocks).filter(clock -> Math.abs(clock - offset) <= OFF_MILLIS).count();
+  }
+
+  private List<NodeId> voters() {
+    return context.map().header().voters().current();
+  }
+
+  private boolean isVoter() {
+    return voters().contains(context.self());
+  }
+
+  private long ownOffset() {
+    return context.env().wallClock().millis() - runningMillis();
+  }
+
+  private long runningMillis() {
+    return context.nowNanos() / Tuning.MILLIS;
+  }
+}
