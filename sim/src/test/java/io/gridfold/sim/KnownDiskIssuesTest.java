@@ -1,0 +1,142 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import io.gridfold.sim.cluster.Health;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.SimDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs that old, damaged, full or slow disks bring out. The README lists each. */
+final class KnownDiskIssuesTest {
+  private static final String STALE = "an answer lacks acknowledged readings";
+
+  private Scene scene;
+
+  @Test
+  @ExpectedToFail(STALE)
+  void twoOldDisksReviveNoFormerLedger() {
+    scene = new Scene(1, Scene.oneTile().with("giveUpNanos", 10 * SECONDS), 6);
+    Health health = scene.rig.health();
+    List<Member> founders = scene.nodes().subList(0, 3);
+    List<Member> drained = founders.subList(1, 3);
+    Member successor = scene.nodes().getLast();
+    scene.write(successor, scene.newReadings(5));
+    scene.world.runFor(SECONDS);
+    var oldDisks = drained.stream().map(node -> node.host().disk().snapshot()).toList();
+    stop(founders.getFirst());
+    health.await(() -> health.shows(founders.getFirst(), "given_up"), "it is not given up");
+    for (Member node : drained) {
+      scene.rig.insist("a drain", outcome -> scene.rig.client().drain(successor, node, outcome));
+      health.await(() -> health.shows(node, "drained"), "the drain goes on");
+    }
+    scene.write(successor, scene.newReadings(5));
+
+    founders.forEach(scene.rig.cluster()::unwatch);
+    for (int i = 0; i < drained.size(); i++) {
+      stop(drained.get(i));
+      drained.get(i).host().disk().rollBack(oldDisks.get(i));
+    }
+    scene.world.network().isolate(founders.stream().map(Member::host).toList());
+    founders.forEach(scene.rig.cluster()::release);
+    assertShowsNoFewerThan(12, founders.getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(STALE)
+  void aLoneNodeOnAnOldFolderDoesNotShowLess() {
+    scene = new Scene(1, Scene.oneTile(), 1);
+    Member node = scene.nodes().getFirst();
+    scene.write(node, scene.newReadings(5));
+    SimDisk.Image old = node.host().disk().snapshot();
+    scene.write(node, scene.newReadings(5));
+
+    node.host().disk().allowStops(_ -> {});
+    node.host().crash();
+    node.host().disk().rollBack(old);
+    assertShowsNoFewerThan(12, node);
+  }
+
+  @Test
+  @ExpectedToFail("no sound copy is left")
+  void aReadyNodeOfAPairHasASoundCopy() {
+    scene = new Scene(1, Scene.oneTile().with("copyBytesPerSecond", 1L << 12), 3);
+    Member damaged = scene.nodes().get(0);
+    Member emptied = scene.nodes().get(1);
+    for (int i = 0; i < 40; i++) {
+      scene.write(emptied, scene.newReadings(20));
+    }
+    scene.awaitTrim();
+    stop(scene.nodes().get(2));
+    scene.rig.health().awaitPair(scene.world.nowNanos());
+
+    damaged.host().crash();
+    SimDisk disk = damaged.host().disk();
+    disk.flipBit(
+        disk.paths().stream().filter(path -> path.endsWith(".segment")).findFirst().orElseThrow());
+    assertTrue(scene.world.runUntil(damaged::isReady, 600 * SECONDS));
+    emptied.host().crash();
+    emptied.host().disk().wipe();
+    assertTrue(scene.world.runUntil(emptied::isReady, 120 * SECONDS), "no sound copy is left");
+    scene.export(emptied);
+    scene.rig.history().check();
+  }
+
+  @Test
+  @ExpectedToFail("writes are refused")
+  void twoFullDisksRefuseNoWriteIfThreeHaveRoom() {
+    scene = new Scene(1, Scene.oneTile().with("reserveBytes", 1L << 16), 5);
+    scene.write(scene.rig.anyNode(), scene.newReadings(20));
+    List<Member> replicas = scene.replicas();
+    replicas.subList(0, 2).forEach(node -> node.host().disk().fill(0));
+    scene.feed(replicas.getLast(), 30 * SECONDS);
+
+    var outcomes = new ArrayList<Boolean>();
+    for (int i = 0; i < 20; i++) {
+      var batch = scene.dataset.newBatch(scene.newReadings(1));
+      scene.rig.client().write(replicas.getLast(), batch, outcomes::add);
+      scene.world.runFor(250 * MILLIS);
+    }
+    assertTrue(outcomes.contains(true), "writes are refused 30 s after two disks filled");
+  }
+
+  @Test
+  @ExpectedToFail("writes are left in doubt")
+  void moreThanSlowDisksTakeGets429() {
+    scene = new Scene(1, Feed.settings(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
+    var feed = new Feed(scene.rig, "d", scene.nodes(), 20_000, 0);
+    scene.world.runFor(8 * SECONDS);
+    long before = scene.world.meters().count("client write UNAVAILABLE");
+    scene.world.runFor(10 * SECONDS);
+    feed.stop();
+    long inDoubt = scene.world.meters().count("client write UNAVAILABLE") - before;
+    assertEquals(0, inDoubt, "writes are left in doubt, with 503");
+  }
+
+  /** A refusal passes. Each batch has a marker beside its readings. */
+  private void assertShowsNoFewerThan(long readings, Member node) {
+    scene.world.runFor(30 * SECONDS);
+    node.service()
+        .ifPresent(service -> {
+          var answer = service.aggregate(scene.dataset.name(), List.of(Buckets.of(Box.ALL)));
+          assertTrue(scene.world.runUntil(answer::isDone, 5 * SECONDS));
+          if (!answer.isCompletedExceptionally()) {
+            assertEquals(readings, answer.join().totals().getFirst().count(0), STALE);
+          }
+        });
+  }
+
+  private void stop(Member node) {
+    scene.rig.cluster().holdDown(node);
+    node.host().crash();
+  }
+}

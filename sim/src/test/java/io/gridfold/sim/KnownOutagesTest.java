@@ -1,0 +1,118 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.intake.IntakeMessage.FetchedChunks;
+import io.gridfold.intake.IntakeMessage.StoreChunk;
+import io.gridfold.sim.cluster.Health;
+import io.gridfold.sim.cluster.Member;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs that leave requests unserved while two nodes of three run. The README lists each. */
+final class KnownOutagesTest {
+  private static final String UNSERVED = "two running nodes serve nothing";
+
+  private final Scene scene = new Scene(1, Scene.oneTile().with("pageBytes", 256), 3);
+  private final Health health = scene.rig.health();
+  private final Member leader = health.inLedger("leader").getFirst();
+  private final Member other = health.inLedger("member").getFirst();
+  private final Member third = health.inLedger("member").getLast();
+
+  @Test
+  @ExpectedToFail(UNSERVED)
+  void aMemberMayRestartWhileAnotherIsAway() {
+    scene.write(leader, scene.newReadings(20));
+    stop(third);
+    scene.world.runFor(100 * MILLIS);
+    other.host().crash();
+    assertServes(leader);
+  }
+
+  @Test
+  @ExpectedToFail(UNSERVED)
+  void aMemberMayDieJustAfterAnotherHasRestarted() {
+    scene.write(leader, scene.newReadings(20));
+    other.host().crash();
+    assertTrue(scene.world.runUntil(other.host()::isUp, 5 * SECONDS));
+    scene.world.runFor(MILLIS);
+    stop(third);
+    assertServes(leader);
+  }
+
+  @Test
+  @ExpectedToFail(UNSERVED)
+  void aDroppedMemberThatReturnsStandsInForALostOne() {
+    scene.write(leader, scene.newReadings(20));
+    stop(third);
+    health.awaitPair(scene.world.nowNanos());
+    stop(other);
+    scene.rig.cluster().release(third);
+    assertServes(leader);
+  }
+
+  @Test
+  @ExpectedToFail(UNSERVED)
+  void aPairBearsAnEmptyDiskThoughTheDroppedMemberTookAWrite() {
+    scene.write(leader, scene.newReadings(20));
+    scene.world.network().block(List.of(leader.host()), List.of(third.host()));
+    scene.world.network().block(List.of(third.host()), List.of(leader.host()));
+    health.awaitPair(scene.world.nowNanos());
+    scene.swallow((to, message) ->
+        to.equals(leader.host())
+            && (message instanceof StoreChunk || message instanceof FetchedChunks));
+    scene.write(other, scene.newReadings(5));
+
+    stop(third);
+    other.host().crash();
+    other.host().disk().wipe();
+    scene.swallow((_, _) -> false);
+    assertServes(leader);
+  }
+
+  @Test
+  @ExpectedToFail("the export breaks")
+  void anExportOutlivesTheLossOfANodeThatFeedsIt() {
+    var four = new Scene(1, Scene.oneTile().with("pageBytes", 256), 4);
+    for (int i = 0; i < 20; i++) {
+      four.write(four.rig.anyNode(), four.newReadings(20));
+    }
+    List<Member> replicas = four.replicas();
+    Member gateway =
+        four.nodes().stream().filter(node -> !replicas.contains(node)).findAny().orElseThrow();
+    var opening = gateway.service().orElseThrow().exportAll();
+    assertTrue(four.world.runUntil(opening::isDone, 5 * SECONDS));
+    var first = opening.join().next();
+    assertTrue(four.world.runUntil(first::isDone, 5 * SECONDS));
+    assertTrue(first.join().isPresent());
+    // One at a time, so that whichever feeds it is hit.
+    for (Member replica : replicas) {
+      replica.host().crash();
+      four.rig.health().await();
+    }
+    for (boolean more = true; more; ) {
+      var page = opening.join().next();
+      assertTrue(four.world.runUntil(page::isDone, 60 * SECONDS));
+      assertFalse(page.isCompletedExceptionally(), "the export breaks");
+      more = page.join().isPresent();
+    }
+  }
+
+  private void stop(Member node) {
+    scene.rig.cluster().holdDown(node);
+    node.host().crash();
+  }
+
+  private void assertServes(Member node) {
+    scene.world.runFor(60 * SECONDS);
+    var outcomes = new ArrayList<Boolean>();
+    scene.rig.client().exportAll(node, outcomes::add);
+    scene.world.runUntil(() -> !outcomes.isEmpty(), 10 * SECONDS);
+    assertTrue(outcomes.contains(true), UNSERVED + " after a minute");
+    scene.rig.history().check();
+  }
+}
