@@ -1,0 +1,1 @@
+"""What the scripts share: real nodes as processes, load, slow links and the verdict."""

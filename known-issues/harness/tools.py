@@ -1,0 +1,76 @@
+"""Trials by `gridfold bench` and `gridfold chaos`. Their control is a tiny size.
+
+A script's own arguments, such as --url=... or --scale=3, replace the trial's options. An empty value removes one.
+"""
+import json
+import re
+import subprocess
+import sys
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from harness.trial import CONTROL, GRIDFOLD, NoTrial, Verdict, new_folder
+
+THREE_NODES = "--cores=0-3,4-7,8-11 --load-cores=12-19"
+TINY_BENCH = ("--nodes=3 --cores= --load-cores= --memory=512m --scale=0.005 --feed= --queries= --rows=100 --preload=10s --warm-up=5s "
+              "--check=2 --drill-time=3s --down-time=2s --gone-time=30s --outage=10s --capacity=20 --feed-limit=2000")
+TINY_CHAOS = "--seconds=10 --readings=500 --queries=20 --restores=0 --memory=512m"
+
+
+def _run(tool: str, options: str) -> subprocess.CompletedProcess[str]:
+    words = ["--port=11500", *options.split(), *(word for word in sys.argv[1:] if word != "--control")]
+    chosen = dict(word.split("=", 1) for word in words)
+    command = [GRIDFOLD, tool, *(f"{name}={value}" for name, value in chosen.items() if value)]
+    print(*command, flush=True)
+    done = subprocess.run(command, text=True, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    print(done.stdout)
+    return done
+
+
+@dataclass(frozen=True)
+class Step:
+    """A step or a drill of `bench`. Each method gives what was wrong with it, if anything."""
+
+    name: str
+    note: str
+    counts: dict[str, int]
+    query_millis: dict[str, float]
+    held_feed: bool
+
+    def refusals(self) -> list[str]:
+        wrong = [f"{self.name}: {self.counts[what]} {what}" for what in ("misses", "refused writes") if self.counts.get(what)]
+        return wrong + [f"{self.name}: the feed fell behind"] * (not self.held_feed)
+
+    def slowness(self, figure: str = "p99") -> list[str]:
+        millis = self.query_millis[f"{figure}_ms"]
+        return [f"{self.name}: the queries' {figure} was {millis:.0f} ms"] * (millis > 200)
+
+    def noted_over(self, limit: float, pattern: str) -> list[str]:
+        """The pattern finds figures in the drill's note."""
+        return [f"{self.name}: {self.note}"] * (max(map(float, re.findall(pattern, self.note))) > limit)
+
+
+def bench(options: str) -> list[Step]:
+    file = new_folder() / "result.json"
+    _run("bench", f"{options} --json={file} {TINY_BENCH if CONTROL else ''}")
+    result = json.loads(file.read_text())
+    if result["verdict"]["wrong"]:
+        sys.exit(f"WRONG ANSWERS, which is no known issue: {result['verdict']}")
+    return [Step(step["name"], step["note"], step["counts"], step["latencies"]["all"], step["held_feed"])
+            for step in result["steps"] + result["drills"]]
+
+
+def chaos(options: str) -> list[str]:
+    """Gives the promises of service that broke."""
+    done = _run("chaos", f"{options} --dir={new_folder()}/run {TINY_CHAOS if CONTROL else ''}")
+    broken = re.findall(r"^BROKEN +(\S+)", done.stdout, re.MULTILINE)
+    if "the-run-proves-something" in broken or done.returncode and not broken:
+        raise NoTrial(f"chaos exited with {done.returncode}, and broke {broken}")
+    if others := set(broken) - {"queries-go-on", "writes-go-on", "refusals-take-five-seconds-at-most"}:
+        sys.exit(f"BROKEN PROMISES, which are no known issue: {others}")
+    return broken
+
+
+def verdict(complaints: Iterable[list[str]]) -> Verdict:
+    wrong = [complaint for some in complaints for complaint in some]
+    return bool(wrong), "; ".join(wrong) or "every target was met"
