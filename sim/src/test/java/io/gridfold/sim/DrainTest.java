@@ -103,6 +103,19 @@ class DrainTest {
     rig.health().await(() -> rig.health().shows(node(3), "drained"), "the drain goes on");
   }
 
+  @Test
+  void theOnlyMemberOfTheLedgerCannotBeDrained() {
+    start(1, 1);
+    for (String name : List.of("b", "c", "d")) {
+      rig.cluster().join(name, List.of(node(0).host().id()));
+    }
+    world.runFor(10 * SECONDS);
+    var drain = node(0).service().orElseThrow().drain(node(0).name());
+    world.runFor(2 * SECONDS);
+    assertTrue(drain.isCompletedExceptionally());
+    assertTrue(drain.exceptionNow().getMessage().contains("the ledger's only member"));
+  }
+
   private void start(int nodes, int machines) {
     start(nodes, machines, Settings.tiny());
   }
