@@ -21,7 +21,7 @@ final class AggregateQuestion implements Question {
   private final int mostShares;
   private final CompletableFuture<Service.Answer> future;
   private final List<Totals> totals = new ArrayList<>(2);
-  private final List<List<PieceCells>> pieces = new ArrayList<>(0);
+  private final List<PieceShares> pieces = new ArrayList<>(0);
   private final List<NodeId> nodes = new ArrayList<>(2);
   private long cut;
 
@@ -53,7 +53,7 @@ final class AggregateQuestion implements Question {
     for (int part = 0; part < parts.size(); part++) {
       boolean isPiece = parts.get(part).asked() != null;
       totals.add(new Totals(isPiece ? 0 : parts.get(part).count()));
-      pieces.add(isPiece ? new ArrayList<>(1) : List.of());
+      pieces.add(new PieceShares());
       map.addShares(found, parts.get(part).bounds(), part, shares);
       if (shares.size() > mostShares && parts.size() > Read.SMALL_PARTS) {
         throw new Refusal(
@@ -81,7 +81,9 @@ final class AggregateQuestion implements Question {
 
   @Override
   public Set<NodeId> finish(long read) {
-    future.complete(new Service.Answer(cut, totals, pieces, nodes.size()));
+    var cells = new ArrayList<List<PieceCells>>(pieces.size());
+    pieces.forEach(piece -> cells.add(piece.held()));
+    future.complete(new Service.Answer(cut, totals, cells, nodes.size()));
     return Set.of();
   }
 

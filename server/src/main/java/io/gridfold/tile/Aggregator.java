@@ -165,8 +165,12 @@ public final class Aggregator {
     private void widenTo(int wanted) {
       int most = Math.min(shares.size(), wanted);
       for (int i = threads.getAndAccumulate(most, Math::max); i < most; i++) {
-        context.env().heavy().execute(this::takeTurn);
+        queueTurn();
       }
+    }
+
+    private void queueTurn() {
+      context.env().heavy().execute(this::takeTurn);
     }
 
     private void runSmall() {
@@ -206,15 +210,19 @@ public final class Aggregator {
     private void search() {
       var results = new ArrayList<Result>();
       long startedAtNanos = context.nowNanos();
+      long roomBytes = context.tuning().pageBytes();
       // A turn that did nothing would not be queued again.
       while ((results.isEmpty() || context.nowNanos() - startedAtNanos < TURN_NANOS)
+          && roomBytes > 0
           && hasTime(begun.get() == 0 ? LEAST_LEFT_NANOS : 0)) {
         int next = begun.getAndIncrement();
         if (next >= shares.size()) {
           break;
         }
-        Turn.runUntil(
-            () -> !hasTime(0), () -> results.add(compute(shares.get(next), read.parts())));
+        if (Turn.runUntil(
+            () -> !hasTime(0), () -> results.add(compute(shares.get(next), read.parts())))) {
+          roomBytes -= (long) Long.BYTES * results.getLast().totals().length;
+        }
       }
       load.charge(context.nowNanos() - startedAtNanos);
       if (results.isEmpty()) {
@@ -225,7 +233,12 @@ public final class Aggregator {
         // Behind the reply, so that a repeat of the read meets one or the other.
         context.loop().execute(this::end);
       } else if (begun.get() < shares.size()) {
-        context.env().heavy().execute(this::takeTurn);
+        if (roomBytes > 0) {
+          queueTurn();
+        } else {
+          // Behind the reply, so that results do not pile up faster than the main loop takes them.
+          context.loop().execute(this::queueTurn);
+        }
         if (context.nowNanos() - startedAtNanos > LONG_TURN_NANOS) {
           widenTo(loops.count());
         }
