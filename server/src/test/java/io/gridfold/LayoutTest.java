@@ -39,14 +39,14 @@ class LayoutTest {
   /** Each package may use these, and whatever they may use. */
   private static final Map<String, List<String>> BELOW =
       Map.ofEntries(
-          entry("region", List.of()),
+          entry("env", List.of()),
+          entry("region", List.of("env")),
           entry("reading", List.of("region")),
-          entry("env", List.of("reading")),
           entry("api", List.of("reading")),
           entry("input", List.of("api")),
-          entry("http", List.of("input", "env")),
-          entry("runtime", List.of("env")),
-          entry("cell", List.of("env")),
+          entry("http", List.of("input")),
+          entry("runtime", List.of("reading")),
+          entry("cell", List.of("reading")),
           entry("hot", List.of("cell")),
           entry("piece", List.of("cell")),
           entry("store", List.of("cell", "hot", "piece")),

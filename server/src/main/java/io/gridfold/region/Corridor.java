@@ -1,5 +1,7 @@
 package io.gridfold.region;
 
+import io.gridfold.env.Turn;
+
 /**
  * All within a distance of a line whose legs are straight in degrees. A line of one corner makes a
  * circle. Distances are measured straight through space, where poles and the antimeridian are
@@ -15,6 +17,9 @@ final class Corridor implements Figure {
 
   /** A micrometre keeps the line itself inside, whatever the rounding. */
   private static final double GRACE = 1e-6 / EARTH_METRES;
+
+  /** A walk gives way at each node with this many legs, or up to twice that. */
+  private static final int TURN_LEGS = 64;
 
   private final Stroke line;
   private final Vector3[] corners;
@@ -136,6 +141,9 @@ final class Corridor implements Figure {
     if (to - from <= 1) {
       visitLeg(near, from, to, 0, start, 1, end);
     } else if (near.wantsHalves(start, end, strays[node])) {
+      if ((to - from) / TURN_LEGS == 1) {
+        Turn.giveWay();
+      }
       int middle = (from + to) >>> 1;
       Vector3 bend = near.local(corners[middle]);
       visit(near, 2 * node, from, start, middle, bend);

@@ -1,5 +1,6 @@
 package io.gridfold.region;
 
+import io.gridfold.env.Turn;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -43,6 +44,7 @@ public final class Points {
         int row = Long.SIZE * strip + Long.numberOfTrailingZeros(rest);
         // Many parked cars may share one point.
         if (last < 0 || lonsE7[row] != lonsE7[last] || latsE7[row] != latsE7[last]) {
+          Turn.giveWay();
           held = test.holds(lonsE7[row], latsE7[row]);
           last = row;
         }

@@ -1,5 +1,6 @@
 package io.gridfold.region;
 
+import io.gridfold.env.Turn;
 import org.locationtech.jts.algorithm.RayCrossingCounter;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Location;
@@ -12,6 +13,9 @@ import org.locationtech.jts.geom.Location;
  */
 final class Ring implements Figure {
   private static final int LEAF_EDGES = 4;
+
+  /** A walk gives way at each node with this many edges, or up to twice that. */
+  private static final int TURN_EDGES = 512;
 
   /** Takes the chords that a ray from a cell may meet. Returns whether it wants more. */
   interface Chords {
@@ -121,6 +125,9 @@ final class Ring implements Figure {
     }
     if (tree[at] > cell.east()) {
       return taker.add(lons[from], lats[from], lons[to], lats[to]);
+    }
+    if ((to - from) / TURN_EDGES == 1) {
+      Turn.giveWay();
     }
     if (to - from > LEAF_EDGES) {
       int middle = (from + to) >>> 1;

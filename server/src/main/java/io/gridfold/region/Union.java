@@ -1,5 +1,6 @@
 package io.gridfold.region;
 
+import io.gridfold.env.Turn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ final class Union implements Figure {
   public Overlap overlap(Extent cell) {
     Overlap most = Overlap.NONE;
     for (Figure piece : near(cell)) {
+      Turn.giveWay();
       Overlap overlap = piece.overlap(cell);
       if (overlap == Overlap.ALL) {
         return overlap;
@@ -43,6 +45,7 @@ final class Union implements Figure {
     long[] missed = Arrays.copyOf(mask, points.strips());
     long[] held = new long[missed.length];
     for (Figure piece : near(cell)) {
+      Turn.giveWay();
       System.arraycopy(missed, 0, held, 0, held.length);
       piece.keep(cell, points, held);
       drop(held, missed);

@@ -5,6 +5,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,14 @@ final class Leases<T> {
   private final Map<Key, Lease<T>> leases = new LinkedHashMap<>();
   private final Pacer sweeper;
   private final long lifeNanos;
+  private final Consumer<T> onEnd;
 
   Leases(Loop loop, long lifeNanos) {
+    this(loop, lifeNanos, _ -> {});
+  }
+
+  Leases(Loop loop, long lifeNanos, Consumer<T> onEnd) {
+    this.onEnd = onEnd;
     this.loop = loop;
     this.lifeNanos = lifeNanos;
     sweeper = new Pacer(loop, () -> lifeNanos / 4, this::sweep);
@@ -40,16 +47,28 @@ final class Leases<T> {
   }
 
   void end(NodeId node, long id) {
-    leases.remove(new Key(node, id));
+    if (leases.remove(new Key(node, id)) instanceof Lease<T> lease) {
+      onEnd.accept(lease.value);
+    }
   }
 
   /** Ends the leases that the test picks. It sees them oldest first. */
   void endIf(Predicate<T> test) {
-    leases.values().removeIf(lease -> test.test(lease.value));
+    endLeases(lease -> test.test(lease.value));
+  }
+
+  private void endLeases(Predicate<Lease<T>> test) {
+    for (var each = leases.values().iterator(); each.hasNext(); ) {
+      Lease<T> lease = each.next();
+      if (test.test(lease)) {
+        each.remove();
+        onEnd.accept(lease.value);
+      }
+    }
   }
 
   private void sweep() {
-    leases.values().removeIf(lease -> loop.nanoTime() - lease.renewedAtNanos > lifeNanos);
+    endLeases(lease -> loop.nanoTime() - lease.renewedAtNanos > lifeNanos);
     if (!leases.isEmpty()) {
       sweeper.later();
     }

@@ -5,6 +5,7 @@ import io.gridfold.env.HeapShare;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
+import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ final class Scans {
 
     /** Used by one heavy task at a time, while {@code reading}. */
     TileVersion.@Nullable Cursor cursor;
+
+    /** Breaks off the page that is being read. */
+    volatile boolean ended;
 
     boolean reading;
     int page = -1;
@@ -68,7 +73,7 @@ final class Scans {
     this.context = context;
     this.tiles = tiles;
     shedder = new Pacer(context.loop(), () -> Tuning.SECONDS, this::shed);
-    reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS);
+    reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS, scans -> scans.values().forEach(scan -> scan.ended = true));
   }
 
   void open(NodeId from, long read, List<Pinned> shares) {
@@ -109,7 +114,7 @@ final class Scans {
           .loop()
           .<byte @Nullable []>offload(
               context.env().heavy(),
-              () -> read(scan, pinned),
+              () -> readUntilEnded(scan, pinned),
               rows -> {
                 scan.reading = false;
                 scan.rows = rows;
@@ -165,6 +170,13 @@ final class Scans {
           new ScanPage(
               scan.lastCall, scan.rows != null, scan.rows == null ? new byte[0] : scan.rows));
     }
+  }
+
+  /** As {@link #read}, and null if the scan ends meanwhile. */
+  private byte @Nullable [] readUntilEnded(Scan scan, Pinned pinned) {
+    var page = new AtomicReference<byte @Nullable []>();
+    Turn.runUntil(() -> scan.ended, () -> page.set(read(scan, pinned)));
+    return page.get();
   }
 
   /** The next page, no bytes after the last, or null if a file is damaged. */
