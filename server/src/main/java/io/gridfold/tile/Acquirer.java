@@ -49,10 +49,18 @@ final class Acquirer {
   private final Pacer retrier;
   private final LongConsumer copiesCounter;
 
-  /** Hand-overs wait for serving tiles, so they are counted apart and never take their turns. */
-  private final Set<Replica> handingOver = new HashSet<>();
+  /** Each kind of attempt is counted apart, so that none waits for a slower or less urgent one. */
+  private enum Kind {
+    /** It takes milliseconds, and queries wait for it. */
+    EMPTY,
+    /** Queries are sent to this replica already. */
+    SERVING,
+    INCOMING,
+    /** It waits for serving tiles. */
+    HAND_OVER
+  }
 
-  private final Set<Replica> running = new HashSet<>();
+  private final Map<Replica, Kind> running = new HashMap<>();
   private final Set<Replica> opening = new HashSet<>();
 
   /** Where the copies that are under way come from. */
@@ -112,6 +120,16 @@ final class Acquirer {
         && context.cuts().lastTouch(replica.id()) <= context.view().trim();
   }
 
+  private Kind kindOf(Tile tile) {
+    if (tile.stage() == Tile.Stage.FIRST && context.cuts().trimmedTouch(tile.id()) == 0) {
+      return Kind.EMPTY;
+    }
+    if (tile.isPlanned()) {
+      return Kind.HAND_OVER;
+    }
+    return tile.replicas().contains(context.self()) ? Kind.SERVING : Kind.INCOMING;
+  }
+
   private void startSome() {
     openSome();
     var idle =
@@ -120,11 +138,12 @@ final class Acquirer {
             .sorted(Comparator.comparing(this::isQuiet).thenComparingInt(replica -> -replica.id()))
             .toList();
     for (Replica replica : idle) {
-      Set<Replica> lane = replica.tile.isPlanned() ? handingOver : running;
+      Kind kind = kindOf(replica.tile);
+      int most = kind == Kind.EMPTY ? OPENING_AT_ONCE : isQuiet(replica) ? QUIET_AT_ONCE : AT_ONCE;
       if (context.nowNanos() - replica.retryAtNanos < 0) {
         retrier.later();
-      } else if (lane.size() < (isQuiet(replica) ? QUIET_AT_ONCE : AT_ONCE)) {
-        lane.add(replica);
+      } else if (Collections.frequency(running.values(), kind) < most) {
+        running.put(replica, kind);
         replica.busy = true;
         new Attempt(replica).start();
       }
@@ -161,7 +180,7 @@ final class Acquirer {
                 succeed(opened, Objects.requireNonNull(opened.durable()).cut());
               }
             });
-      } else if (tile.stage() == Tile.Stage.FIRST && context.cuts().trimmedTouch(tile.id()) == 0) {
+      } else if (kindOf(tile) == Kind.EMPTY) {
         create(empty -> succeed(empty, tile.bornAt()));
       } else if (!tiles.reserve.allows(replica.copyBytes)) {
         fail("the disk is nearly full");
@@ -296,7 +315,6 @@ final class Acquirer {
     }
 
     private void end() {
-      handingOver.remove(replica);
       running.remove(replica);
       sources.remove(replica);
       if (opening.remove(replica)) {
