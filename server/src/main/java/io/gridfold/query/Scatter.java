@@ -63,6 +63,9 @@ final class Scatter {
     long askedAtNanos;
     int tries;
 
+    /** How often those that would not answer have been given another chance. */
+    int rounds;
+
     /** When it is worth asking again, although the last one asked is alive. */
     long retryAtNanos;
 
@@ -170,6 +173,7 @@ final class Scatter {
     if (outcome != Outcome.BEHIND) {
       pending.absent.add(from);
     }
+    pending.lacking.remove(from);
     if (outcome == Outcome.ABSENT) {
       pending.lacking.add(from);
     }
@@ -207,18 +211,54 @@ final class Scatter {
               > Peers.PROBE_AFTER_NANOS + peers.meanReplyNanos(pending.asked.getLast());
       if (slow) {
         peers.probe(pending.asked.getLast());
-        pending.working.forEach(peers::probe);
+        (pending.absent.isEmpty() ? pending.working : awaited(pending)).forEach(peers::probe);
       }
       boolean refused = pending.outdated || !pending.absent.isEmpty();
       boolean hopeless = (slow || refused) && !mayStillWin(pending);
       if (((refused || hopeless) && isObsolete(pending.share)) || (pending.outdated && hopeless)) {
         stuck = true;
+      } else if (slow && isStranded(pending)) {
+        turnBack(pending, again);
       } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending))
           || (now - pending.retryAtNanos > 0 && (isLastChance(pending) || peers.mayRetry()))) {
         again.add(pending);
       }
     }
     askAgain(again);
+  }
+
+  /** Those asked that have not turned the share away. */
+  private static List<NodeId> awaited(Pending pending) {
+    return pending.asked.stream().filter(node -> !pending.absent.contains(node)).toList();
+  }
+
+  /** Whether some replicas have turned the share away, and all the others are out of reach. */
+  private boolean isStranded(Pending pending) {
+    return !pending.outdated
+        && !pending.absent.isEmpty()
+        && awaited(pending).stream().allMatch(peers::isOutOfReach)
+        && !hasAnother(pending);
+  }
+
+  /**
+   * Goes back to the replicas that turned a stranded share away, at growing gaps: a tile opens and
+   * a queue drains within moments. The silent ones may still win. If those are down and the others
+   * stay full, the read is refused, as it is when all are full.
+   */
+  private void turnBack(Pending pending, List<Pending> again) {
+    if (context.nowNanos() - pending.askedAtNanos < pending.rounds * Peers.PROBE_AFTER_NANOS) {
+      return;
+    }
+    boolean full = !pending.lacking.containsAll(pending.absent);
+    boolean down = awaited(pending).stream().noneMatch(context.map()::isUp);
+    if (full && ((down && pending.rounds > 0) || !peers.mayRetry())) {
+      stuck |= down;
+      return;
+    }
+    pending.rounds++;
+    pending.asked.removeAll(pending.absent);
+    pending.absent.clear();
+    again.add(pending);
   }
 
   /** An ordinary query may ask a second replica whatever the budget, before its cut is gone. */

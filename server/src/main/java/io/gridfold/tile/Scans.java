@@ -73,7 +73,11 @@ final class Scans {
     this.context = context;
     this.tiles = tiles;
     shedder = new Pacer(context.loop(), () -> Tuning.SECONDS, this::shed);
-    reads = new Leases<>(context.loop(), 30 * Tuning.SECONDS, scans -> scans.values().forEach(scan -> scan.ended = true));
+    reads =
+        new Leases<>(
+            context.loop(),
+            30 * Tuning.SECONDS,
+            scans -> scans.values().forEach(scan -> scan.ended = true));
   }
 
   void open(NodeId from, long read, List<Pinned> shares) {

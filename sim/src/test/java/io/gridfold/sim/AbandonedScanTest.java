@@ -38,7 +38,9 @@ class AbandonedScanTest {
     long[] corners = new Random(1).longs(20_000, 0, 1_000_000).toArray();
     var tangle = Region.of(List.of(new Stroke(Stroke.Kind.SHELL, 0, corners)));
     var opened =
-        node.service().orElseThrow().export("d", List.of(Box.ALL), Selection.ALL.in(List.of(tangle)));
+        node.service()
+            .orElseThrow()
+            .export("d", List.of(Box.ALL), Selection.ALL.in(List.of(tangle)));
     assertTrue(scene.world.runUntil(opened::isDone, SECONDS));
     scene.world.runFor(5 * SECONDS);
     long[] turns = {0};

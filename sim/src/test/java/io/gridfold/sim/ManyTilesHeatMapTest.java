@@ -65,7 +65,8 @@ class ManyTilesHeatMapTest {
       assertEquals(1_000_003L + cell, cells.minE6(cell));
       assertEquals(TILES * 1_000_003L + cell, cells.maxE6(cell));
       assertEquals(
-          TILES * (TILES + 1) / 2 * 1_000_003L + TILES * cell, cells.sumE6(cell).longValueExact());
+          TILES * (TILES + 1) / 2 * 1_000_003L + (long) TILES * cell,
+          cells.sumE6(cell).longValueExact());
     }
   }
 
