@@ -1,19 +1,23 @@
 package io.gridfold.identity;
 
+import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tells the network the addresses in the map, unless this node is displaced: it was given none of
  * those that its folder remembers. The folder may then be a copy, whose peers still run. So it
- * dials only what it was given, until one of those sends it the ledger or registers it. Owned by
- * the main loop.
+ * dials only what it was given, until one of those sends it the ledger or registers it. {@link
+ * Sightings} are newer than the map, and are never withheld. Owned by the main loop.
  */
 final class Addresses {
   private final Context context;
   private final Contacts contacts;
   private final String own;
+  private Map<NodeId, String> sighted = Map.of();
   private long offeredAt = -1;
   private boolean vouchedFor;
   private boolean displaced;
@@ -22,6 +26,20 @@ final class Addresses {
     this.context = context;
     this.contacts = contacts;
     this.own = own;
+  }
+
+  String own() {
+    return own;
+  }
+
+  /** Replaces the addresses that stand in for the map's. */
+  void setSighted(Map<NodeId, String> addresses) {
+    if (!addresses.equals(sighted)) {
+      var changed = new LinkedHashSet<>(sighted.keySet());
+      changed.addAll(addresses.keySet());
+      sighted = addresses;
+      changed.forEach(this::offer);
+    }
   }
 
   boolean isDisplaced() {
@@ -45,9 +63,13 @@ final class Addresses {
 
   private void offer() {
     displaced = !vouchedFor && !context.view().isRegistered() && !recognisesAny();
-    for (NodeInfo node : context.map().nodes()) {
-      context.env().network().learn(node.id(), displaced ? "" : node.address());
-    }
+    context.map().nodes().forEach(node -> offer(node.id()));
+  }
+
+  private void offer(NodeId node) {
+    String mapped =
+        !displaced && context.map().node(node) instanceof NodeInfo info ? info.address() : "";
+    context.env().network().learn(node, sighted.getOrDefault(node, mapped));
   }
 
   private boolean recognisesAny() {

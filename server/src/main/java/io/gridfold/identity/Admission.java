@@ -10,6 +10,7 @@ import io.gridfold.identity.IdentityMessage.Greeting;
 import io.gridfold.identity.IdentityMessage.NameInUse;
 import io.gridfold.identity.IdentityMessage.TellCluster;
 import io.gridfold.identity.IdentityMessage.ThisIs;
+import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LeaderMessage.Join;
@@ -45,6 +46,7 @@ public final class Admission {
   private final OwnName name;
   private final Addresses addresses;
   private final RaftFence fence;
+  private final Sightings sightings;
   private final NameHolders holders;
   private final Founding founding;
   private Network.Receiver roles = (_, _, _) -> {};
@@ -66,6 +68,7 @@ public final class Admission {
     name = new OwnName(context, cluster, notices, address);
     addresses = new Addresses(context, contacts, address);
     fence = new RaftFence(context, cluster, name, remembered.starts(), raft);
+    sightings = new Sightings(context, contacts, cluster, name, addresses, fence::members);
     holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);
     founding = new Founding(context, contacts, cluster, fence.consensus);
     context.view().onAdvance(name::onAdvance);
@@ -81,6 +84,7 @@ public final class Admission {
   public void listen(Network.Receiver receiver) {
     roles = receiver;
     context.env().network().listen(this::receive);
+    sightings.start();
   }
 
   private void receive(NodeId from, long process, Message message) {
@@ -104,6 +108,7 @@ public final class Admission {
     context.peers().heard(from);
     switch (message) {
       case ConsensusMessage raft -> fence.receive(from, process, raft);
+      case Whereabouts news -> sightings.onWhereabouts(from, news);
       case Greeting greeting -> fence.onGreeting(from, process, greeting);
       default -> {
         if (passes(from, message)) {

@@ -14,6 +14,14 @@ public sealed interface IdentityMessage extends Message {
   record TellCluster(long call, NodeId node, boolean knowsOne, List<NodeId> founders)
       implements IdentityMessage, Reply {}
 
+  /** Where a process said, so long ago, that it can be dialled. */
+  record Sighting(NodeId node, String address, long ageNanos) {}
+
+  /** Where the sender is, and where it has lately heard the wanted nodes to be. */
+  record Whereabouts(
+      long clusterId, List<Sighting> sightings, List<NodeId> wanted, boolean wantsReply)
+      implements IdentityMessage {}
+
   /** Asks one of several processes of a name for a sign of life. */
   record WhoAreYou(long round, long clusterId) implements IdentityMessage {}
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -102,6 +103,17 @@ final class RaftFence {
   void onHolder(NodeId node) {
     accepting.remove(node);
     open.remove(node);
+  }
+
+  /** The members that this node knows of, and whoever else Raft has lately sought in vain. */
+  List<NodeId> members() {
+    var members = new TreeSet<>(consensus.known().members());
+    greetedNanos.forEach((node, atNanos) -> {
+      if (context.nowNanos() - atNanos < 2 * SILENT_NANOS) {
+        members.add(node);
+      }
+    });
+    return List.copyOf(members);
   }
 
   private void greet(NodeId to) {
