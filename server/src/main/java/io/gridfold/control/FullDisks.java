@@ -71,7 +71,7 @@ final class FullDisks {
 
   private boolean canDoWithoutFull(List<NodeId> replicas) {
     var roomy = replicas.stream().filter(node -> !full.contains(node)).toList();
-    return roomy.size() >= Voters.majority(replicas.size()) && draft.map.isSpread(roomy);
+    return draft.map.isMajority(roomy, replicas) && draft.map.isSpread(roomy);
   }
 
   /** None if enough nodes have room, since {@link Prefixes} then opens the streams on those. */

@@ -5,7 +5,6 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
-import io.gridfold.ledger.Voters;
 import io.gridfold.reading.Box;
 import java.util.HashMap;
 import java.util.List;
@@ -81,8 +80,7 @@ final class LayerSwitch implements Policy {
 
   private boolean hasMajority(Tile tile, Predicate<NodeId> test) {
     List<NodeId> passing = tile.replicas().stream().filter(test).toList();
-    return passing.size() >= Voters.majority(tile.replicas().size())
-        && context.map().isSpread(passing);
+    return context.map().isMajority(passing, tile.replicas()) && context.map().isSpread(passing);
   }
 
   private void takeOver(Draft draft, List<Tile> planned) {

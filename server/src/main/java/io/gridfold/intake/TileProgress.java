@@ -10,7 +10,6 @@ import io.gridfold.intake.IntakeMessage.Progress;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.TileSet;
-import io.gridfold.ledger.Voters;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -151,7 +150,7 @@ final class TileProgress {
    */
   private boolean hasMajority(
       Tile tile, long cut, long ageNanos, Urgency urgency, List<Holder> lacking) {
-    int applied = 0;
+    var applied = new ArrayList<NodeId>(tile.replicas().size());
     int behind = 0;
     int catchingUp = 0;
     for (NodeId node : tile.replicas()) {
@@ -164,15 +163,15 @@ final class TileProgress {
         return false;
       }
       if (holder.cuts.getOrDefault(tile.id(), Map.of()).getOrDefault(urgency, 0L) >= cut) {
-        applied++;
+        applied.add(node);
       } else {
         behind++;
         catchingUp += excuse == Progress.CATCHING_UP ? 1 : 0;
         lacking.add(holder);
       }
     }
-    return behind == (applied > 0 ? catchingUp : 0)
-        || applied >= Voters.majority(tile.replicas().size());
+    return behind == (applied.isEmpty() ? 0 : catchingUp)
+        || context.map().isMajority(applied, tile.replicas());
   }
 
   private boolean isAwaited(Holder holder, long cut) {

@@ -80,8 +80,26 @@ public final class ClusterMap {
    * three machines cannot promise that, so there any copies will do.
    */
   public boolean isSpread(Collection<NodeId> holders) {
-    return !onThreeMachines
-        || machines(holders.stream().map(nodes::get).filter(Objects::nonNull)) > 1;
+    return !onThreeMachines || machinesOf(holders) > 1;
+  }
+
+  /**
+   * Whether some of a tile's replicas are enough to go on with: most of them, or one on most of
+   * their machines. So a machine that has several of them is still one fault.
+   */
+  public boolean isMajority(Collection<NodeId> some, Collection<NodeId> all) {
+    return some.size() >= Voters.majority(all.size())
+        || machinesOf(some) >= Math.max(2, Voters.majority(machinesOf(all)));
+  }
+
+  private int machinesOf(Collection<NodeId> holders) {
+    return (int)
+        holders.stream()
+            .map(nodes::get)
+            .filter(Objects::nonNull)
+            .map(NodeInfo::machine)
+            .distinct()
+            .count();
   }
 
   /**
