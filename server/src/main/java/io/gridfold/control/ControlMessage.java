@@ -2,6 +2,7 @@ package io.gridfold.control;
 
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.Message;
+import io.gridfold.env.NodeId;
 import io.gridfold.peer.Reply;
 import java.util.List;
 
@@ -12,6 +13,12 @@ public sealed interface ControlMessage extends Message {
 
   /** The leader has missed some of a node's loads, and wants them all. */
   record AskLoads() implements ControlMessage {}
+
+  /** The leader asks a voter to ping these nodes. */
+  record AskReach(List<NodeId> nodes) implements ControlMessage {}
+
+  /** Answers {@link AskReach} with those that have answered lately. */
+  record TellReach(List<NodeId> nodes) implements ControlMessage {}
 
   /** Asks the leader what it knows. */
   record AskStatus(long call) implements ControlMessage {}

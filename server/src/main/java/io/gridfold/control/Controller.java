@@ -23,6 +23,7 @@ final class Controller {
   private static final int TILES_PER_TICK = 2_000;
 
   final LastHeartbeats heartbeats;
+  final Reach reach;
 
   private final Context context;
   private final Traffic traffic;
@@ -44,8 +45,9 @@ final class Controller {
       Absences absences) {
     this.context = context;
     heartbeats = new LastHeartbeats(context);
+    reach = new Reach(context, heartbeats);
     traffic = new Traffic(context);
-    membership = new Membership(context, heartbeats, consensus, voters);
+    membership = new Membership(context, heartbeats, reach, consensus, voters);
     commands = new CommandRunner(context, heartbeats);
     prefixes = new Prefixes(context, heartbeats, traffic);
     retention = new Retention(context, heartbeats, () -> ticks * TICK_NANOS);
@@ -58,7 +60,11 @@ final class Controller {
     slow =
         List.of(
             prefixes,
-            new VoterPolicy(context, heartbeats, down, consensus),
+            new VoterPolicy(
+                context,
+                heartbeats,
+                voter -> down.isLongGone(voter) && reach.isConfirmedSilent(voter),
+                consensus),
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats, absences),
             new Trimmer(context, heartbeats),

@@ -133,9 +133,11 @@ public final class Heart {
             Feature.LEVEL,
             warnings,
             tokensDigest);
-    NodeId to = relays.isLeaf() ? relays.parent() : context.view().leader();
+    // A relay would hide from the leader that the two cannot reach each other.
+    boolean relayed = relays.isLeaf() && !context.missesLeader();
+    NodeId to = relayed ? relays.parent() : context.view().leader();
     if (to != null) {
-      context.send(to, new Heartbeats(List.of(beat), relays.isLeaf()));
+      context.send(to, new Heartbeats(List.of(beat), relayed));
     }
     beater.later();
   }

@@ -31,6 +31,7 @@ final class Membership implements Policy {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
+  private final Reach reach;
   private final Consensus consensus;
   private final Supplier<List<NodeId>> raftVoters;
   private final Map<NodeId, Join> joins = new LinkedHashMap<>();
@@ -39,10 +40,12 @@ final class Membership implements Policy {
   Membership(
       Context context,
       LastHeartbeats heartbeats,
+      Reach reach,
       Consensus consensus,
       Supplier<List<NodeId>> raftVoters) {
     this.context = context;
     this.heartbeats = heartbeats;
+    this.reach = reach;
     this.consensus = consensus;
     this.raftVoters = raftVoters;
     invitedAtNanos = context.nowNanos();
@@ -90,7 +93,8 @@ final class Membership implements Policy {
                 : health.name().toLowerCase(Locale.ROOT));
         draft.nodes.add(node.with(node.incarnation(), health, node.drain()));
       } else if (heartbeats.silentNanos(node.id())
-          > FORGET_GIVE_UPS * context.tuning().giveUpNanos()) {
+              > FORGET_GIVE_UPS * context.tuning().giveUpNanos()
+          && reach.isConfirmedSilent(node.id())) {
         onDuty = onDuty != null ? onDuty : onDuty(draft.map, raftVoters.get());
         if (!onDuty.contains(node.id()) && !standsForAThirdMachine(draft, node)) {
           LOG.info("node {} holds nothing, and has left the cluster", node.id());

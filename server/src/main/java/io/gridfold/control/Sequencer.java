@@ -1,6 +1,8 @@
 package io.gridfold.control;
 
 import io.gridfold.consensus.Consensus;
+import io.gridfold.control.ControlMessage.AskReach;
+import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -92,6 +94,16 @@ public final class Sequencer {
     }
   }
 
+  public void onAskReach(NodeId from, AskReach ask) {
+    context.send(from, new TellReach(Reach.test(context, ask.nodes())));
+  }
+
+  public void onTellReach(NodeId from, TellReach tell) {
+    if (controller != null) {
+      controller.reach.onTell(from, tell);
+    }
+  }
+
   /** Null unless this node leads. */
   @Nullable Controller controller() {
     return controller;
@@ -134,6 +146,13 @@ public final class Sequencer {
   private void tick() {
     if (controller != null) {
       controller.tick();
+      if (controller.reach.advance(Controller.TICK_NANOS, voters) instanceof NodeId heir) {
+        LOG.warn(
+            "{} cannot reach some nodes that {} can, and offers it the ledger's lead",
+            context.self(),
+            heir);
+        consensus.handOver(List.of(heir));
+      }
       wake();
       ticker.later();
     }

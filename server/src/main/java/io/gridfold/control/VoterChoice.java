@@ -31,14 +31,15 @@ final class VoterChoice {
 
   private final Context context;
   private final LastHeartbeats heartbeats;
-  private final DownVoters down;
+  private final Predicate<NodeId> isLongGone;
   private final Group group;
   private final Placement placement;
 
-  VoterChoice(Context context, LastHeartbeats heartbeats, DownVoters down, Group group) {
+  VoterChoice(
+      Context context, LastHeartbeats heartbeats, Predicate<NodeId> isLongGone, Group group) {
     this.context = context;
     this.heartbeats = heartbeats;
-    this.down = down;
+    this.isLongGone = isLongGone;
     this.group = group;
     placement = new Placement(context, heartbeats);
   }
@@ -68,13 +69,13 @@ final class VoterChoice {
   }
 
   /**
-   * Whether the third voter has been silent for long. The other two then decide alone anyway, and
-   * once it is dropped, either can restart without waiting to hear from it.
+   * Whether the third voter has long been silent to both of the others. Those then decide alone
+   * anyway, and once it is dropped, either can restart without waiting to hear from it.
    */
   private boolean isLeftToTwo(List<NodeInfo> voters, List<NodeInfo> stayers) {
     return voters.size() == Placement.COPIES
         && voters.stream()
-            .anyMatch(voter -> !stayers.contains(voter) && down.isLongGone(voter.id()));
+            .anyMatch(voter -> !stayers.contains(voter) && isLongGone.test(voter.id()));
   }
 
   /**

@@ -7,6 +7,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Voters;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Keeps the ledger on three staying nodes of distinct machines, changing one at a time. Raft's
@@ -17,13 +18,17 @@ import java.util.List;
 final class VoterPolicy implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
-  private final DownVoters down;
+  private final Predicate<NodeId> isLongGone;
   private final Consensus consensus;
 
-  VoterPolicy(Context context, LastHeartbeats heartbeats, DownVoters down, Consensus consensus) {
+  VoterPolicy(
+      Context context,
+      LastHeartbeats heartbeats,
+      Predicate<NodeId> isLongGone,
+      Consensus consensus) {
     this.context = context;
     this.heartbeats = heartbeats;
-    this.down = down;
+    this.isLongGone = isLongGone;
     this.consensus = consensus;
   }
 
@@ -44,7 +49,7 @@ final class VoterPolicy implements Policy {
     } else if (voters.current().size() > 1) {
       // A lone founder keeps its ledger to itself: with an empty disk it would found another.
       consensus.changeVoters(
-          new VoterChoice(context, heartbeats, down, group).next(),
+          new VoterChoice(context, heartbeats, isLongGone, group).next(),
           draft.map.has(Feature.LEDGER_SWAPS));
     }
   }

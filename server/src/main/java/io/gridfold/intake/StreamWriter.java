@@ -194,6 +194,9 @@ final class StreamWriter {
     long now = context.nowNanos();
     if (now - uncommitted.firstEntry().getValue().sentAtNanos >= REPEAT_NANOS) {
       report(true);
+      if (context.view().leader() instanceof NodeId leader) {
+        context.peers().probe(leader);
+      }
     }
     // A slow replica must not be sent its whole queue again. A chunk counts as lost only when a
     // later one has overtaken it, or when it is the oldest and the replica has gone quiet.

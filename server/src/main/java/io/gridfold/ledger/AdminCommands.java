@@ -304,8 +304,8 @@ public final class AdminCommands {
         .confirm(
             command.seenCut(),
             () -> {
-              if (!one.done.isDone() && context.view().leader() instanceof NodeId leader) {
-                context.send(leader, command);
+              if (!one.done.isDone()) {
+                context.sendToLeader(command);
               }
             });
   }

@@ -39,6 +39,20 @@ public record Context(
     peers.send(to, message);
   }
 
+  /** Also probes the leader, so that this node learns if it is out of reach. */
+  public void sendToLeader(LeaderMessage message) {
+    if (view.leader() instanceof NodeId leader) {
+      peers.probe(leader);
+      send(leader, message);
+    }
+  }
+
+  /** Whether the leader has long left a probe unanswered. */
+  public boolean missesLeader() {
+    return view.leader() instanceof NodeId leader
+        && peers.silentNanos(leader) > tuning.downNanos() / 3;
+  }
+
   public LongConsumer counter(String name, String help) {
     return env.meters().counter(name, help);
   }

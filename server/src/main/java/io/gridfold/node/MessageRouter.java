@@ -46,6 +46,7 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
       case LedgerMessage.TellClock tell -> roles.clock.onTell(from, tell);
       case PeerMessage peer -> context.peers().receive(from, peer);
       case Reply reply -> context.peers().receive(reply);
+      case LeaderMessage.Join join when isToPassOn(from, join) -> context.sendToLeader(join);
       case LeaderMessage forLeader -> {
         if (forLeader instanceof LeaderMessage.Join || registered) {
           sequencer.receive(forLeader);
@@ -63,6 +64,17 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
         }
       }
     }
+  }
+
+  /**
+   * A new node may not reach the leader, which asks the voters only about nodes in the map. A name
+   * that is in the map is left to the leader, which must check it for a running holder.
+   */
+  private boolean isToPassOn(NodeId from, LeaderMessage.Join join) {
+    return from.equals(join.node().id())
+        && context.map().node(from) == null
+        && context.view().isRegistered()
+        && !context.self().equals(context.view().leader());
   }
 
   private void toRole(NodeId from, Message message) {
@@ -91,6 +103,8 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
       case TileMessage.KeepRead keep -> roles.reads.onKeep(from, keep.read());
       case TileMessage.NextPage ask -> roles.reads.onNextPage(from, ask);
       case TileMessage.Verify verify -> roles.tiles.verify(verify.tiles());
+      case ControlMessage.AskReach ask -> sequencer.onAskReach(from, ask);
+      case ControlMessage.TellReach tell -> sequencer.onTellReach(from, tell);
       case ControlMessage.AskLoads _ -> roles.heart.onAskLoads();
       case TileMessage.AskSearches ask -> roles.onAskSearches(from, ask);
       case TileMessage.AskCopy ask -> roles.copies.onAskCopy(from, ask);

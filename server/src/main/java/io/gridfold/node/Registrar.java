@@ -1,6 +1,5 @@
 package io.gridfold.node;
 
-import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
@@ -61,10 +60,13 @@ final class Registrar {
     if (isDone()) {
       return;
     }
-    if (context.view().leader() instanceof NodeId leader && !admission.isNameInUse()) {
+    if (!admission.isNameInUse()) {
       long clusterId = context.map().header().clusterId();
-      context.send(
-          leader, new Join(self, context.view().cut(), clusterId, admission.isDisplaced()));
+      var join = new Join(self, context.view().cut(), clusterId, admission.isDisplaced());
+      context.sendToLeader(join);
+      if (context.missesLeader() && context.map().node(self.id()) == null) {
+        context.map().header().voters().current().forEach(voter -> context.send(voter, join));
+      }
     }
     if (!context.view().isRegistered() && context.nowNanos() - warnAtNanos > 0) {
       warnAtNanos = context.nowNanos() + WARN_AGAIN_NANOS;

@@ -11,6 +11,7 @@ import io.gridfold.peer.PeerMessage.Ping;
 import io.gridfold.peer.PeerMessage.Pong;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class Peers {
   /** The same, but only a probe's own answer ends the wait. */
   private final Map<NodeId, Long> unheardSinceNanos = new LinkedHashMap<>();
 
+  private final Map<NodeId, Long> answeredAtNanos = new HashMap<>();
   private final ProbeTimeout timeout = new ProbeTimeout(PROBE_AFTER_NANOS);
   private final ReplyTimes times = new ReplyTimes();
   private final RetryBudget budget;
@@ -109,14 +111,25 @@ public final class Peers {
   public void stopProbing(Predicate<NodeId> which) {
     probedAtNanos.keySet().removeIf(which);
     unheardSinceNanos.keySet().removeIf(which);
+    answeredAtNanos.keySet().removeIf(which);
   }
 
   public void receive(NodeId from, PeerMessage message) {
     if (message instanceof Ping) {
       send(from, new Pong());
-    } else if (unheardSinceNanos.remove(from) instanceof Long since) {
+      return;
+    }
+    answeredAtNanos.put(from, loop.nanoTime());
+    if (unheardSinceNanos.remove(from) instanceof Long since) {
       onReplyTook(from, loop.nanoTime() - since);
     }
+  }
+
+  /**
+   * Whether the node has answered a ping within this time, so the way is open in both directions.
+   */
+  public boolean hasAnsweredWithin(NodeId node, long nanos) {
+    return answeredAtNanos.get(node) instanceof Long at && loop.nanoTime() - at <= nanos;
   }
 
   public void receive(Reply reply) {

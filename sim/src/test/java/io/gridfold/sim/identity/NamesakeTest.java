@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Service;
 import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.env.Message;
 import io.gridfold.intake.IntakeMessage.ChunkStored;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
@@ -95,7 +96,8 @@ class NamesakeTest {
 
   /**
    * One voter stores the leader's entries but hears of no commit, so it still makes a majority with
-   * the original. The leader must not make another with the replacement.
+   * the original. The leader, which is not told that the original is heard and so keeps the lead,
+   * must not make another with the replacement.
    */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -111,7 +113,8 @@ class NamesakeTest {
     var network = scene.world.network();
     network.setFilter((from, to, message) ->
         oldSide.contains(from) == oldSide.contains(to)
-            || (link.containsAll(List.of(from, to)) && !(message instanceof LedgerMessage)));
+            || (link.containsAll(List.of(from, to))
+                && !(message instanceof LedgerMessage || message instanceof TellReach)));
     network.setWrapper((to, message) ->
         to.equals(unaware.host()) && message instanceof RaftAppend append
             ? new RaftAppend(append.term(), append.previous(), append.entries(), 0, append.ticket())
