@@ -47,7 +47,7 @@ final class Trimmer implements Policy {
         || context.nowNanos() - trimmedAtNanos < context.tuning().checkpointNanos() / 16) {
       return;
     }
-    boolean patient = fill < 0.5;
+    boolean patient = fill < 0.5 && disks.isEmpty() && !takesHalfOfSomeRoom();
     long through = retained.getLast().number();
     for (Tile tile : touched) {
       through = Math.min(through, safeThrough(tile, patient));
@@ -59,7 +59,22 @@ final class Trimmer implements Policy {
     }
   }
 
-  /** Once the buffer is half full, it waits only for the replicas that safety needs. */
+  /**
+   * Whether some node's share of the buffer is larger than the room that it has left above its
+   * reserve. A full node stores no more of it.
+   */
+  private boolean takesHalfOfSomeRoom() {
+    return context.cuts().shareBytes(context.map()).entrySet().stream()
+        .filter(share -> context.map().isUp(share.getKey()) && !heartbeats.isFull(share.getKey()))
+        .anyMatch(share ->
+            share.getValue()
+                > heartbeats.freeBytes(share.getKey()) - context.tuning().reserveBytes());
+  }
+
+  /**
+   * Once the buffer has half of its limit, or of the room on some disk, it waits only for the
+   * replicas that safety needs.
+   */
   private long safeThrough(Tile tile, boolean patient) {
     long through = Long.MAX_VALUE;
     for (NodeId node : patient ? tile.holders() : List.<NodeId>of()) {

@@ -71,8 +71,9 @@ public record Context(
    */
   public double bufferFill() {
     int mostCuts = Math.clamp(tuning.bytesFor(HeapShare.CUTS) / 128, 1_024, 100_000);
+    long fullestBytes = cuts().shareBytes(map()).values().stream().max(Long::compare).orElse(0L);
     return Math.max(
-        (double) cuts().fullestShareBytes(map()) / tuning.bufferBytes(),
+        (double) fullestBytes / tuning.bufferBytes(),
         (double) cuts().after(view().trim()).size() / mostCuts);
   }
 

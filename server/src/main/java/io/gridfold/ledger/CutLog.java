@@ -79,15 +79,15 @@ public final class CutLog {
     return streamBytes.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** The size of the largest share of the buffer that a node holds. */
-  long fullestShareBytes(ClusterMap map) {
+  /** The size of each node's share of the buffer. */
+  public Map<NodeId, Long> shareBytes(ClusterMap map) {
     var shares = new HashMap<NodeId, Long>();
     for (StreamInfo stream : map.streams()) {
       stream
           .replicas()
           .forEach(node -> shares.merge(node, streamBytes.get(stream.id()), Long::sum));
     }
-    return shares.values().stream().max(Long::compare).orElse(0L);
+    return shares;
   }
 
   /** Takes the chunks that come next in open streams, and ignores the rest. */

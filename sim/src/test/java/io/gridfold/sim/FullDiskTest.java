@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +76,41 @@ class FullDiskTest {
     full.forEach(node -> node.host().disk().makeRoom());
     write(2);
     assertEquals(WRITES_PER_SECOND, write(1));
+    checkAnswers();
+  }
+
+  /** The others have room for the readings, but not for half of the buffer's limit. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "6, false", "3, true"})
+  void theBufferDoesNotFillTheOtherDisks(int nodes, boolean hangs) {
+    start(nodes, 3);
+    String faulty = rig.health().inLedger("member").getFirst().machine();
+    var sound = new ArrayList<Member>();
+    for (Member node : rig.cluster().members()) {
+      if (!node.machine().equals(faulty)) {
+        node.host().disk().fill(RESERVE_BYTES + 300_000);
+        sound.add(node);
+      } else if (hangs) {
+        node.host().setSyncNanos(60 * SECONDS);
+      } else {
+        node.host().disk().fill(0);
+      }
+    }
+    // Repeated readings take room in the buffer, and none in the tile.
+    long millis = world.nowMillis();
+    var readings =
+        IntStream.range(0, 10)
+            .mapToObj(i -> new Reading("%064d".formatted(i), millis, i, i, 1))
+            .toList();
+    var batch = rig.history().dataset("d").newBatch(readings);
+    var outcomes = new ArrayList<Boolean>();
+    for (int i = 0; i < 40 * WRITES_PER_SECOND; i++) {
+      rig.client().write(world.pick(sound), batch, outcomes::add);
+      world.runFor(SECONDS / WRITES_PER_SECOND);
+    }
+    world.runFor(5 * SECONDS);
+    assertEquals(40 * WRITES_PER_SECOND, Collections.frequency(outcomes, true));
+    holder = sound.getFirst();
     checkAnswers();
   }
 
