@@ -13,12 +13,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Draws an open stream at random, passing over silent and slow ones. A slow one gets a single batch
- * now and then, until it commits one in time. Owned by the main loop.
+ * now and then, until it commits a few in a row in time. Owned by the main loop.
  */
 final class PrefixChooser {
   private static final Backoff TRY_AGAIN = new Backoff(Tuning.SECONDS, 10 * Tuning.SECONDS);
 
-  private record Slow(long sinceNanos, long triedAtNanos) {}
+  /** A writer that stalls again and again is prompt with a batch that comes as a stall ends. */
+  private static final int PROMPT_IN_A_ROW = 3;
+
+  private static final class Slow {
+    final long sinceNanos;
+    long restsUntilNanos;
+    int prompt;
+
+    Slow(long nowNanos) {
+      sinceNanos = nowNanos;
+      rest(nowNanos);
+    }
+
+    void rest(long nowNanos) {
+      restsUntilNanos = nowNanos + TRY_AGAIN.nanosAfter(nowNanos - sinceNanos);
+    }
+  }
 
   private final Context context;
   private final Map<Integer, Slow> slow = new HashMap<>();
@@ -30,13 +46,16 @@ final class PrefixChooser {
   }
 
   void onSlow(StreamInfo stream) {
-    slow.putIfAbsent(stream.id(), new Slow(context.nowNanos(), context.nowNanos()));
+    slow.computeIfAbsent(stream.id(), _ -> new Slow(context.nowNanos())).prompt = 0;
   }
 
   /** Takes a commit that no other stream had overtaken. */
   void onPrompt(int stream, long sentAtNanos) {
-    if (slow.get(stream) instanceof Slow since && sentAtNanos - since.sinceNanos > 0) {
-      slow.remove(stream);
+    if (slow.get(stream) instanceof Slow was && sentAtNanos - was.sinceNanos > 0) {
+      was.restsUntilNanos = context.nowNanos();
+      if (++was.prompt == PROMPT_IN_A_ROW) {
+        slow.remove(stream);
+      }
     }
   }
 
@@ -57,7 +76,9 @@ final class PrefixChooser {
               .collect(Collectors.groupingBy(this::rank, TreeMap::new, Collectors.toList()));
       drawn = draw(byRank.firstEntry().getValue());
     }
-    slow.computeIfPresent(drawn.id(), (_, was) -> new Slow(was.sinceNanos, context.nowNanos()));
+    if (slow.get(drawn.id()) instanceof Slow was) {
+      was.rest(context.nowNanos());
+    }
     return drawn;
   }
 
@@ -66,10 +87,9 @@ final class PrefixChooser {
   }
 
   private int rank(StreamInfo stream) {
-    long now = context.nowNanos();
     boolean resting =
         slow.get(stream.id()) instanceof Slow was
-            && now - was.triedAtNanos < TRY_AGAIN.nanosAfter(now - was.sinceNanos);
+            && context.nowNanos() - was.restsUntilNanos < 0;
     return context.peers().isSilent(stream.writer()) ? 2 : resting ? 1 : 0;
   }
 }
