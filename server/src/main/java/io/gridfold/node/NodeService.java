@@ -87,7 +87,7 @@ final class NodeService implements Service {
               }
               checkedAtNanos = env.loop().nanoTime();
               ready = serves && whileWarming == null;
-              started.roles.ready = ready;
+              started.roles.setReady(ready);
               whyUnready = level ? "this node is warming up" : started.whyUnready();
               started.roles.heart.setWarnings(
                   Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());

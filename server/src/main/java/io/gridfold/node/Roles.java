@@ -1,5 +1,8 @@
 package io.gridfold.node;
 
+import io.gridfold.ledger.NodeInfo;
+import org.jspecify.annotations.Nullable;
+import io.gridfold.env.Tuning;
 import io.gridfold.api.Export;
 import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
@@ -60,12 +63,16 @@ final class Roles {
   final Rehearsal rehearsal;
 
   /** Whether the node has told its clients that it is ready. */
-  boolean ready;
+  private boolean ready;
+
+  private long firstReadyAtCut = Long.MAX_VALUE;
+  private final Context context;
 
   private final DiskReserve reserve;
 
   /** {@code ledgerCaughtUp} says whether this node's disk holds what it should of the ledger. */
   Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
+    this.context = context;
     var sampler = new TrafficSampler(context);
     var memory = new WriteMemory(context.tuning());
     reserve = new DiskReserve(context);
@@ -110,9 +117,18 @@ final class Roles {
     tiles.advance();
   }
 
+  void setReady(boolean isReady) {
+    ready = isReady;
+    if (ready) {
+      firstReadyAtCut = Math.min(firstReadyAtCut, context.view().cut());
+    }
+  }
+
+  /** Nodes that start together are equally cold, so none rehearses for another. */
   void onAskSearches(NodeId from, TileMessage.AskSearches ask) {
     Aggregator aggregator = reads.aggregator();
-    aggregator.samples().onAsk(from, ask, ready && !aggregator.load(false).isShedding());
+    boolean established = context.map().node(from) instanceof NodeInfo asker && firstReadyAtCut < asker.incarnation();
+    aggregator.samples().onAsk(from, ask, ready && established && !aggregator.load(false).isShedding());
   }
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {

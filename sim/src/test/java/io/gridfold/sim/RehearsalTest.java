@@ -73,9 +73,12 @@ class RehearsalTest {
 
   @Test
   void afterAPowerLossNoNodeWaitsForAnother() {
-    scene.nodes().forEach(node -> node.host().losePower());
-    ask(scene.nodes(), 8 * SECONDS);
-    scene.nodes().forEach(node -> assertTrue(node.isReady(), node.name()));
+    // Each time they catch up in another order.
+    for (int losses = 0; losses < 10; losses++) {
+      scene.nodes().forEach(node -> node.host().losePower());
+      ask(scene.nodes(), 8 * SECONDS);
+      scene.nodes().forEach(node -> assertTrue(node.isReady(), node.name()));
+    }
     scene.finish();
   }
 
