@@ -88,8 +88,7 @@ final class PrefixChooser {
 
   private int rank(StreamInfo stream) {
     boolean resting =
-        slow.get(stream.id()) instanceof Slow was
-            && context.nowNanos() - was.restsUntilNanos < 0;
+        slow.get(stream.id()) instanceof Slow was && context.nowNanos() - was.restsUntilNanos < 0;
     return context.peers().isSilent(stream.writer()) ? 2 : resting ? 1 : 0;
   }
 }

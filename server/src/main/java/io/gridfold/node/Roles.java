@@ -1,8 +1,5 @@
 package io.gridfold.node;
 
-import io.gridfold.ledger.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import io.gridfold.env.Tuning;
 import io.gridfold.api.Export;
 import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
@@ -17,6 +14,7 @@ import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.AdminCommands;
 import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Relays;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.merge.Shuffle;
@@ -127,8 +125,11 @@ final class Roles {
   /** Nodes that start together are equally cold, so none rehearses for another. */
   void onAskSearches(NodeId from, TileMessage.AskSearches ask) {
     Aggregator aggregator = reads.aggregator();
-    boolean established = context.map().node(from) instanceof NodeInfo asker && firstReadyAtCut < asker.incarnation();
-    aggregator.samples().onAsk(from, ask, ready && established && !aggregator.load(false).isShedding());
+    boolean established =
+        context.map().node(from) instanceof NodeInfo asker && firstReadyAtCut < asker.incarnation();
+    aggregator
+        .samples()
+        .onAsk(from, ask, ready && established && !aggregator.load(false).isShedding());
   }
 
   private CompletableFuture<Export> export(String dataset, List<Box> boxes) {
