@@ -124,14 +124,15 @@ public final class Health {
   }
 
   /**
-   * Runs the world until these nodes are given up and there is no problem, all within one time
-   * limit from their loss. Before that a new tile may be placed on them, however healed it looks.
+   * Runs the world until these nodes are given up, or since forgotten, and there is no problem, all
+   * within one time limit from their loss. Before that a new tile may be placed on them, however
+   * healed it looks.
    */
   public void awaitWithout(List<Member> lost, long lostAtNanos) {
     await(
         lostAtNanos,
         () ->
-            lost.stream().allMatch(node -> shows(node, "given_up"))
+            lost.stream().allMatch(node -> shows(node, "given_up") || of(node).isEmpty())
                 ? problem(lostAtNanos)
                 : Optional.of("a lost node is not given up"));
   }
