@@ -8,6 +8,8 @@ public final class Refusal extends RuntimeException {
     NOT_FOUND,
     /** The request cannot be met, such as one dataset too many. Nothing was stored. */
     INVALID,
+    /** The write is more than some node's memory takes. Nothing was stored. */
+    TOO_LARGE,
     /** It was sent before an admin command that it might undo. Nothing was stored. */
     OUTDATED,
     /** Overloaded or out of disk. Nothing was stored. */

@@ -85,6 +85,7 @@ final class HttpError extends RuntimeException {
               switch (refusal.reason()) {
                 case NOT_FOUND -> Code.NOT_FOUND;
                 case INVALID -> Code.BAD_REQUEST;
+                case TOO_LARGE -> Code.TOO_LARGE;
                 case OUTDATED -> Code.OUTDATED;
                 case OVERLOADED -> Code.OVERLOADED;
                 case UNAVAILABLE -> Code.UNAVAILABLE;

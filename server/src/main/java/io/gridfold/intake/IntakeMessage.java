@@ -103,6 +103,12 @@ public sealed interface IntakeMessage extends Message {
   /** Answers {@link AskGroup}, for the nodes that replied in time. */
   record GroupProgress(List<MemberProgress> members) implements IntakeMessage {}
 
+  /** Asks a node how large a write it has memory for. Releases before 0.4.1 do not answer. */
+  record AskWriteLimit(long call) implements IntakeMessage {}
+
+  /** The most bytes of rows in one write, as they are on the heap. */
+  record WriteLimit(long call, long bytes) implements IntakeMessage, Reply {}
+
   /** A chunk for a replica to keep. */
   record StoreChunk(ChunkKey key, Chunk chunk) implements IntakeMessage {
     @Override

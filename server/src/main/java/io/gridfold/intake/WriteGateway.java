@@ -31,6 +31,7 @@ public final class WriteGateway {
   private final DatasetCreator creator;
   private final Dispatcher dispatcher;
   private final TrafficSampler sampler;
+  private final WriteLimits limits;
   private final AdmittedWrites admitted;
   private final Map<Flow, List<Write>> queued = new LinkedHashMap<>();
 
@@ -51,6 +52,7 @@ public final class WriteGateway {
     this.context = context;
     this.commands = commands;
     this.sampler = sampler;
+    limits = new WriteLimits(context);
     admitted = new AdmittedWrites(memory);
     creator = new DatasetCreator(context.loop(), commands, this::enqueue);
     dispatcher = new Dispatcher(context, commands, new Outcomes());
@@ -82,6 +84,14 @@ public final class WriteGateway {
             seenAdminCut,
             context.nowNanos() + Tuning.REQUEST_NANOS,
             done);
+    limits.check(rows, done, () -> admit(write));
+  }
+
+  public void onAskLimit(NodeId from, IntakeMessage.AskWriteLimit ask) {
+    limits.onAsk(from, ask);
+  }
+
+  private void admit(Write write) {
     String pressure = context.map().header().pressure();
     if (!pressure.isEmpty() && context.freshness().isInTouch()) {
       refuse(write, Reason.OVERLOADED, pressure);

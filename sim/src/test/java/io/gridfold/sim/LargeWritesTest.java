@@ -2,10 +2,13 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.env.HeapShare;
 import io.gridfold.merge.MergeMessage.Slices;
+import io.gridfold.reading.RowsBuilder;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -41,6 +44,26 @@ class LargeWritesTest {
     scene.finish();
     long peak = scene.world.meters().peak("gridfold_unsealed_bytes");
     assertTrue(peak < UNSEALED_BYTES * 5 / 4, peak + " bytes were unsealed");
+  }
+
+  @Test
+  void aWriteThatTheSmallestNodeCannotHoldIsRefusedByALargerOne() {
+    var scene = new Scene(1, SETTINGS.with("memoryBytes", 256L << 20), 3);
+    Member small = scene.nodes().getFirst();
+    small.resize(SETTINGS.with("memoryBytes", 36L << 20));
+    small.host().crash();
+    scene.world.runFor(SECONDS);
+    scene.rig.health().await(small::isReady, "it does not start");
+
+    var rows = new RowsBuilder(60_000);
+    while (rows.size() < 60_000) {
+      rows.add("x".repeat(64), scene.world.nowMillis(), 0, 0, rows.size());
+    }
+    var done = scene.nodes().getLast().service().orElseThrow().write("large", rows.build());
+    scene.world.runUntil(done::isDone, SECONDS);
+    var refusal = (Refusal) done.exceptionNow();
+    assertEquals(Refusal.Reason.TOO_LARGE, refusal.reason());
+    assertTrue(refusal.getMessage().contains("smallest node, " + small.name()));
   }
 
   @Test

@@ -24,7 +24,7 @@ public final class Member {
 
   private final Host host;
   private final NodeConfig config;
-  private final Settings settings;
+  private Settings settings;
   private @Nullable Service service;
   private Consumer<Node> preparation = _ -> {};
 
@@ -62,6 +62,11 @@ public final class Member {
   /** From its next start on, this is done to its node before that starts. */
   public void prepareWith(Consumer<Node> step) {
     preparation = step;
+  }
+
+  /** From its next start on, it has these settings. */
+  public void resize(Settings next) {
+    settings = next;
   }
 
   void start(Watcher watcher) {

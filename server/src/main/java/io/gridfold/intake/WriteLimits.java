@@ -1,0 +1,112 @@
+package io.gridfold.intake;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.env.HeapShare;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeMessage.AskWriteLimit;
+import io.gridfold.intake.IntakeMessage.WriteLimit;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.peer.Peers;
+import io.gridfold.reading.Rows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps a write within what the smallest node takes. It travels as one message, and any node may
+ * have to hold that. The nodes are asked only when a large write comes, and one that does not
+ * answer keeps the limit that it last gave. Owned by the main loop.
+ */
+final class WriteLimits {
+  /** Any node takes this much. */
+  private static final long SAFE_BYTES = 4 << 20;
+
+  private static final long FRESH_NANOS = 5 * Tuning.SECONDS;
+  private static final long ANSWER_NANOS = 500 * Tuning.MILLIS;
+
+  private final Context context;
+  private final long ownBytes;
+
+  /** The limits of the nodes that are smaller than this one. */
+  private final Map<NodeId, Long> smaller = new LinkedHashMap<>();
+
+  private final List<Runnable> waiting = new ArrayList<>();
+  private long staleAtNanos;
+  private int unanswered;
+
+  WriteLimits(Context context) {
+    this.context = context;
+    ownBytes = context.tuning().bytesFor(HeapShare.WRITE_QUEUES);
+    staleAtNanos = context.nowNanos();
+  }
+
+  void onAsk(NodeId from, AskWriteLimit ask) {
+    context.send(from, new WriteLimit(ask.call(), ownBytes));
+  }
+
+  /** Runs the write, or fails its future if it is too large. */
+  void check(Rows rows, CompletableFuture<?> done, Runnable write) {
+    if (rows.heapBytes() <= SAFE_BYTES) {
+      write.run();
+      return;
+    }
+    if (unanswered == 0 && context.nowNanos() - staleAtNanos >= 0) {
+      staleAtNanos = context.nowNanos() + FRESH_NANOS;
+      context.map().nodes().stream().filter(NodeInfo::isUp).map(NodeInfo::id).forEach(this::ask);
+    }
+    if (unanswered > 0) {
+      waiting.add(() -> decide(rows, done, write));
+    } else {
+      decide(rows, done, write);
+    }
+  }
+
+  private void ask(NodeId node) {
+    unanswered++;
+    context
+        .peers()
+        .call(
+            node,
+            AskWriteLimit::new,
+            WriteLimit.class,
+            ANSWER_NANOS,
+            Peers.GiveUp.AT_TIMEOUT,
+            limit -> {
+              if (limit != null) {
+                smaller.compute(node, (_, _) -> limit.bytes() < ownBytes ? limit.bytes() : null);
+              }
+              if (--unanswered == 0) {
+                var due = List.copyOf(waiting);
+                waiting.clear();
+                due.forEach(Runnable::run);
+              }
+            });
+  }
+
+  private void decide(Rows rows, CompletableFuture<?> done, Runnable write) {
+    smaller.keySet().removeIf(node -> context.map().node(node) == null);
+    var least =
+        smaller.isEmpty()
+            ? null
+            : Collections.min(smaller.entrySet(), Map.Entry.comparingByValue());
+    if (least == null || rows.heapBytes() <= least.getValue()) {
+      write.run();
+      return;
+    }
+    done.completeExceptionally(
+        new Refusal(
+            Refusal.Reason.TOO_LARGE,
+            "the memory of the smallest node, "
+                + least.getKey()
+                + ", takes "
+                + least.getValue()
+                + " bytes of rows in one request, at 28 bytes a row plus its sensor, which is "
+                + rows.size() * least.getValue() / rows.heapBytes()
+                + " rows like these; send it in parts, or raise that node's --memory"));
+  }
+}
