@@ -49,7 +49,10 @@ public interface Service extends Changes {
    */
   record Written(long cut, long earliestCut, int expired) {}
 
-  /** This node's clock, or the cluster's if this one is far from that. */
+  /**
+   * This node's clock, or the cluster's if this one is far from that. Throws a {@link Refusal}
+   * until the node has heard the cluster's.
+   */
   Instant now();
 
   /** The last cut that ran an admin command, as far as this node knows. */

@@ -22,14 +22,6 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
   private static final long REFUSAL_MILLIS = 500;
 
   void serve(Exchange exchange, WriteRequest write) {
-    HttpHeaders headers = exchange.request.headers();
-    boolean gzip = GzipBody.isAnnounced(headers);
-    // A customer must not store readings that no retention would reach.
-    boolean stored =
-        StoredReadings.areIn(headers.get(HttpHeaderNames.CONTENT_TYPE, ""))
-            && !exchange.permit.isNarrowed();
-    long nowMillis = stored ? StoredReadings.CLOCK_MILLIS : clock.millis();
-    var parser = new BodyParser(write.format(), write.options(), gzip, exchange.lease, nowMillis);
     if (service.isStarting()) {
       exchange.refuseLate(
           new HttpError(HttpError.Code.UNAVAILABLE, service.whyUnready()), REFUSAL_MILLIS);
@@ -39,6 +31,14 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
       exchange.refuseLate(HttpError.overloaded(Service.TOO_MANY_WRITES), REFUSAL_MILLIS);
       return;
     }
+    HttpHeaders headers = exchange.request.headers();
+    boolean gzip = GzipBody.isAnnounced(headers);
+    // A customer must not store readings that no retention would reach.
+    boolean stored =
+        StoredReadings.areIn(headers.get(HttpHeaderNames.CONTENT_TYPE, ""))
+            && !exchange.permit.isNarrowed();
+    long nowMillis = stored ? StoredReadings.CLOCK_MILLIS : clock.millis();
+    var parser = new BodyParser(write.format(), write.options(), gzip, exchange.lease, nowMillis);
     exchange.timeWith(meters.writeNanos);
     exchange.readBody(
         new Body(

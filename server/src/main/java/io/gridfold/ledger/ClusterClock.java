@@ -25,6 +25,7 @@ public final class ClusterClock implements InstantSource {
 
   private static final long TICK_NANOS = 100 * Tuning.MILLIS;
   private static final long ASK_NANOS = Tuning.SECONDS;
+  private static final int ASKS_IN_VAIN = 10;
 
   private final Context context;
   private final Relays relays;
@@ -34,7 +35,9 @@ public final class ClusterClock implements InstantSource {
 
   private long askedAtNanos;
   private long ownOffsetWhenAsked;
+  private int asksInTouch;
   private volatile @Nullable Long agreedOffset;
+  private volatile boolean known;
 
   public ClusterClock(Context context, Relays relays) {
     this.context = context;
@@ -43,6 +46,14 @@ public final class ClusterClock implements InstantSource {
 
   public void start() {
     context.loop().every(TICK_NANOS, this::tick);
+  }
+
+  /**
+   * Whether it has heard enough since its start to tell the time. Where the clocks disagree, or the
+   * voters run a release that does not tell theirs, that is once it has asked them in vain.
+   */
+  public boolean isKnown() {
+    return known;
   }
 
   @Override
@@ -78,6 +89,7 @@ public final class ClusterClock implements InstantSource {
     } else {
       agreedOffset = theirs;
     }
+    known |= agreedOffset != null;
   }
 
   /** It asks at once when its own clock jumps, since all may have, as after a suspend. */
@@ -97,6 +109,8 @@ public final class ClusterClock implements InstantSource {
     } else if (!voters().isEmpty() && relays.parent() instanceof NodeId parent) {
       context.send(parent, ask);
     }
+    asksInTouch = context.freshness().isInTouch() ? asksInTouch + 1 : 0;
+    known |= agreedOffset != null || asksInTouch > ASKS_IN_VAIN;
   }
 
   /**

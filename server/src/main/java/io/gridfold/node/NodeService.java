@@ -103,7 +103,10 @@ final class NodeService implements Service {
 
   @Override
   public Instant now() {
-    return (running instanceof RunningNode node ? node.roles.clock : env.wallClock()).instant();
+    if (running instanceof RunningNode node && node.roles.clock.isKnown()) {
+      return node.roles.clock.instant();
+    }
+    throw new Refusal(Refusal.Reason.UNAVAILABLE, whyUnready);
   }
 
   @Override

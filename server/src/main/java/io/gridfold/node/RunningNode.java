@@ -112,7 +112,10 @@ final class RunningNode {
   }
 
   boolean isReady() {
-    return serving && roles.heart.hasCaughtUp() && context.freshness().canCommit();
+    return serving
+        && roles.clock.isKnown()
+        && roles.heart.hasCaughtUp()
+        && context.freshness().canCommit();
   }
 
   String whyUnready() {

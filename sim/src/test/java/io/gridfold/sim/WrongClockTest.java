@@ -4,6 +4,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
@@ -25,8 +26,21 @@ class WrongClockTest {
     assertAllShow(rig, 0, 3);
 
     wrong.host().crash();
-    assertTrue(rig.world().runUntil(wrong::isReady, 20 * SECONDS));
+    assertTrue(rig.world().runUntil(() -> isReadyAndNeverWrong(rig, wrong), 20 * SECONDS));
     assertAllShow(rig, 0, 3);
+  }
+
+  /** A node that has yet to hear the cluster's time refuses to tell any. */
+  private static boolean isReadyAndNeverWrong(Rig rig, Member node) {
+    try {
+      node.service()
+          .map(service -> service.now().toEpochMilli() - rig.world().nowMillis())
+          .ifPresent(offMillis -> assertTrue(Math.abs(offMillis) < 1_000, offMillis + " ms"));
+      return node.isReady();
+    } catch (Refusal starting) {
+      assertEquals(Refusal.Reason.UNAVAILABLE, starting.reason());
+      return false;
+    }
   }
 
   @Test
