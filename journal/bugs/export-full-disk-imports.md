@@ -20,6 +20,8 @@ and what `curl` had saved from a killed node.
 It holds one batch back meanwhile, so a number that lost digits is never stored. Exports may still be joined and added to. A filter spoils one only if it keeps the first 12 rows and takes the last, or many of the next 20.
 `--partial` loads that, or the `head` of an export.
 
+An independent test of this fix found that a whole export of 12 to 32 readings was refused, if they had been imported from another export and came back in its order. Such an export now swaps its first two rows.
+
 Besides, `export` takes a write back that a file took only in part (`WholeWrites`), and `import` exits with 1 for a file with no row, as the manual said.
 
 **What is left.** A part of under 12 rows, or of an export of under 33, has no seal, nor have exports of earlier releases. The earlier checks still apply to them. A node sends at least that much in one piece, and `export` itself never leaves

@@ -61,7 +61,21 @@ public final class ExportSeal {
 
     /** The rows that end the export. */
     Rows end() {
-      return last.size() > 0 ? last : Rows.join(waiting);
+      return last.size() > 0 ? last : unsealed(Rows.join(waiting));
+    }
+
+    /** Rows that were imported from an export may come back in its order, and so open like one. */
+    private static Rows unsealed(Rows rows) {
+      var reader = new Reader();
+      reader.add(rows);
+      if (!reader.isOpen()) {
+        return rows;
+      }
+      var turned = new RowsBuilder(rows.size());
+      turned.add(rows, 1);
+      turned.add(rows, 0);
+      turned.add(rows, 2, rows.size());
+      return turned.build();
     }
 
     private static void addRising(RowsBuilder into, Rows rows, int from, int until, long seed) {

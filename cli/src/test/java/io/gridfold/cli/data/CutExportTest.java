@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.CsvExport;
 import io.gridfold.input.CsvStream;
+import io.gridfold.input.Input;
+import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
@@ -51,6 +53,18 @@ class CutExportTest {
       String export = export(ExportFormat.CSV, 0, size);
       assertEquals(plain(size).lines().sorted().toList(), export.lines().sorted().toList());
       assertEquals(size, load(export, true, false));
+    }
+  }
+
+  /** A store gives rows back in the order in which an import of an export brought them. */
+  @Test
+  void anExportTooShortForASealNeverOpensLikeOne() throws IOException {
+    for (int size = 12; size <= 32; size++) {
+      byte[] head = firstLines(export(ExportFormat.CSV, 0, ROWS), 1 + size).getBytes(UTF_8);
+      var stream = new CsvStream();
+      stream.page(
+          Input.parse(InputFormat.CSV, InputOptions.DEFAULTS, head, Long.MAX_VALUE / 2).rows());
+      assertEquals(size, load(new String(stream.end(), UTF_8), false, false));
     }
   }
 
