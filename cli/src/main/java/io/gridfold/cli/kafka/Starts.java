@@ -41,7 +41,8 @@ record Starts(OffsetNotes notes, Gaps gaps) {
   /**
    * For a position that the log does not have.
    *
-   * @param divergent where the log parts from the one that was read, if Kafka knows
+   * @param divergent where Kafka says that the log parts from the one that was read. After several
+   *     unclean elections they may part earlier, so it is no place to go on
    */
   Position recover(
       TopicPartition partition, Position lost, @Nullable OffsetAndMetadata divergent, long oldest) {
@@ -50,17 +51,9 @@ record Starts(OffsetNotes notes, Gaps gaps) {
     }
     long unread = divergent == null ? lost.offset() : divergent.offset();
     gaps.deleted(partition, lost.topicId(), unread, oldest);
-    Position next =
-        divergent != null && unread > oldest
-            ? new Position(unread, divergent.leaderEpoch(), lost.topicId(), lost.isStart())
-            : new Position(oldest, Optional.empty(), lost.topicId(), lost.isStart());
     Progress.say(
-        "offset %d is out of range for partition %s, so it goes on from %s%d"
-            .formatted(
-                lost.offset(),
-                partition,
-                next.offset() == oldest ? "the oldest, " : "",
-                next.offset()));
-    return next;
+        "offset %d is out of range for partition %s, so it goes on from the oldest, %d"
+            .formatted(lost.offset(), partition, oldest));
+    return new Position(oldest, Optional.empty(), lost.topicId(), lost.isStart());
   }
 }
