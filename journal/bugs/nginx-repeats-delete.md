@@ -12,6 +12,8 @@
 - `ledger.Stalls` notices that the main loop has stood still. For the next 5 s, a change with no header is judged as if it named the last admin cut from before the stall, so the
   existing checks refuse it if it has been overtaken, with 503. This also keeps a waiting write from bringing a deleted dataset back.
 
+The first version spared a node that had yet to get a fresh cut, and an independent test lost readings by pausing one during its start. Until that cut, a change now counts as older than every command.
+
 | option | why not |
 | --- | --- |
 | refuse every change after a stall | fails writes that nothing has overtaken |

@@ -132,7 +132,7 @@ public final class AdminCommands {
     if (seenAdminCut == Changes.ANY_ADMIN_CUT) {
       return new Refusal(
           Reason.UNAVAILABLE,
-          "this node has just stood still, and an admin command has run since; if the request"
+          "this node has just started or stood still, and an admin command has run since; if the request"
               + " still stands, send it again");
     }
     return new Refusal(
@@ -151,11 +151,12 @@ public final class AdminCommands {
       long retentionMillis,
       long seenAdminCut,
       CompletableFuture<Long> done) {
+    long seenOnArrival = stalls.seenBy(seenAdminCut);
     whenFresh(
         done,
         () -> {
           noteCommands();
-          if (lastCut > stalls.seenBy(seenAdminCut)) {
+          if (lastCut > Math.min(seenOnArrival, stalls.seenBy(seenAdminCut))) {
             done.completeExceptionally(outdated(seenAdminCut));
           } else {
             start(

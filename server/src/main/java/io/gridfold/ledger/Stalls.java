@@ -22,7 +22,7 @@ final class Stalls {
   private final LongSupplier adminCut;
   private long tickedAtNanos;
   private long doubtUntilNanos;
-  private long cutAtTick = Changes.ANY_ADMIN_CUT;
+  private long cutAtTick;
   private long cutBeforeStall = Changes.ANY_ADMIN_CUT;
 
   Stalls(Context context, LongSupplier adminCut) {
@@ -36,16 +36,17 @@ final class Stalls {
   /** The admin cut to judge a change by, given the one that its client has named. */
   long seenBy(long namedAdminCut) {
     look();
-    return namedAdminCut == Changes.ANY_ADMIN_CUT ? cutBeforeStall : namedAdminCut;
+    if (namedAdminCut != Changes.ANY_ADMIN_CUT) {
+      return namedAdminCut;
+    }
+    // A node that is starting may have stood still before this began to watch.
+    return context.freshness().confirmedCut() == 0 ? 0 : cutBeforeStall;
   }
 
   private void tick() {
     look();
     tickedAtNanos = context.nowNanos();
-    // A node that is starting has been no client's choice yet, and knows no present cut.
-    if (context.freshness().confirmedCut() > 0) {
-      cutAtTick = adminCut.getAsLong();
-    }
+    cutAtTick = adminCut.getAsLong();
   }
 
   /** A request may be served before the first tick after a stall. */

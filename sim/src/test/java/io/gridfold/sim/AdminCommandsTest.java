@@ -188,6 +188,21 @@ class AdminCommandsTest {
     assertEquals(1, count());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5, 20, 100, 300})
+  void aDeletionThatLayAtAStartingNodeDoesNotRunAfterItsCopyHas(long startedMillis) {
+    slow.host().crash();
+    assertTrue(world.runUntil(() -> slow.service().isPresent(), 10 * SECONDS));
+    world.runFor(startedMillis * MILLIS);
+    slow.host().pause();
+    var late = slow.service().orElseThrow().delete("noise");
+    world.runFor(10 * SECONDS);
+    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> node.write("noise", oneRow())).join();
+    wakeAndAssertRefused(late);
+    assertEquals(1, count());
+  }
+
   @Test
   void aRetentionThatLayAtAPausedNodeDoesNotUndoALaterOne() {
     var late = lieAtPausedNode(node -> node.setRetention("noise", 60_000));
