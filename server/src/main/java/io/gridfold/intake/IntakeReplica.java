@@ -9,7 +9,7 @@ import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.ledger.ChunkKey;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.StreamInfo;
-import io.gridfold.peer.Peers;
+import io.gridfold.peer.BulkCalls;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -35,6 +35,7 @@ public final class IntakeReplica {
   }
 
   private final Context context;
+  private final BulkCalls fetches;
   private final IntakeLog log;
   private final DiskReserve reserve;
   private final BiConsumer<ChunkKey, Chunk> onArrival;
@@ -45,6 +46,7 @@ public final class IntakeReplica {
   public IntakeReplica(
       Context context, IntakeLog log, DiskReserve reserve, BiConsumer<ChunkKey, Chunk> onArrival) {
     this.context = context;
+    fetches = new BulkCalls(context.loop(), context.peers());
     this.log = log;
     this.reserve = reserve;
     this.onArrival = onArrival;
@@ -144,34 +146,33 @@ public final class IntakeReplica {
     if (!lacking.isEmpty() && !check.fetching && !others.isEmpty() && reserve.allows(0)) {
       check.fetching = true;
       NodeId source = context.bestFirst(others, check.attempts).getFirst();
-      context
-          .peers()
-          .call(
-              source,
-              call -> new FetchChunks(call, lacking),
-              FetchedChunks.class,
-              Tuning.SECONDS,
-              Peers.GiveUp.AT_TIMEOUT,
-              reply -> {
-                check.fetching = false;
-                if (reply == null || reply.chunks().isEmpty()) {
-                  check.attempts++;
-                  return;
-                }
-                ChunkKey last = reply.chunks().getLast().key();
-                reply
-                    .chunks()
-                    .forEach(found ->
-                        log.append(
-                            found.key(),
-                            found.chunk(),
-                            () -> {
-                              if (found.key().equals(last)
-                                  && context.map().stream(stream.id()) != null) {
-                                repair(stream, check);
-                              }
-                            }));
-              });
+      long askedAtNanos = context.nowNanos();
+      fetches.call(
+          source,
+          call -> new FetchChunks(call, lacking),
+          FetchedChunks.class,
+          reply -> {
+            check.fetching = false;
+            if (reply == null || reply.chunks().isEmpty()) {
+              check.attempts++;
+              return;
+            }
+            // The next source may be quicker.
+            check.attempts += context.nowNanos() - askedAtNanos > BulkCalls.LEAST_NANOS ? 1 : 0;
+            ChunkKey last = reply.chunks().getLast().key();
+            reply
+                .chunks()
+                .forEach(found ->
+                    log.append(
+                        found.key(),
+                        found.chunk(),
+                        () -> {
+                          if (found.key().equals(last)
+                              && context.map().stream(stream.id()) != null) {
+                            repair(stream, check);
+                          }
+                        }));
+          });
     }
     return check.heldBelow >= check.dueBelow;
   }

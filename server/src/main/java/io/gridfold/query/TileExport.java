@@ -6,7 +6,7 @@ import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.peer.Peers;
+import io.gridfold.peer.BulkCalls;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.tile.TileMessage.EndRead;
@@ -34,6 +34,7 @@ final class TileExport implements Export {
   record Scan(int share, String dataset, NodeId node) {}
 
   private final Context context;
+  private final BulkCalls pages;
   private final long read;
   private final Service.Catalog catalog;
   private final ArrayDeque<Scan> scans;
@@ -44,6 +45,7 @@ final class TileExport implements Export {
 
   TileExport(Context context, long read, Service.Catalog catalog, List<Scan> scans) {
     this.context = context;
+    pages = new BulkCalls(context.loop(), context.peers());
     this.read = read;
     this.catalog = catalog;
     this.scans = new ArrayDeque<>(scans);
@@ -95,15 +97,11 @@ final class TileExport implements Export {
           new Refusal(
               Refusal.Reason.UNAVAILABLE, "the export was left idle for too long, or has failed"));
     } else {
-      context
-          .peers()
-          .call(
-              scan.node,
-              call -> new NextPage(call, read, scan.share, page),
-              ScanPage.class,
-              Tuning.SECONDS,
-              Peers.GiveUp.AT_TIMEOUT,
-              reply -> onPage(future, scan, reply, tries));
+      pages.call(
+          scan.node,
+          call -> new NextPage(call, read, scan.share, page),
+          ScanPage.class,
+          reply -> onPage(future, scan, reply, tries));
     }
   }
 

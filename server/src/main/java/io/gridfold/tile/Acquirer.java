@@ -7,6 +7,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
+import io.gridfold.peer.BulkCalls;
 import io.gridfold.store.StoredTile;
 import io.gridfold.store.Stores;
 import io.gridfold.store.TileStore;
@@ -45,6 +46,7 @@ final class Acquirer {
   private final Stores stores;
   private final RowSource rowSource;
   private final CopyPace pace;
+  private final BulkCalls steps;
   private final Pacer pacer;
   private final Pacer retrier;
   private final LongConsumer copiesCounter;
@@ -75,6 +77,7 @@ final class Acquirer {
     this.stores = stores;
     this.rowSource = rowSource;
     pace = new CopyPace(context);
+    steps = new BulkCalls(context.loop(), context.peers());
     pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
     retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
     copiesCounter =
@@ -189,7 +192,7 @@ final class Acquirer {
       } else if (replica.hasNoPeer()) {
         new OnlyCopy(context, this).start();
       } else {
-        new TileCopy(context, this, pace).start();
+        new TileCopy(context, this, pace, steps).start();
       }
     }
 

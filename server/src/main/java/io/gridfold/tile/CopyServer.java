@@ -19,6 +19,7 @@ import java.util.List;
  */
 public final class CopyServer {
   static final long MOST_WAIT_NANOS = 2 * Tuning.SECONDS;
+  static final long OFFER_NANOS = 10 * Tuning.SECONDS;
   private static final long POLL_NANOS = 20 * Tuning.MILLIS;
 
   private final Context context;
@@ -28,7 +29,7 @@ public final class CopyServer {
   public CopyServer(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
-    offers = new Leases<>(context.loop(), 10 * Tuning.SECONDS);
+    offers = new Leases<>(context.loop(), OFFER_NANOS);
   }
 
   /**

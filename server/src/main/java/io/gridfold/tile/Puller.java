@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.HeapShare;
+import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -13,6 +14,7 @@ import io.gridfold.ledger.StreamInfo;
 import io.gridfold.merge.MergeMessage.Pull;
 import io.gridfold.merge.MergeMessage.Pulled;
 import io.gridfold.merge.MergeWorker;
+import io.gridfold.peer.BulkCalls;
 import io.gridfold.peer.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +23,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads late slices from the intake replicas, once for all the tiles that lack them, so that no
@@ -48,7 +53,7 @@ final class Puller {
     /** Whether no push has come since the last pull. Its chunks then get no grace. */
     boolean unpushed;
 
-    /** Pulls that brought nothing. Each moves on to the stream's next replica. */
+    /** Pulls that brought nothing, or were slow. Each moves on to the stream's next replica. */
     int failures;
   }
 
@@ -61,6 +66,7 @@ final class Puller {
   private final Context context;
   private final Tiles tiles;
   private final MergeWorker worker;
+  private final BulkCalls catchUps;
   private final Pacer pacer;
   private final Pacer hurrier;
   private final LongConsumer pulledCounter;
@@ -77,6 +83,7 @@ final class Puller {
     this.context = context;
     this.tiles = tiles;
     this.worker = worker;
+    catchUps = new BulkCalls(context.loop(), context.peers());
     pacer = new Pacer(context.loop(), () -> GRACE_NANOS / 2, this::pull);
     hurrier = new Pacer(context.loop(), () -> GRACE_NANOS / 16, this::pull);
     pulledCounter =
@@ -216,23 +223,31 @@ final class Puller {
     pulling.put(lane, wanted.stream().mapToLong(one -> one.chunk.bytes()).sum());
     source.unpushed |= lane.caughtUp;
     context.peers().probe(replica);
-    context
-        .peers()
-        .call(
-            replica,
-            call -> new Pull(call, chunks, shapes),
-            Pulled.class,
-            replica.equals(context.self()) ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS,
-            Peers.GiveUp.WHEN_SILENT,
-            reply -> {
-              pulling.remove(lane);
-              if (reply == null || reply.chunks() == 0) {
-                source.failures = failed + 1;
-                pacer.later();
-              } else {
-                pulledCounter.accept(reply.chunks());
-                hurrier.soon();
-              }
-            });
+    long askedAtNanos = context.nowNanos();
+    LongFunction<Message> request = call -> new Pull(call, chunks, shapes);
+    Consumer<@Nullable Pulled> done =
+        reply -> {
+          pulling.remove(lane);
+          if (reply == null || reply.chunks() == 0) {
+            source.failures = failed + 1;
+            pacer.later();
+          } else {
+            if (context.nowNanos() - askedAtNanos > TIMEOUT_NANOS) {
+              source.failures = failed + 1;
+            }
+            pulledCounter.accept(reply.chunks());
+            hurrier.soon();
+          }
+        };
+    boolean ownBuffer = replica.equals(context.self());
+    if (ownBuffer || lane.caughtUp) {
+      // Queries wait for these, so a slow peer is soon passed over. Its slices still count.
+      long timeoutNanos = ownBuffer ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS;
+      context
+          .peers()
+          .call(replica, request, Pulled.class, timeoutNanos, Peers.GiveUp.WHEN_SILENT, done);
+    } else {
+      catchUps.call(replica, request, Pulled.class, done);
+    }
   }
 }

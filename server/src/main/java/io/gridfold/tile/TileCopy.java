@@ -3,9 +3,11 @@ package io.gridfold.tile;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
+import io.gridfold.peer.BulkCalls;
 import io.gridfold.peer.Peers;
 import io.gridfold.tile.TileMessage.AskBytes;
 import io.gridfold.tile.TileMessage.AskCopy;
@@ -29,6 +31,7 @@ final class TileCopy {
   private final Context context;
   private final Acquirer.Attempt attempt;
   private final CopyPace pace;
+  private final BulkCalls steps;
   private final Disk disk;
   private final String folder;
 
@@ -38,15 +41,22 @@ final class TileCopy {
   /** Used by one task at a time. */
   private Disk.@Nullable Output output;
 
+  /** While a step is awaited, a request for no bytes that keeps the offer alive. */
+  private @Nullable Runnable renewal;
+
+  private final Pacer renewer;
+
   private record Source(NodeId node, CopyOffer offer) {}
 
-  TileCopy(Context context, Acquirer.Attempt attempt, CopyPace pace) {
+  TileCopy(Context context, Acquirer.Attempt attempt, CopyPace pace, BulkCalls steps) {
     this.context = context;
     this.attempt = attempt;
     this.pace = pace;
+    this.steps = steps;
     disk = context.env().disk();
     folder = TileFolders.incoming(attempt.replica.tile.shape());
     stepBytes = 2 * context.tuning().pageBytes();
+    renewer = new Pacer(context.loop(), () -> CopyServer.OFFER_NANOS / 3, this::renew);
   }
 
   void start() {
@@ -83,40 +93,42 @@ final class TileCopy {
     }
     long size = source.offer.files().get(file).bytes();
     int length = (int) Math.min(stepBytes, size - offset);
+    renewal =
+        () -> context.send(source.node, new AskBytes(0, source.offer.call(), file, offset, 0));
+    renewer.later();
     pace.take(
         length,
         () ->
-            context
-                .peers()
-                .call(
-                    source.node,
-                    call -> new AskBytes(call, source.offer.call(), file, offset, length),
-                    FileBytes.class,
-                    Tuning.SECONDS,
-                    Peers.GiveUp.AT_TIMEOUT,
-                    reply -> {
-                      if (reply == null && tries < TRIES) {
-                        copy(source, file, offset, tries + 1);
-                      } else if (reply == null
-                          || reply.bytes().length != length
-                          || attempt.replica.retired) {
-                        attempt.onDisk(
-                            this::discard,
-                            _ -> attempt.fail("the copy from " + source.node + " broke off"));
-                      } else {
-                        boolean last = offset + length == size;
-                        attempt.onDisk(
-                            () ->
-                                write(
-                                    source.offer.files().get(file).name(),
-                                    offset,
-                                    reply.bytes(),
-                                    last),
-                            _ ->
-                                copy(
-                                    source, last ? file + 1 : file, last ? 0 : offset + length, 1));
-                      }
-                    }));
+            steps.call(
+                source.node,
+                call -> new AskBytes(call, source.offer.call(), file, offset, length),
+                FileBytes.class,
+                reply -> {
+                  renewal = null;
+                  if (reply == null && tries < TRIES) {
+                    copy(source, file, offset, tries + 1);
+                  } else if (reply == null
+                      || reply.bytes().length != length
+                      || attempt.replica.retired) {
+                    attempt.onDisk(
+                        this::discard,
+                        _ -> attempt.fail("the copy from " + source.node + " broke off"));
+                  } else {
+                    boolean last = offset + length == size;
+                    attempt.onDisk(
+                        () ->
+                            write(
+                                source.offer.files().get(file).name(), offset, reply.bytes(), last),
+                        _ -> copy(source, last ? file + 1 : file, last ? 0 : offset + length, 1));
+                  }
+                }));
+  }
+
+  private void renew() {
+    if (renewal != null) {
+      renewal.run();
+      renewer.later();
+    }
   }
 
   private boolean write(String name, long offset, byte[] bytes, boolean last) {
