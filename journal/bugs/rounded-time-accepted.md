@@ -11,7 +11,11 @@ stored.
 Go and Java drop a round time's zeros: one full hour in five has only seven digits. So such a row waits in `Doubts`, and is good if another
 time of the input has more digits. Seven digits are also taken on a full hour, or in Java's spelling with no sign.
 
-**Cost.** An exact time of six or seven digits is refused if it is alone in its request or record: at most one in 1,000 whole seconds. Still
+An independent test of this fix found that it refused one hour in 25 of an hourly feed that Java had written as doubles. Fewer digits are now
+taken in that spelling too, on a whole minute.
+
+**Cost.** An exact time of six or seven digits is refused if it is alone in its request or record: at most one in 1,000 whole seconds, but
+about one in twelve of a feed of quarter hours in R's or Go's shortest spelling, which cannot be told from awk's. Still
 not seen: times rounded to eight digits (50 s off at most), a file whose times all round in seven digits to a full hour, and rounded rows
 joined to whole ones.
 

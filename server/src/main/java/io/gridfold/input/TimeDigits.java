@@ -18,6 +18,7 @@ enum TimeDigits {
   /** What the seventh digit of a time of this century counts. */
   private static final long STEP_MILLIS = 1_000_000;
 
+  private static final long MINUTE_MILLIS = 60_000;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final Pattern EXPONENT = Pattern.compile("\\+?[0.,]*+([\\d.,]++)[eE](\\+?)\\d++");
 
@@ -32,11 +33,12 @@ enum TimeDigits {
     }
     long digits = parts.group(1).chars().filter(c -> Times.isDigit((char) c)).count();
     // Every fifth full hour has only seven digits. An exponent with no sign is Java's, whose
-    // doubles are exact.
+    // doubles are exact, and a feed on whole minutes has only six digits three times a day.
+    boolean signed = !parts.group(2).isEmpty();
     boolean coarse =
         digits == 7
-            ? millis % HOUR_MILLIS != 0 && !parts.group(2).isEmpty()
-            : digits > 1 && digits < 7;
+            ? signed && millis % HOUR_MILLIS != 0
+            : digits > 1 && digits < 7 && (signed || millis % MINUTE_MILLIS != 0);
     return coarse ? COARSE : NEUTRAL;
   }
 
