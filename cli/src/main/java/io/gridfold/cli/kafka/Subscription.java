@@ -53,7 +53,9 @@ record Subscription(
         sink.keepBadRecords();
         offsets.commit();
         last &= stopping.getAsBoolean() || offsets.isAllCommitted();
-      } else if (last || badRatio.isSettled(idle) || sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
+      } else if (last
+          || badRatio.isSettled(idle && hasCaughtUp(consumer))
+          || sink.unkeptBytes() > MAX_UNKEPT_BYTES) {
         throw badRatio.failure();
       }
       if (!last && System.nanoTime() - reportNanos >= REPORT_NANOS) {
@@ -78,6 +80,12 @@ record Subscription(
       offsets.advance(polled);
     } while (!polled.isEmpty() && !sink.isFull() && !stopping.getAsBoolean());
     return sink.hasBatch();
+  }
+
+  /** An empty poll may as well come from a slow link or a broker that is away. */
+  private static boolean hasCaughtUp(Consumer<byte[], byte[]> consumer) {
+    return consumer.assignment().stream()
+        .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
   }
 
   /** For a step that comes up again if the brokers are away. */

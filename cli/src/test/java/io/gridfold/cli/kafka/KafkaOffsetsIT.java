@@ -119,6 +119,23 @@ class KafkaOffsetsIT extends KafkaFixture {
         toEnd(live, "aged").succeeded());
   }
 
+  /** Each fetch brings one batch, and takes so long that some polls are empty. */
+  @Test
+  void aBacklogOfExpiredReadingsIsReadThroughHoweverSlowly() throws Exception {
+    createTopic("slow");
+    String recent = Samples.HEADER + "a," + System.currentTimeMillis() + ",1,1,0\n";
+    live.write(0, "slow", recent);
+    Gridfold.run("retention", "slow", "1d", "--url", live.urls()).succeeded();
+    for (int from = 0; from < 600; from += 200) {
+      send("slow", from, from + 200);
+    }
+    send("slow", List.of(recent.getBytes(UTF_8)));
+    String slowly =
+        properties(
+            "slow", "max.partition.fetch.bytes=1\nfetch.min.bytes=1000000\nfetch.max.wait.ms=700");
+    assertTrue(toEnd(live, "slow", slowly).succeeded().startsWith("Ingested 1 reading from 601"));
+  }
+
   @Test
   void theEndWaitsForTheKilledMembersPartitions() throws Exception {
     createTopic("killed");
