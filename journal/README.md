@@ -14,4 +14,4 @@ their day; [the benchmarks](../docs/benchmarks.md) have the current ones.
 | measuring | [Speed of the whole system](system-speed.md), [checking a benchmark's answers](checking-benchmark-answers.md), [QuestDB as a peer](questdb-as-a-peer.md), [the figures of 0.3.1](figures-of-0.3.1.md), [single runs](single-runs.md) |
 | testing | [Writes in doubt](checking-unacknowledged-writes.md), [planted bugs](planted-bugs.md), [counting copies](counting-copies.md), [the layout](layout-review.md), [two cores](checks-on-two-cores.md), [the final check](final-check.md), [checking one cluster](checking-one-cluster.md), [a review of 0.4.0](a-review-of-0.4.0.md) and [a second](a-second-review.md) |
 | the manual | [A short manual](a-short-manual.md) |
-| bugs | Found by [the simulation](bugs-found-by-simulation.md), [the consensus storms](consensus-bugs.md), [`chaos`](bugs-found-by-chaos.md) and [reading](faults-found-by-reading.md) |
+| bugs | [One file for each that was fixed in 0.4.1](bugs). Earlier ones, found by [the simulation](bugs-found-by-simulation.md), [the consensus storms](consensus-bugs.md), [`chaos`](bugs-found-by-chaos.md) and [reading](faults-found-by-reading.md) |
