@@ -9,7 +9,7 @@ import time
 
 from harness.cluster import Cluster, Node
 from harness.load import readings
-from harness.trial import CONTROL, GRIDFOLD, Verdict, require, run, until
+from harness.trial import CONTROL, GRIDFOLD, NoTrial, Verdict, require, run, until
 
 ROWS = 10_000
 
@@ -37,12 +37,17 @@ def trial() -> Verdict:
 
     restart(nodes[:3], old if CONTROL else GRIDFOLD)
     require("the upgrade", lambda: all(node.ready() for node in nodes[:3]), 120)
-    for _ in range(22):
+    writes = 81
+    while writes < 103 or not CONTROL and not all(node.metric("regroupings_total") for node in nodes[:3]):
+        if writes == 200:
+            raise NoTrial("no hour was regrouped")
         a.store("speed", readings(ROWS))
+        writes += 1
         time.sleep(2)
 
     restart(nodes, old)
-    served = until(lambda: (reply := a.query("speed")).status == 200 and reply.json()["windows"][0]["count"] == 103 * ROWS, 60)
+    time.sleep(15)  # They read their files through.
+    served = until(lambda: (reply := a.query("speed")).status == 200 and reply.json()["windows"][0]["count"] == writes * ROWS, 60)
     return not served, f"0.3.1 {'serves' if served else 'does not serve'} the readings within 60 s"
 
 

@@ -12,9 +12,9 @@ from dataclasses import dataclass
 from harness.trial import CONTROL, GRIDFOLD, NoTrial, Verdict, new_folder
 
 THREE_NODES = "--cores=0-3,4-7,8-11 --load-cores=12-19"
-TINY_BENCH = ("--nodes=3 --cores= --load-cores= --memory=512m --scale=0.005 --feed= --queries= --rows=100 --preload=10s --warm-up=5s "
-              "--check=2 --drill-time=3s --down-time=2s --gone-time=30s --outage=10s --capacity=20 --feed-limit=2000")
-TINY_CHAOS = "--seconds=10 --readings=500 --queries=20 --restores=0 --memory=512m"
+TINY_BENCH = ("--nodes=3 --cores= --load-cores= --memory=512m --scale=0.002 --feed= --queries= --rows=100 --preload=0s --warm-up=5s "
+              "--check=2 --drill-time=3s --down-time=2s --gone-time=30s --outage=10s --recovery-time=60s --feed-limit=1000")
+TINY_CHAOS = "--seconds=20 --readings=500 --queries=20 --restores=0 --memory=512m"
 
 
 def _run(tool: str, options: str) -> subprocess.CompletedProcess[str]:
@@ -52,7 +52,9 @@ class Step:
 
 def bench(options: str) -> list[Step]:
     file = new_folder() / "result.json"
-    _run("bench", f"{options} --json={file} {TINY_BENCH if CONTROL else ''}")
+    if CONTROL:
+        options = re.sub(r"--duration=[1-9]\w*", "--duration=5s", f"{options} {TINY_BENCH}")
+    _run("bench", f"{options} --json={file}")
     result = json.loads(file.read_text())
     if result["verdict"]["wrong"]:
         sys.exit(f"WRONG ANSWERS, which is no known issue: {result['verdict']}")
