@@ -59,9 +59,11 @@ final class KnownOutagesTest {
   @ExpectedToFail(UNSERVED)
   void aPairBearsAnEmptyDiskThoughTheDroppedMemberTookAWrite() {
     scene.write(leader, scene.newReadings(20));
+    scene.world.network().isolate(List.of(third.host()));
+    health.awaitPair(scene.world.nowNanos());
+    scene.world.network().heal();
     scene.world.network().block(List.of(leader.host()), List.of(third.host()));
     scene.world.network().block(List.of(third.host()), List.of(leader.host()));
-    health.awaitPair(scene.world.nowNanos());
     scene.swallow((to, message) ->
         to.equals(leader.host())
             && (message instanceof StoreChunk || message instanceof FetchedChunks));
