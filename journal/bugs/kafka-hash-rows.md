@@ -14,3 +14,7 @@ A note that a spreadsheet padded, such as `# Saved,2027-02-03,,,`, is still a co
 **Cost.** With `columns=`, or below a `#` header, a comment of four or more cells with a bare number among them is now a bad row.
 
 **Test.** `CsvMistakesTest.aBadFirstRowWhoseSensorStartsWithAHashIsNoComment`.
+
+**Follow-up.** An independent test of this fix found that such a comment, `# logger v2 | Berlin | 2026-01-05 | km/h`, also chose the separator, and so made every row below it bad.
+With `columns=`, a `#` line now only suggests a separator, and the first line with a position in its place settles it, unless that starts with `# `.
+`#` lines above it with another separator are comments. `CsvMistakesTest.aCommentDoesNotChooseTheSeparator` shows it.

@@ -13,3 +13,8 @@ and stay bad rows.
 repeats a word in it.
 
 **Test.** `MisreadsTest.aSecondHeaderOfUnknownNamesStopsEvenSkipping`.
+
+**Follow-up.** An independent test of this fix found files that 0.4.0 loaded with `on_error=skip` and that were now refused: units below an empty line or with CR CR LF,
+descriptions below units with a digit, and a footer. Now a header reaches down to the first row with data. A line of unknown names is a bad row, and stops the input only
+once a row with data follows, since only that can be misread. Without skipping it is reported as a bad row, as in 0.4.0. Junk of that shape between rows still stops the input.
+`CsvMistakesTest.unitsAndFootersAreOnlyBadRows` and `aHeaderOfUnknownNamesEndsTheInputOnceARowFollows` show it.

@@ -10,3 +10,8 @@
 Short cells are no longer passed over. A note of several lines would need exactly those separators and that data to be mistaken. In the last column, where any first line completes the row, a list of numbers is not enough.
 
 **Test.** `StrayQuotesTest`, with the quotes and with notes in each of six columns.
+
+**Follow-up.** An independent test of this fix got past it with ditto marks in three columns. The first two make one cell, so the cell with the line end
+opens and closes in different columns, and the width still comes out right. The same goes for marks in different columns, where skipping dropped two rows and reported one.
+Now the first line is also counted from the row's end and the last from its start. If together they show a date and a position, the input is refused.
+That asks for more than the first check does, as the separators prove less here. `StrayQuotesTest.dittoMarksInSeveralColumnsSpliceNoRows` shows it.

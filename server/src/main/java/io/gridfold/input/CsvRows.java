@@ -131,9 +131,13 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     if (joinsTime && !wrongWidth) {
       draft.joinTime();
     }
-    if (filledCells == 0
-        || ((wrongWidth || draft.isFaulty())
-            && laterHeader.repeatsHeader(line, cells, draft.sensor()))) {
+    if (filledCells == 0) {
+      laterHeader.passNote(line);
+      draft.discard();
+    } else if (!wrongWidth && !draft.isFaulty()) {
+      laterHeader.passData();
+      draft.end(line);
+    } else if (laterHeader.repeatsHeader(line, cells, draft.sensor())) {
       draft.discard();
     } else if (wrongWidth) {
       draft.reject(line, widthFault());

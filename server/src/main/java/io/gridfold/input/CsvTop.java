@@ -3,7 +3,9 @@ package io.gridfold.input;
 import static io.gridfold.input.CsvLines.cells;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,15 @@ final class CsvTop {
   private final List<String> passed = new ArrayList<>();
   private @Nullable CsvLayout layout;
   private @Nullable CsvLayout commented;
+
+  /**
+   * With no header, the layout of a {@code #} line that is a row or a comment, as the rest shows.
+   */
+  private @Nullable CsvLayout guessed;
+
+  /** With no header, the lines above the first row, for each separator that the input may have. */
+  private final Map<Character, Integer> linesAboveBySeparator = new HashMap<>();
+
   private int linesAboveRows;
   private @Nullable Miss nearestMiss;
   private @Nullable Miss nearestComment;
@@ -76,6 +87,7 @@ final class CsvTop {
       faultIfAlone = ++filledLines == 1 ? gluedLines(line) : null;
     }
     if (layout == null
+        && guessed == null
         && linesAboveRows == passed.size()
         && (CsvLines.isEmpty(line) || CsvLines.isComment(line))) {
       linesAboveRows++;
@@ -97,7 +109,7 @@ final class CsvTop {
     if (faultIfAlone != null) {
       throw faultIfAlone;
     }
-    CsvLayout found = layout == null ? commented : layout;
+    CsvLayout found = layout != null ? layout : commented != null ? commented : guessed;
     if (found == null && nearestMiss != null) {
       boolean comment = nearestComment != null && nearestComment.missing < nearestMiss.missing;
       throw (nearestComment != null && comment ? nearestComment : nearestMiss).fault;
@@ -167,7 +179,9 @@ final class CsvTop {
 
   /** Without a header, a line is passed over only if it cannot be a row, not even a bad one. */
   private void takeAsFirstRow(String line, List<String> columns) {
-    linesAboveRows = passed.size();
+    if (guessed == null) {
+      linesAboveRows = passed.size();
+    }
     CsvLayout widest = null;
     int mostCells = 1;
     for (char separator : SEPARATORS) {
@@ -175,7 +189,7 @@ final class CsvTop {
         List<String> cells = cells(line, separator);
         CsvLayout candidate = CsvLayout.of(separator, columns, options);
         if (candidate.fits(cells)) {
-          layout = candidate;
+          takeRow(candidate, true, !line.startsWith("# "));
           return;
         }
         int filled = (int) cells.stream().filter(cell -> !cell.isBlank()).count();
@@ -186,15 +200,29 @@ final class CsvTop {
       }
     }
     if (!line.startsWith("#") || isLikeRow(line)) {
-      layout = widest;
+      if (widest != null) {
+        takeRow(widest, guessed == null, guessed == null && !line.startsWith("#"));
+      }
       miss(0, "the cells must be separated by commas, semicolons or tabs", line);
+    }
+  }
+
+  /** A line that may be a comment must not settle the separator of the rows below it. */
+  private void takeRow(CsvLayout row, boolean bestSoFar, boolean settles) {
+    int above = linesAboveBySeparator.computeIfAbsent(row.separator(), _ -> passed.size());
+    if (bestSoFar) {
+      guessed = row;
+      linesAboveRows = above;
+    }
+    if (settles) {
+      layout = row;
     }
   }
 
   /** The fault of an input's only line, if that looks like several without their line ends. */
   private @Nullable BadInputException gluedLines(String line) {
-    if (options.columns != null && layout != null) {
-      List<String> cells = cells(line, layout.separator());
+    if (options.columns != null && guessed != null) {
+      List<String> cells = cells(line, guessed.separator());
       int named = options.columns.size();
       boolean more = cells.size() > named && !cells.stream().skip(named).allMatch(String::isBlank);
       return more

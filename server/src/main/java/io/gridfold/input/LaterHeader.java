@@ -21,8 +21,11 @@ final class LaterHeader {
   /** For each kept cell, its column and where it ends. */
   private final IntArrayList places = new IntArrayList();
 
-  /** The last line of the latest header, with any lines of words below it, such as units. */
+  /** The last line of the latest header, with any lines below it that hold no data, as units do. */
   private long headerEnd;
+
+  /** A line of unknown names, or 0. It is a header if a row follows, and otherwise a footer. */
+  private long suspect;
 
   LaterHeader(CsvLayout layout, InputOptions options, long linesAboveRows) {
     headerEnd = linesAboveRows;
@@ -46,6 +49,20 @@ final class LaterHeader {
     places.addInt(size);
   }
 
+  /** Takes a line that holds no data. */
+  void passNote(long line) {
+    if (line == headerEnd + 1) {
+      headerEnd = line;
+    }
+  }
+
+  /** Takes a row with data, and throws {@link BadInputException} if it may be in another order. */
+  void passData() {
+    if (suspect != 0) {
+      throw secondHeader(suspect);
+    }
+  }
+
   private List<String> cells(int count, String sensor) {
     String[] cells = new String[count];
     int sensorColumn = layout.column(Field.SENSOR);
@@ -67,16 +84,24 @@ final class LaterHeader {
     int names = Integer.bitCount(options.names.namedAmong(pieces));
     boolean words = pieces.size() >= 4 && !CsvLines.hasDigit(row);
     if (names < (words ? 1 : 2)) {
-      if (words && line == headerEnd + 1) {
-        headerEnd = line;
-      } else if (words && options.columns == null && mayNameColumns(cells)) {
-        throw secondHeader(line);
+      if (layout.fits(cells) || CsvLines.numbers(row) >= 2) {
+        passData();
+        return false;
+      }
+      passNote(line);
+      if (words
+          && line > headerEnd
+          && suspect == 0
+          && options.columns == null
+          && mayNameColumns(cells)) {
+        suspect = line;
       }
       return false;
     }
     CsvLayout later = CsvLayout.of(layout.separator(), cells, options);
     if (layout.readsLike(later)) {
       headerEnd = line;
+      suspect = 0;
       return true;
     }
     if (options.columns == null) {

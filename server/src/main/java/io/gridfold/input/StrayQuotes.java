@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import io.gridfold.reading.Rows;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Two stray quotes in CSV, such as ditto marks, make one valid cell of all that lies between them.
@@ -37,6 +38,11 @@ final class StrayQuotes {
     // Nearly any short text is a legal sensor, and exports have it as it is.
     boolean mayBeSensor =
         column == layout.column(Field.SENSOR) && cell.length() <= Rows.MAX_SENSOR_BYTES + 1;
+    if ((column > 0 || !mayBeSensor)
+        && IntStream.of(layout.named(), layout.fields().length)
+            .anyMatch(width -> areEndsOfRows(layout, column, width, first, last))) {
+      return true;
+    }
     return (endsItsRow || !mayBeSensor)
         && cell.lines()
             .skip(1)
@@ -49,11 +55,35 @@ final class StrayQuotes {
    */
   private static boolean showsData(CsvLayout layout, int column, String line) {
     List<String> cells = cells(layout, line);
-    String time = cells.get(Math.max(layout.column(Field.TIME), layout.column(Field.DATE))).strip();
-    return (time.length() >= SHORTEST_DATE_CHARS
-            && Times.isDigit(time.charAt(0))
-            && CsvLines.holdsTime(time))
+    return showsDate(layout, cells)
         || (layout.fits(cells) && (column + 1 < layout.named() || CsvLines.holdsTime(line)));
+  }
+
+  /**
+   * With more quotes in a row, or quotes in different columns, the halves do not meet. Each is then
+   * counted from its own end of the row, and they must show both a date and a position.
+   */
+  private static boolean areEndsOfRows(
+      CsvLayout layout, int column, int width, String first, String last) {
+    List<String> end = cells(layout, first);
+    int opening = width - end.size();
+    if (opening < column) {
+      return false;
+    }
+    List<String> start = cells(layout, last);
+    List<String> row =
+        IntStream.range(0, width)
+            .mapToObj(
+                at -> at > opening ? end.get(at - opening) : at < start.size() ? start.get(at) : "")
+            .toList();
+    return showsDate(layout, row) && layout.fits(row);
+  }
+
+  private static boolean showsDate(CsvLayout layout, List<String> cells) {
+    String time = cells.get(Math.max(layout.column(Field.TIME), layout.column(Field.DATE))).strip();
+    return time.length() >= SHORTEST_DATE_CHARS
+        && Times.isDigit(time.charAt(0))
+        && CsvLines.holdsTime(time);
   }
 
   /** A quote that is left in the text was two, which stand for an empty cell. */

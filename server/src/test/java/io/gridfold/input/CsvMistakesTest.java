@@ -104,6 +104,41 @@ class CsvMistakesTest {
     assertEquals(BOTH, read(CSV, "# Saved," + TIME + ",,,\n" + ONE + TWO, COLUMNS));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"# logger v2 | Berlin | 2026-01-05 | km/h\n", "# Station; Berlin; 52.5; 13.4\n"})
+  void aCommentDoesNotChooseTheSeparator(String comment) {
+    assertEquals(BOTH, read(CSV, comment + ONE + TWO, COLUMNS));
+    assertEquals(BOTH, read(CSV, comment + HEAD + ONE + TWO, COLUMNS));
+    assertSkips(1, comment + "#17," + TIME + ",,,7\n" + ONE + TWO, COLUMNS, SKIP);
+  }
+
+  @Test
+  void unitsAndFootersAreOnlyBadRows() {
+    String units = ",UTC,degrees_north,degrees_east,m\n";
+    String words = "Station,Zeit,Breite,Laenge,Feinstaub\n";
+    String footer = "Source: Met Office, Exeter, Devon, UK, all rights reserved\n";
+    assertSkips(1, HEAD + "\n,,,,\n" + units + ONE + TWO, SKIP);
+    assertSkips(1, (HEAD + units + ONE + TWO).replace("\n", "\r\r\n"), SKIP);
+    assertSkips(2, HEAD + "-,UTC,deg,deg,ug/m3\n" + words + ONE + TWO, SKIP);
+    assertSkips(1, HEAD + ONE + TWO + footer, SKIP);
+    assertSkips(2, HEAD + ONE + TWO + footer + "\n(c) 2026\n", SKIP);
+  }
+
+  @Test
+  void aHeaderOfUnknownNamesEndsTheInputOnceARowFollows() {
+    String second = "id,ts,x,y,speed\n";
+    assertRefused(3, "second header", CSV, HEAD + ONE + second + "\nunits\n" + TWO, SKIP);
+    assertRefused(3, "second header", CSV, HEAD + ONE + second + "a,48,16,7," + TIME, SKIP);
+    assertRefused(3, "second header", CSV, HEAD + "a," + TIME + ",48,16,?\n" + second + TWO, SKIP);
+  }
+
+  private static void assertSkips(int badRows, String csv, String... options) {
+    Parsed parsed = Inputs.parse(CSV, Inputs.utf8(csv), options);
+    assertEquals(BOTH, Inputs.show(parsed.rows()));
+    assertEquals(badRows, parsed.rejected());
+  }
+
   @Test
   void aHeaderThatIsGluedToTheLastRowIsNoticed() {
     assertRefused(2, "second header", CSV, HEAD + ONE.strip() + HEAD + TWO, SKIP);

@@ -31,6 +31,22 @@ class StrayQuotesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void dittoMarksInSeveralColumnsSpliceNoRows(int column) {
+    for (int more : new int[] {2, 4}) {
+      String marks = "\"" + ",\"".repeat(more);
+      String head = with(HEAD, column, "note" + ",note".repeat(more));
+      String csv = head + with(ONE, column, marks) + with(TWO, column, marks);
+      assertRefused(2, "hide the rows", CSV, csv, SKIP);
+    }
+    String head = with(HEAD, column, "street,city");
+    for (String[] notes : new String[][] {{"\",Rome", "Corso,\""}, {"Corso,\"", "\",Rome"}}) {
+      String csv = head + with(ONE, column, notes[0]) + with(TWO, column, notes[1]);
+      assertRefused(2, "hide the rows", CSV, csv, SKIP);
+    }
+  }
+
   @Test
   void dittoMarksDoNotBecomeASensor() {
     String rows = (ONE + "\n" + TWO + "\n").replaceAll("car-.", "\"");
