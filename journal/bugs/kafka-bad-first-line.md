@@ -14,3 +14,6 @@ CSV, for `import` too.
 **Cost.** A bad record is parsed up to four times.
 
 **Tests.** `KafkaRecordsIT.aBrokenLineCostsNoGoodRowThatCanBeToldApart`, `lineProtocolNeedsNoTag` and `InputFormatTest`.
+
+**Follow-up.** An independent test of this fix found that a first line which had lost its start still cost the lines below, since NDJSON was never tried. Now it is, for every
+bad record but GeoJSON, whose `crs` may be about all rows. That makes up to six parses. `KafkaRecordsIT.aFirstLineThatHasLostItsStartCostsNoOther` shows it.

@@ -14,3 +14,7 @@ partition with transactions, or without the right to describe the topic's config
 stays 0.
 
 **Tests.** `KafkaGapsIT.whatCompactionDeletedUnreadIsAGap`.
+
+**Follow-up.** An independent test of this fix found a false gap. Only the process that chose the first start knew the partition's end at that time, so a second run or
+another member took older holes for losses. Now each commit's metadata carries that end (`owed from 1001`) until the position has passed it. Holes below an offset in the
+notes are no gap either, as when Kafka has forgotten the group. The same test covers both.

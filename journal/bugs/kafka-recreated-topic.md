@@ -25,3 +25,6 @@ since nothing can show that. After a rollback, 0.4.0 does not see whose the new 
 
 **Tests.** `KafkaGapsIT.aTopicThatIsMadeAgainDuringAWriteIsReadFromItsStart`, `aTopicThatIsMadeAgainBetweenRunsIsNoFirstStart`,
 and `KafkaOffsetsIT.aGroupOfTheLastReleaseGoesOnWhereItWas` for the upgrade.
+
+**Follow-up.** An independent test found that a topic which was made again with fewer partitions was reported a second time when it grew, since the notes kept the old
+topic's other partitions. They now drop those. `KafkaGapsIT.aTopicThatIsMadeAgainSmallerIsNoSecondGapWhenItGrows` shows it.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -36,7 +37,23 @@ final class Brokers implements AutoCloseable {
     isolation =
         IsolationLevel.valueOf(
             properties.getProperty("isolation.level").strip().toUpperCase(Locale.ROOT));
-    admin = Admin.create(properties);
+    admin = Admin.create(forAdmin(properties));
+  }
+
+  /** Unlike a consumer, an admin client refuses a request time-out above that of a whole call. */
+  private static Properties forAdmin(Properties consumer) {
+    var config = new AdminClientConfig(consumer);
+    var fitted = new Properties();
+    fitted.putAll(consumer);
+    if (consumer.containsKey(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG)) {
+      int requestMillis =
+          Math.min(
+              config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
+              config.getInt(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG));
+      fitted.setProperty(
+          AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, Integer.toString(requestMillis));
+    }
+    return fitted;
   }
 
   String clusterId() {

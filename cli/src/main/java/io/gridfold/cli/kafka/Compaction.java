@@ -14,20 +14,20 @@ import org.apache.kafka.common.TopicPartition;
 final class Compaction {
   private final Brokers brokers;
   private final Gaps gaps;
-  private final Map<TopicPartition, Long> endsAtFirstStart;
+  private final GroupOffsets group;
   private final Map<TopicPartition, Boolean> holesAreGaps = new HashMap<>();
 
   /** What was compacted before a group's first start was never its to read. */
-  Compaction(Brokers brokers, Gaps gaps, Map<TopicPartition, Long> endsAtFirstStart) {
+  Compaction(Brokers brokers, Gaps gaps, GroupOffsets group) {
     this.brokers = brokers;
     this.gaps = gaps;
-    this.endsAtFirstStart = endsAtFirstStart;
+    this.group = group;
   }
 
   /** Takes a range of offsets that had no record, which is nearly always empty. */
   void passedOver(TopicPartition partition, String topicId, long from, long until) {
     if (from < until) {
-      long first = Math.max(from, endsAtFirstStart.getOrDefault(partition, 0L));
+      long first = Math.max(from, group.owedFrom(partition, topicId));
       if (first < until && holesAreGaps.computeIfAbsent(partition, this::explain)) {
         gaps.deleted(partition, topicId, first, until);
       }

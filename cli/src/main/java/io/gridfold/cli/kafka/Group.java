@@ -18,7 +18,8 @@ record Group(String name, String dataset, Optional<String> cluster) {
 
   /** The topic comes first, since a member of 0.4.0 refuses a mark that only starts as its own. */
   private static final Pattern MARK =
-      Pattern.compile("(?:(start of )?topic (\\S+) for )?(.*)", Pattern.DOTALL);
+      Pattern.compile(
+          "(?:(start of )?topic (\\S+)(?: owed from (\\d{1,18}))? for )?(.*)", Pattern.DOTALL);
 
   static Group byDefault(String dataset, Optional<String> cluster) {
     return new Group(
@@ -35,9 +36,17 @@ record Group(String name, String dataset, Optional<String> cluster) {
     return cluster.map(id -> OWNER_START + dataset + " of cluster " + id).orElse("");
   }
 
-  OffsetAndMetadata mark(Position position) {
+  /** See {@link GroupOffsets#owedFrom}, which is kept until the position has passed it. */
+  OffsetAndMetadata mark(Position position, long owedFrom) {
     String topic = (position.isStart() ? "start of topic " : "topic ") + position.topicId();
-    return new OffsetAndMetadata(position.offset(), position.epoch(), topic + " for " + owner());
+    String owed = owedFrom > position.offset() ? " owed from " + owedFrom : "";
+    return new OffsetAndMetadata(
+        position.offset(), position.epoch(), topic + owed + " for " + owner());
+  }
+
+  static long owedFrom(OffsetAndMetadata committed) {
+    String offset = parse(committed).group(3);
+    return offset == null ? 0 : Long.parseLong(offset);
   }
 
   static Position position(OffsetAndMetadata committed) {
@@ -49,7 +58,7 @@ record Group(String name, String dataset, Optional<String> cluster) {
 
   void requireOwn(Collection<OffsetAndMetadata> committed) throws IOException {
     for (OffsetAndMetadata offset : committed) {
-      String found = parse(offset).group(3);
+      String found = parse(offset).group(4);
       if (cluster.isPresent() && found.startsWith(OWNER_START) && !found.equals(owner())) {
         throw new IOException(
             ("the offsets of group %s belong to the %s, not to the %s, which would miss records."

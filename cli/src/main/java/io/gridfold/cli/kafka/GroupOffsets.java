@@ -29,11 +29,14 @@ final class GroupOffsets {
     }
   }
 
+  private record Log(TopicPartition partition, String topicId) {}
+
   private final Brokers brokers;
   private final Group group;
   private final OffsetNotes notes;
   private final Map<TopicPartition, Position> firstStarts = new HashMap<>();
   private final Map<TopicPartition, String> lastIds = new HashMap<>();
+  private final Map<Log, Long> owedFrom = new HashMap<>();
   private Map<TopicPartition, String> ids = Map.of();
   private Map<TopicPartition, Position> committed = Map.of();
   private boolean hasRead;
@@ -44,13 +47,28 @@ final class GroupOffsets {
     this.notes = notes;
   }
 
-  /** Picks the starts of the topics that the group has never read, and gives those topics' ends. */
-  Map<TopicPartition, Long> open(FirstStart firstStart) throws IOException {
+  /** Picks the starts of the topics that the group has never read. */
+  void open(FirstStart firstStart) throws IOException {
+    notes.all().forEach((partition, last) -> oweFrom(partition, last.topicId(), last.offset()));
     read();
     var fresh = new HashMap<>(ids);
     fresh.keySet().removeIf(partition -> notes.knows(partition.topic()));
     firstStarts.putAll(firstStart.choose(brokers, group, fresh));
-    return brokers.ends(fresh.keySet());
+    brokers
+        .ends(fresh.keySet())
+        .forEach((partition, end) -> oweFrom(partition, fresh.getOrDefault(partition, ""), end));
+  }
+
+  /**
+   * The offset below which compaction takes nothing from the group: the partition's end at the
+   * group's first start, or how far the group once got.
+   */
+  long owedFrom(TopicPartition partition, String topicId) {
+    return owedFrom.getOrDefault(new Log(partition, topicId), 0L);
+  }
+
+  private void oweFrom(TopicPartition partition, String topicId, long offset) {
+    owedFrom.merge(new Log(partition, topicId), offset, Math::max);
   }
 
   /** Asks again, also because two ingests for different clusters may start one group at once. */
@@ -109,7 +127,8 @@ final class GroupOffsets {
   /** Says whether it succeeded. */
   boolean commit(Consumer<?, ?> consumer, Map<TopicPartition, Position> positions) {
     var marked = new HashMap<TopicPartition, OffsetAndMetadata>();
-    positions.forEach((partition, position) -> marked.put(partition, group.mark(position)));
+    positions.forEach((partition, position) ->
+        marked.put(partition, group.mark(position, owedFrom(partition, position.topicId()))));
     try {
       consumer.commitSync(marked, BROKER_TIMEOUT);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
@@ -129,11 +148,13 @@ final class GroupOffsets {
     found.forEach((partition, offset) -> {
       Position position = Group.position(offset);
       committed.put(partition, position);
+      oweFrom(partition, position.topicId(), Group.owedFrom(offset));
       String id = position.topicId().isEmpty() ? ids.get(partition) : position.topicId();
       if (id != null) {
         note(partition, position.in(id));
       }
     });
+    notes.forgetAllBut(ids.keySet());
     lastIds.putAll(ids);
   }
 

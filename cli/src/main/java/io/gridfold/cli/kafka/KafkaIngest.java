@@ -59,7 +59,8 @@ final class KafkaIngest {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
       var committed = new GroupOffsets(brokers, group, notes);
-      var compaction = new Compaction(brokers, gaps, committed.open(firstStart));
+      committed.open(firstStart);
+      var compaction = new Compaction(brokers, gaps, committed);
       for (var consumer = first; ; consumer = consumer()) {
         try (var open = consumer) {
           End end = exitAtEnd ? new End(brokers, committed) : null;

@@ -64,6 +64,28 @@ final class OffsetNotes {
     return Optional.ofNullable(last.get(partition));
   }
 
+  Map<TopicPartition, Position> all() {
+    return Map.copyOf(last);
+  }
+
+  /**
+   * Drops the partitions that a topic lost when it was made again, if others are left to show that
+   * it was. Should they come back, they are added ones.
+   */
+  void forgetAllBut(Set<TopicPartition> existing) {
+    Set<String> shown =
+        existing.stream()
+            .filter(last::containsKey)
+            .map(TopicPartition::topic)
+            .collect(Collectors.toSet());
+    for (TopicPartition partition : List.copyOf(last.keySet())) {
+      if (shown.contains(partition.topic()) && !existing.contains(partition)) {
+        last.remove(partition);
+        unsaved.add(partition.topic());
+      }
+    }
+  }
+
   boolean knows(String topic) {
     return last.keySet().stream().anyMatch(partition -> partition.topic().equals(topic));
   }

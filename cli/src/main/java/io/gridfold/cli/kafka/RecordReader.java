@@ -23,8 +23,14 @@ record RecordReader(InputOptions options) {
       return orElse(parse(InputFormat.JSON, array.array(), nowMillis), format, value, nowMillis);
     }
     Parsed parsed = parse(format, value, nowMillis);
-    // Only a tag tells line protocol from CSV at a glance.
-    return format == InputFormat.CSV ? orElse(parsed, InputFormat.LINE, value, nowMillis) : parsed;
+    if (format == InputFormat.CSV) {
+      // Only a tag tells line protocol from CSV at a glance.
+      parsed = orElse(parsed, InputFormat.LINE, value, nowMillis);
+    }
+    // NDJSON whose first line has lost its start can open like nearly anything.
+    return format == InputFormat.NDJSON || format == InputFormat.GEOJSON
+        ? parsed
+        : orElse(parsed, InputFormat.NDJSON, value, nowMillis);
   }
 
   /** Reads a bad record in its other possible form, if that gives more rows. */

@@ -74,6 +74,18 @@ class KafkaGapsIT extends KafkaFixture {
   }
 
   @Test
+  void aTopicThatIsMadeAgainSmallerIsNoSecondGapWhenItGrows() throws Exception {
+    admin.createTopics(List.of(new NewTopic("shrunk", 3, (short) 1))).all().get();
+    toEnd(live, "shrunk").succeeded();
+    makeAgain("shrunk");
+    assertFails("made again", toEnd(live, "shrunk"));
+    admin.createPartitions(Map.of("shrunk", NewPartitions.increaseTo(3))).all().get();
+    sendTo("shrunk", 2, 0, 5);
+    toEnd(live, "shrunk").succeeded();
+    Samples.assertHolds(5, live, 0, "shrunk");
+  }
+
+  @Test
   void aQuietPartitionKeepsTheEpochThatShowsItsLostTail() throws Exception {
     createTopic("quiet");
     send("quiet", 0, 20);
@@ -192,6 +204,16 @@ class KafkaGapsIT extends KafkaFixture {
                 .contains("keyed 0 5"));
     assertFails("deleted up to 3 records", toEnd(live, "keyed"));
     Samples.assertHolds(3, live, 0, "keyed");
+    toEnd(live, "keyed", "--group=new").succeeded();
+
+    // What went before the first start is no gap for a later run, which has no notes.
+    assertFails("without committing", toEnd(live, "keyed", "--group=late", "--value=kmh"));
+    var elsewhere = ingest(live, "keyed", "--group=late", "--exit-at-end");
+    Gridfold.run(elsewhere.directory(Files.createDirectory(dir.resolve("late")).toFile()), "")
+        .succeeded();
+
+    // Nor is what the group had passed before Kafka forgot it.
+    admin.deleteConsumerGroups(List.of("new")).all().get();
     toEnd(live, "keyed", "--group=new").succeeded();
   }
 

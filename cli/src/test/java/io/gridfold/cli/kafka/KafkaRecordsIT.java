@@ -48,6 +48,28 @@ class KafkaRecordsIT extends KafkaFixture {
   }
 
   @Test
+  void aFirstLineThatHasLostItsStartCostsNoOther() throws Exception {
+    createTopic("headless");
+    sendText(
+        "headless",
+        Samples.json(9).substring(20) + "\n" + Samples.json(0) + "\n" + Samples.json(1),
+        "[],\"value\":1}\n" + Samples.json(2),
+        "a,b=c d=e\",\"value\":1}\n" + Samples.json(3));
+    assertEquals(
+        "Ingested 4 readings from 3 records; 3 bad records.\n",
+        toEnd(live, "headless").succeeded());
+    Samples.assertHolds(4, live, 0, "headless");
+  }
+
+  @Test
+  void callsMayTimeOutSoonerThanRequests() throws Exception {
+    createTopic("hasty");
+    send("hasty", 0, 4);
+    toEnd(live, "hasty", properties("hasty", "default.api.timeout.ms=29000")).succeeded();
+    Samples.assertHolds(4, live, 0, "hasty");
+  }
+
+  @Test
   void lineProtocolNeedsNoTag() throws Exception {
     createTopic("bare");
     sendText("bare", "cars sensor=\"a\",lat=1,lon=2,value=7 1600000000000000000");
