@@ -13,8 +13,10 @@ and hand-overs. A copy renews its offer while it waits, with a request for no by
 Pulls for a replica that has caught up keep their second, since queries wait for them and late slices count.
 
 **What failed.** Forgetting the learnt time at each time-out, so that a lost message costs less. With pages of 14 s from two sources, the repeats then filled the link again.
+The first version also let a catching-up replica wait a second for a dead source, which refused three times the queries in the drill of crashing workers, and let an export's page outlast its 5 s.
+Those pulls now leave a silent peer at once, and an export's page has 4.2 s in all.
 
 **Cost.** After a slow page, a message that is lost on the way to a live peer is noticed later, by up to 30 s. A page that takes longer than that is still asked for again.
-An export's first page still has 4 s.
+An export or a hand-over still breaks if one page takes over 4.2 s.
 
 **Test.** `SlowLinkTest`, for copies and the buffer. The real node was healthy after 27 s and 23 MB.

@@ -54,10 +54,17 @@ public final class BulkCalls {
 
   private final Loop loop;
   private final Peers peers;
+  private final Peers.GiveUp patience;
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
   private final Pacer sweeper;
 
   public BulkCalls(Loop loop, Peers peers) {
+    this(loop, peers, Peers.GiveUp.AT_TIMEOUT);
+  }
+
+  /** Calls that any of several peers can answer may also give up as soon as theirs is silent. */
+  public BulkCalls(Loop loop, Peers peers, Peers.GiveUp patience) {
+    this.patience = patience;
     this.loop = loop;
     this.peers = peers;
     sweeper = new Pacer(loop, () -> Peers.PROBE_AFTER_NANOS, this::sweep);
@@ -111,8 +118,10 @@ public final class BulkCalls {
 
   private void sweep(NodeId node, Source source, List<Runnable> failed) {
     long now = loop.nanoTime();
-    boolean silent = peers.silentNanos(node) > LEAST_NANOS / 2;
-    long waitNanos = silent ? LEAST_NANOS : source.waitNanos();
+    boolean hasty = patience == Peers.GiveUp.WHEN_SILENT;
+    long probeNanos = hasty ? Peers.PROBE_AFTER_NANOS : LEAST_NANOS / 2;
+    boolean silent = hasty ? peers.isSilent(node) : peers.silentNanos(node) > probeNanos;
+    long waitNanos = !silent ? source.waitNanos() : hasty ? probeNanos : LEAST_NANOS;
     boolean timedOut = false;
     for (Call call : source.calls) {
       if (!(call.giveUp instanceof Runnable giveUp)) {
@@ -123,7 +132,7 @@ public final class BulkCalls {
         failed.add(giveUp);
         call.giveUp = null;
         timedOut = true;
-      } else if (now - call.sinceNanos > LEAST_NANOS / 2) {
+      } else if (now - call.sinceNanos > probeNanos) {
         peers.probe(node);
       }
     }

@@ -1,5 +1,6 @@
 package io.gridfold.query;
 
+import io.gridfold.env.Pacer;
 import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
@@ -30,6 +31,9 @@ final class TileExport implements Export {
   private static final long IDLE_NANOS = 60 * Tuning.SECONDS;
   private static final int TRIES = 4;
 
+  /** A page ends within 5 seconds, as every request does, however its tries divide them. */
+  private static final long PAGE_NANOS = 4_200 * Tuning.MILLIS;
+
   /** A scan that a node has opened. */
   record Scan(int share, String dataset, NodeId node) {}
 
@@ -39,6 +43,9 @@ final class TileExport implements Export {
   private final Service.Catalog catalog;
   private final ArrayDeque<Scan> scans;
   private final Set<NodeId> nodes = new LinkedHashSet<>();
+  private final Pacer timer;
+  private @Nullable CompletableFuture<Optional<Page>> awaited;
+  private long askedAtNanos;
   private int page;
   private long usedAtNanos;
   private boolean closed;
@@ -46,6 +53,7 @@ final class TileExport implements Export {
   TileExport(Context context, long read, Service.Catalog catalog, List<Scan> scans) {
     this.context = context;
     pages = new BulkCalls(context.loop(), context.peers());
+    timer = new Pacer(context.loop(), () -> PAGE_NANOS / 20, this::endIfLate);
     this.read = read;
     this.catalog = catalog;
     this.scans = new ArrayDeque<>(scans);
@@ -77,7 +85,12 @@ final class TileExport implements Export {
   @Override
   public CompletableFuture<Optional<Page>> next() {
     var future = new CompletableFuture<Optional<Page>>();
-    context.loop().execute(() -> fetch(future, 1));
+    context.loop().execute(() -> {
+      awaited = future;
+      askedAtNanos = context.nowNanos();
+      timer.later();
+      fetch(future, 1);
+    });
     return future;
   }
 
@@ -107,14 +120,16 @@ final class TileExport implements Export {
 
   private void onPage(
       CompletableFuture<Optional<Page>> future, Scan scan, @Nullable ScanPage reply, int tries) {
+    if (future.isDone()) {
+      return;
+    }
     if (reply == null && tries < TRIES) {
       fetch(future, tries + 1);
-    } else if (reply == null || !reply.whole()) {
-      end();
-      future.completeExceptionally(
-          new Refusal(
-              Refusal.Reason.UNAVAILABLE,
-              "node " + scan.node + " was lost during the export; start it again"));
+      return;
+    }
+    awaited = null;
+    if (reply == null || !reply.whole()) {
+      breakOff(future, scan);
     } else if (reply.rows().length == 0) {
       scans.remove();
       page = 0;
@@ -128,6 +143,25 @@ final class TileExport implements Export {
               () -> RowsCodec.decode(reply.rows()),
               rows -> future.complete(Optional.of(new Page(scan.dataset, rows))));
     }
+  }
+
+  private void endIfLate() {
+    if (awaited == null || awaited.isDone()) {
+      return;
+    }
+    if (context.nowNanos() - askedAtNanos < PAGE_NANOS) {
+      timer.later();
+    } else {
+      breakOff(awaited, scans.element());
+    }
+  }
+
+  private void breakOff(CompletableFuture<Optional<Page>> future, Scan scan) {
+    end();
+    future.completeExceptionally(
+        new Refusal(
+            Refusal.Reason.UNAVAILABLE,
+            "node " + scan.node + " was lost during the export; start it again"));
   }
 
   private void end() {

@@ -83,7 +83,7 @@ final class Puller {
     this.context = context;
     this.tiles = tiles;
     this.worker = worker;
-    catchUps = new BulkCalls(context.loop(), context.peers());
+    catchUps = new BulkCalls(context.loop(), context.peers(), Peers.GiveUp.WHEN_SILENT);
     pacer = new Pacer(context.loop(), () -> GRACE_NANOS / 2, this::pull);
     hurrier = new Pacer(context.loop(), () -> GRACE_NANOS / 16, this::pull);
     pulledCounter =
