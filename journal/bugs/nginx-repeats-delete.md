@@ -13,6 +13,7 @@
   existing checks refuse it if it has been overtaken, with 503. This also keeps a waiting write from bringing a deleted dataset back.
 
 The first version spared a node that had yet to get a fresh cut, and an independent test lost readings by pausing one during its start. Until that cut, a change now counts as older than every command.
+It also kept its oldest cut for as long as stalls followed each other, so each stall now has 5 s of running time of its own.
 
 | option | why not |
 | --- | --- |

@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import java.util.ArrayDeque;
 import io.gridfold.api.Changes;
 import io.gridfold.env.Tuning;
 import java.util.function.LongSupplier;
@@ -18,45 +19,52 @@ final class Stalls {
   /** Time to read the waiting requests, and for the last of them to end. */
   private static final long DOUBT_NANOS = STALL_NANOS + Tuning.REQUEST_NANOS;
 
+  /** It lasts until this node has run for so long in all. */
+  private record Doubt(long adminCut, long untilRunningNanos) {}
+
   private final Context context;
   private final LongSupplier adminCut;
-  private long tickedAtNanos;
-  private long doubtUntilNanos;
+  private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
+  private long lookedAtNanos;
+  private long runningNanos;
   private long cutAtTick;
-  private long cutBeforeStall = Changes.ANY_ADMIN_CUT;
 
   Stalls(Context context, LongSupplier adminCut) {
     this.context = context;
     this.adminCut = adminCut;
-    tickedAtNanos = context.nowNanos();
-    doubtUntilNanos = tickedAtNanos;
+    lookedAtNanos = context.nowNanos();
     context.loop().every(TICK_NANOS, this::tick);
   }
 
   /** The admin cut to judge a change by, given the one that its client has named. */
   long seenBy(long namedAdminCut) {
-    look();
     if (namedAdminCut != Changes.ANY_ADMIN_CUT) {
       return namedAdminCut;
     }
     // A node that is starting may have stood still before this began to watch.
-    return context.freshness().confirmedCut() == 0 ? 0 : cutBeforeStall;
+    if (context.freshness().confirmedCut() == 0) {
+      return 0;
+    }
+    // A request may be served before the first tick after a stall.
+    look();
+    return doubts.peek() instanceof Doubt oldest ? oldest.adminCut : Changes.ANY_ADMIN_CUT;
   }
 
   private void tick() {
     look();
-    tickedAtNanos = context.nowNanos();
     cutAtTick = adminCut.getAsLong();
   }
 
-  /** A request may be served before the first tick after a stall. */
   private void look() {
-    long now = context.nowNanos();
-    if (now - tickedAtNanos > STALL_NANOS) {
-      cutBeforeStall = Math.min(cutBeforeStall, cutAtTick);
-      doubtUntilNanos = now + DOUBT_NANOS;
-    } else if (now - doubtUntilNanos >= 0) {
-      cutBeforeStall = Changes.ANY_ADMIN_CUT;
+    long passedNanos = context.nowNanos() - lookedAtNanos;
+    lookedAtNanos += passedNanos;
+    if (passedNanos > STALL_NANOS) {
+      doubts.add(new Doubt(cutAtTick, runningNanos + DOUBT_NANOS));
+    } else {
+      runningNanos += passedNanos;
+    }
+    while (doubts.peek() instanceof Doubt oldest && oldest.untilRunningNanos <= runningNanos) {
+      doubts.remove();
     }
   }
 }

@@ -221,6 +221,21 @@ class AdminCommandsTest {
   }
 
   @Test
+  void aNodeThatStallsAgainAndAgainForgetsAnOldDeletion() {
+    await(quick, node -> node.create("ozone")).join();
+    for (int stall = 0; stall < 5; stall++) {
+      slow.host().pause();
+      if (stall == 0) {
+        await(quick, node -> node.delete("ozone")).join();
+      }
+      world.runFor(2 * SECONDS);
+      slow.host().resume();
+      world.runFor(2 * SECONDS);
+    }
+    await(slow, node -> node.write("noise", oneRow())).join();
+  }
+
+  @Test
   void whatLayAtAPausedNodeGoesOnIfNoCommandHasOvertakenIt() {
     var late = lieAtPausedNode(node -> node.write("noise", oneRow()));
     slow.host().resume();
