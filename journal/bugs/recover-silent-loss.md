@@ -14,3 +14,6 @@ Whole segments of an unfinished copy are saved too.
 **Cost.** One folder of a cluster that was killed under load now gets `Left out` and status 1 if its ledger names writes that only the other two had. That is the truth.
 
 **Tests.** `SalvageTest`. `DamagedFolderIT` had asserted the lost name beside a ledger; it now asserts the name there, and `unnamed-1` without the ledger.
+
+An independent test of this fix flipped a bit near the end of `ledger/log`. The part before it passed for the whole ledger, so the chunks that the rest named were missed in silence.
+A damaged ledger is now named too: `SalvageTest.aLedgerThatIsDamagedNearItsEndIsNamed`.

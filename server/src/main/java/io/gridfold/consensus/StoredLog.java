@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshot the machine's state, if one was taken
  * @param commands those after it; the last few may never have been committed
+ * @param damaged whether entries that once followed them are lost
  */
-public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands) {
+public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged) {
   /** Blocks on the disk, and does not change it. A folder with no log gives an empty one. */
   public static StoredLog read(Disk disk) {
     var log = new Log(disk, List.of());
     Snapshot snapshot = log.snapshot();
     return new StoredLog(
         snapshot == null ? null : snapshot.state(),
-        log.entries().stream().map(RaftEntry::command).filter(Objects::nonNull).toList());
+        log.entries().stream().map(RaftEntry::command).filter(Objects::nonNull).toList(),
+        log.file().damage() != null);
   }
 }

@@ -7,15 +7,22 @@ import io.gridfold.env.Stored;
 /** The ledger as a stopped node's folder has it. One that was no member's is at cut 0. */
 public final class StoredLedger {
   private final LedgerState state;
+  private final boolean damaged;
 
   /** Blocks on the disk, and does not change it. */
   public StoredLedger(Disk disk) {
     StoredLog log = StoredLog.read(disk);
+    damaged = log.damaged();
     state =
         log.snapshot() instanceof byte[] snapshot
             ? new LedgerState(Stored.decode(snapshot, LedgerState.Image.class))
             : new LedgerState();
     log.commands().forEach(command -> state.apply(Stored.decode(command, Entry.class)));
+  }
+
+  /** Whether it once went on past its cut. */
+  public boolean isDamaged() {
+    return damaged;
   }
 
   public long cut() {

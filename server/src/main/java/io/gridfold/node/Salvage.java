@@ -58,7 +58,10 @@ public final class Salvage {
         throw new IllegalArgumentException(folder.getKey() + " holds no data of a Gridfold node");
       }
       identities.addAll(known);
-      longest = stored.cut() > (longest == null ? 0 : longest.cut()) ? stored : longest;
+      long longestCut = longest == null ? 0 : longest.cut();
+      if (stored.cut() > longestCut || (longest != null && stored.cut() == longestCut && !stored.isDamaged())) {
+        longest = stored;
+      }
     }
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
       throw new IllegalArgumentException("these folders belong to different clusters");
@@ -153,6 +156,10 @@ public final class Salvage {
       losses.accept(
           Loss.uncounted(
               "none of these folders has a current ledger to say which tiles are missing"));
+    } else if (ledger.isDamaged()) {
+      losses.accept(
+          Loss.uncounted(
+              "the ledger is damaged after cut " + ledger.cut() + ", so it cannot say which later writes are missing"));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import java.nio.ByteBuffer;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -62,6 +63,23 @@ class SalvageTest {
     salvage("part");
     assertEquals(BATCHES, saved.size());
     assertOnlyLoss("writes to [d]");
+  }
+
+  /** The entries behind the damage may have named the very chunks that are gone. */
+  @Test
+  void aLedgerThatIsDamagedNearItsEndIsNamed() throws IOException {
+    write();
+    copy("part", path -> path.startsWith("intake/") ? null : path);
+    Path log = dir.resolve("part/ledger/log");
+    byte[] bytes = Files.readAllBytes(log);
+    var frames = new ArrayList<Integer>();
+    for (int at = 0; at < bytes.length; at += 8 + ByteBuffer.wrap(bytes).getInt(at)) {
+      frames.add(at);
+    }
+    bytes[frames.get(frames.size() - 2) + 8] ^= 1;
+    Files.write(log, bytes);
+    salvage("part");
+    assertTrue(losses.stream().anyMatch(loss -> loss.contains("ledger is damaged")), losses::toString);
   }
 
   @Test
