@@ -181,6 +181,10 @@ class WriteCreditTest {
     feed.startCounting();
     scene.world.runFor(4 * SECONDS);
     assertFalse(restarted.isReady());
+    // Which of the last writes are still on their way is chance, so they get their usual time.
+    long endNanos = scene.world.nowNanos();
+    feed.stop();
+    assertTrue(scene.world.nowNanos() - endNanos < 20 * MILLIS, "the last writes waited");
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.acknowledgedRows() >= 4L * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
   }
