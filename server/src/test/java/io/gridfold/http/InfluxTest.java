@@ -192,14 +192,14 @@ class InfluxTest {
     assertTrue(Long.parseLong(reply.header("gridfold-cut")) > 0);
 
     String other = LINE.replace("=u", "=v");
-    post("/write?db=speed", other, "Token unknown").refused(401, "does not know");
-    post("/write?db=speed", other, "Basic %%%").refused(401, "Authorization");
+    post("/write?db=speed", other, "Token unknown").refusedAsInflux1(401, "does not know");
+    post("/write?db=speed", other, "Basic %%%").refusedAsInflux1(401, "Authorization");
     post(SPEED + "/readings", other, token).refused(401, "Bearer");
     post("/api/v2/write?org=speed", other, token).refused(400, "bucket is missing");
     post("/api/v2/write?bucket=speed/autogen", other, token).refused(400, "name must match");
-    post("/write?db=speed&on_error=skip", other, token).refused(400, "unknown parameter");
+    post("/write?db=speed&on_error=skip", other, token).refusedAsInflux1(400, "unknown parameter");
     post("/write?db=speed", other + "\nm,id=w lat=91,lon=2,value=3 " + MILLIS + "000000", token)
-        .refused(400, "line 2: lat");
+        .refusedAsInflux1(400, "line 2: lat");
     var old = post("/write?db=speed", other, "Token unknown");
     assertEquals(401, old.status());
     assertEquals("unauthorized", old.json().get("code").asString());

@@ -230,7 +230,11 @@ class ScopeTest {
       try (RawClient present = send(call, "rival", "13");
           RawClient absent = send(call, "other", "13")) {
         TestNode.Reply reply = present.reply();
-        reply.refused(403, "rival");
+        if (call.route.equals("POST /write")) {
+          reply.refusedAsInflux1(403, "rival");
+        } else {
+          reply.refused(403, "rival");
+        }
         assertEquals(reply.text().replace("rival", "other"), absent.reply().text());
       }
       assertEquals(403, status(call, "Speed", "13"), call.toString());

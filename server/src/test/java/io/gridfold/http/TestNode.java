@@ -65,9 +65,17 @@ final class TestNode implements AutoCloseable {
     }
 
     void refused(int expectedStatus, String words) {
+      refused(expectedStatus, words, json().path("error"));
+    }
+
+    /** On InfluxDB 1's path, {@code error} is text, and the details stand beside it. */
+    void refusedAsInflux1(int expectedStatus, String words) {
+      assertTrue(json().path("error").isString(), text());
+      refused(expectedStatus, words, json());
+    }
+
+    private void refused(int expectedStatus, String words, JsonNode error) {
       assertEquals(expectedStatus, status, text());
-      // On InfluxDB 1's path, error is text.
-      var error = json().path("error").isString() ? json() : json().path("error");
       assertTrue(error.path("code").isString(), text());
       assertTrue(error.path("message").asString().contains(words), text());
     }

@@ -112,23 +112,16 @@ class LargeClusterTest {
   void aFullLayerGoesOnWhereItWasAndItsHomesAreTold() {
     start(SETTINGS.with("tileMaxRows", 700L));
     Member node = scene.nodes().getLast();
-    List<Service.Home> layer = homes(node);
-    // A sample calls about one layer in seven uneven, and that one is rightly drawn afresh.
-    int repeats = 0;
-    for (int turn = 0; turn < 5 && repeats < 2; turn++) {
-      List<Service.Home> before = layer;
-      assertTrue(before.size() >= 12, before::toString);
-      int tiles = scene.status().tileCount();
-      scene
-          .rig
-          .health()
-          .await(() -> scene.status().tileCount() >= tiles + before.size(), "no layer follows");
-      scene.world.runFor(SECONDS);
-      layer = homes(node);
-      repeats += layer.equals(before) ? 1 : 0;
-    }
+    List<Service.Home> before = homes(node);
+    int tiles = scene.status().tileCount();
+    scene
+        .rig
+        .health()
+        .await(() -> scene.status().tileCount() >= tiles + before.size(), "no layer follows");
+    scene.world.runFor(SECONDS);
 
-    assertEquals(2, repeats);
+    assertTrue(before.size() >= 12, before::toString);
+    assertEquals(before, homes(node));
     finish();
   }
 
