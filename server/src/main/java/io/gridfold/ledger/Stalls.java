@@ -1,8 +1,8 @@
 package io.gridfold.ledger;
 
-import java.util.ArrayDeque;
 import io.gridfold.api.Changes;
 import io.gridfold.env.Tuning;
+import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 
 /**

@@ -59,7 +59,8 @@ public final class Salvage {
       }
       identities.addAll(known);
       long longestCut = longest == null ? 0 : longest.cut();
-      if (stored.cut() > longestCut || (longest != null && stored.cut() == longestCut && !stored.isDamaged())) {
+      if (stored.cut() > longestCut
+          || (longest != null && stored.cut() == longestCut && !stored.isDamaged())) {
         longest = stored;
       }
     }
@@ -159,7 +160,9 @@ public final class Salvage {
     } else if (ledger.isDamaged()) {
       losses.accept(
           Loss.uncounted(
-              "the ledger is damaged after cut " + ledger.cut() + ", so it cannot say which later writes are missing"));
+              "the ledger is damaged after cut "
+                  + ledger.cut()
+                  + ", so it cannot say which later writes are missing"));
     }
   }
 

@@ -1,10 +1,10 @@
 package io.gridfold.query;
 
-import io.gridfold.env.Pacer;
 import io.gridfold.api.Export;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.BulkCalls;
@@ -85,12 +85,14 @@ final class TileExport implements Export {
   @Override
   public CompletableFuture<Optional<Page>> next() {
     var future = new CompletableFuture<Optional<Page>>();
-    context.loop().execute(() -> {
-      awaited = future;
-      askedAtNanos = context.nowNanos();
-      timer.later();
-      fetch(future, 1);
-    });
+    context
+        .loop()
+        .execute(() -> {
+          awaited = future;
+          askedAtNanos = context.nowNanos();
+          timer.later();
+          fetch(future, 1);
+        });
     return future;
   }
 

@@ -1,6 +1,5 @@
 package io.gridfold.sim;
 
-import java.nio.ByteBuffer;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -16,6 +15,7 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -79,7 +79,8 @@ class SalvageTest {
     bytes[frames.get(frames.size() - 2) + 8] ^= 1;
     Files.write(log, bytes);
     salvage("part");
-    assertTrue(losses.stream().anyMatch(loss -> loss.contains("ledger is damaged")), losses::toString);
+    assertTrue(
+        losses.stream().anyMatch(loss -> loss.contains("ledger is damaged")), losses::toString);
   }
 
   @Test
