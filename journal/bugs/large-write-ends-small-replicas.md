@@ -18,3 +18,5 @@ and refuses one that the smallest cannot hold with 413. Keeping the limits in th
 **Cost.** A write of over 4 MiB may wait half a second for a silent node. A large write is applied later, by up to a tick of 100 ms for each piece, and by one checkpoint if it spilled.
 
 **Tests.** `LargeWritesTest`, `SpillTest`, `BacklogTest`.
+
+An independent test found that a small node still set the limit after it had been drained and stopped. One that has left, or is given up, no longer does.

@@ -9,6 +9,8 @@
 **Fix.** The flows of a gateway have one sum, and so have those of a node's writers: one outsize write among them, and a quarter kept for small ones. `Puller` pulls within one sum for all tiles,
 oldest first, and past it only what none of them can go on without.
 
+An independent test of this fix found that loads of history could then fill the sum, and get a live feed's writes of 10,000 rows refused as large. Live writes of up to a sixteenth of the sum may now use the last quarter too.
+
 **Cost.** More of such a flood gets 429 or 503.
 
 **Tests.** `AdmittedWritesTest.datasetsShareOneOutsizeWriteAndLeaveRoomForSmallOnes`, `LargeWritesTest.aNodeThatCannotApplyStopsPullingHoweverManyTilesItHas`.

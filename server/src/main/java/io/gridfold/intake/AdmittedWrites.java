@@ -67,7 +67,7 @@ final class AdmittedWrites {
         accounts.computeIfAbsent(
             write.flow(), _ -> new Account(memory.newGatewayShare(), nowNanos));
     Room room = room(account, nowNanos);
-    if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(write.bytes())) {
+    if (room == Room.ENOUGH && !account.memory.stageHasRoomFor(write.bytes(), write.flow())) {
       room = nowNanos - earnedAtNanos < QUEUE_NANOS ? Room.OVERLOADED : Room.STALLED;
     }
     if (room == Room.ENOUGH) {

@@ -99,7 +99,7 @@ final class FlowQueue {
 
   /** Takes a batch, unless there is no memory for it. */
   boolean offer(Sender sender, Append append) {
-    boolean room = memory.hasRoom() && memory.stageHasRoomFor(append.bulkBytes());
+    boolean room = memory.hasRoom() && memory.stageHasRoomFor(append.bulkBytes(), append.flow());
     if (room) {
       reviewedAtNanos = waiting.isEmpty() ? context.nowNanos() : reviewedAtNanos;
       waiting.put(sender, new Waiting(sender, append, context.nowNanos()));

@@ -88,8 +88,14 @@ final class WriteLimits {
             });
   }
 
+  private boolean hasLeft(NodeId node) {
+    return !(context.map().node(node) instanceof NodeInfo info)
+        || info.health() == NodeInfo.Health.GIVEN_UP
+        || (info.draining() && !info.isUp());
+  }
+
   private void decide(Rows rows, CompletableFuture<?> done, Runnable write) {
-    smaller.keySet().removeIf(node -> context.map().node(node) == null);
+    smaller.keySet().removeIf(this::hasLeft);
     var least =
         smaller.isEmpty()
             ? null

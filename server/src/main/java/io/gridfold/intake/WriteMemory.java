@@ -61,12 +61,13 @@ public final class WriteMemory {
 
     /**
      * Whether so many more bytes fit beside the stage's other flows. Those hold one outsize request
-     * among them, and large requests leave a quarter of the account to small ones.
+     * among them, and large requests leave a quarter of the account to small ones and to live
+     * feeds.
      */
-    boolean stageHasRoomFor(long more) {
+    boolean stageHasRoomFor(long more, Flow flow) {
       long others = stage.bytes - counted(bytes);
-      return others == 0
-          || others + counted(more) <= (more > pageBytes ? limitBytes / 4 * 3 : limitBytes);
+      boolean favoured = more <= pageBytes || (flow.isLive() && more <= limitBytes / 16);
+      return others == 0 || others + counted(more) <= (favoured ? limitBytes : limitBytes / 4 * 3);
     }
 
     public boolean isEmpty() {

@@ -50,12 +50,25 @@ class AdmittedWritesTest {
     }
   }
 
+  @Test
+  void loadsOfHistoryLeaveRoomForALiveFeedsUsualWrites() {
+    var admitted = new AdmittedWrites(new WriteMemory(Tuning.standard(128 << 20)));
+    Room room = Room.ENOUGH;
+    for (int dataset = 0; room == Room.ENOUGH; dataset++) {
+      room = admitted.admit(write(new Flow("old" + dataset, Flow.Urgency.HISTORY), 10_000), 0);
+    }
+    assertEquals(Room.ENOUGH, admitted.admit(write("live", 10_000), 0));
+  }
+
   private static Write write() {
     return write("speed", 1_000);
   }
 
   private static Write write(String dataset, int count) {
-    var flow = new Flow(dataset, Flow.Urgency.LIVE);
+    return write(new Flow(dataset, Flow.Urgency.LIVE), count);
+  }
+
+  private static Write write(Flow flow, int count) {
     var rows = new RowsBuilder(count);
     while (rows.size() < count) {
       rows.add("car", 0, 0, 0, rows.size());

@@ -47,8 +47,8 @@ class LargeWritesTest {
   }
 
   @Test
-  void aWriteThatTheSmallestNodeCannotHoldIsRefusedByALargerOne() {
-    var scene = new Scene(1, SETTINGS.with("memoryBytes", 256L << 20), 3);
+  void aWriteThatTheSmallestNodeCannotHoldIsRefusedUntilThatNodeHasLeft() {
+    var scene = new Scene(1, SETTINGS.with("memoryBytes", 256L << 20), 4);
     Member small = scene.nodes().getFirst();
     small.resize(SETTINGS.with("memoryBytes", 36L << 20));
     small.host().crash();
@@ -59,11 +59,21 @@ class LargeWritesTest {
     while (rows.size() < 60_000) {
       rows.add("x".repeat(64), scene.world.nowMillis(), 0, 0, rows.size());
     }
-    var done = scene.nodes().getLast().service().orElseThrow().write("large", rows.build());
+    Member gateway = scene.nodes().getLast();
+    var large = rows.build();
+    var done = gateway.service().orElseThrow().write("large", large);
     scene.world.runUntil(done::isDone, SECONDS);
     var refusal = (Refusal) done.exceptionNow();
     assertEquals(Refusal.Reason.TOO_LARGE, refusal.reason());
     assertTrue(refusal.getMessage().contains("smallest node, " + small.name()));
+
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(gateway, small, outcome));
+    scene.rig.health().await(() -> scene.rig.health().shows(small, "drained"), "it is not drained");
+    scene.rig.cluster().remove(small);
+    scene.world.runFor(3 * SECONDS);
+    var again = gateway.service().orElseThrow().write("large", large);
+    scene.world.runUntil(again::isDone, 5 * SECONDS);
+    again.join();
   }
 
   @Test
