@@ -19,7 +19,8 @@ An independent test of this fix found that a starting node still went by its own
 
 **What no fix can reach.** Most members' clocks that are wrong alike look like clocks that have been set right. Two members that both restart with clocks that differ have nothing to choose by, and each goes by its own.
 
-**Cost.** About two small messages a second for each node. Nodes of 0.4.0 do not answer them, so the fix holds once most members are upgraded.
+**Cost.** About two small messages a second for each node. Nodes of 0.4.0 do not answer them, so the fix holds once most members with right clocks are upgraded.
 
 **Tests.** `WrongClockTest`. The two scripts that showed [a backup that could not be restored](restore-refuses-future.md) got their reading in through one node with a wrong clock, which now refuses it, so they can make no trial.
-They passed before this change, and pass after it with all clocks ahead.
+Both passed before this change, and the operator's passes after it with all clocks ahead. `WrongClockBackupIT` takes their place, on a lone node, whose clock nothing can correct.
+An independent test also restored such a backup of a 0.4.0 cluster whole.

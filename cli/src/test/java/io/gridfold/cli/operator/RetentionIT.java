@@ -66,21 +66,12 @@ class RetentionIT {
       retain(cluster, "1h");
       cluster.kill(0);
       // The node wakes to a clock that is a day on, as after an outage.
-      var command = new ProcessBuilder("faketime", "-m", "--exclude-monotonic", "-f", "+1d");
-      command.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
-      command.command().addAll(cluster.node(0).command());
-      Process node = Gridfold.start(command, cluster.log(0));
-      try {
-        Gridfold.await("the node to serve", () -> cluster.get(0, "/readyz").statusCode() == 200);
-        for (String age : new String[] {"1h", "2h"}) {
-          var result = Gridfold.run("retention", "noise", age, "--url", cluster.urls());
-          assertEquals(1, result.status(), result.out());
-          assertTrue((result.out() + result.err()).contains("This drops 1 reading of noise"));
-          assertEquals(1, sum(cluster));
-        }
-      } finally {
-        node.descendants().forEach(ProcessHandle::destroyForcibly);
-        node.waitFor();
+      cluster.restartAhead(0, 1);
+      for (String age : new String[] {"1h", "2h"}) {
+        var result = Gridfold.run("retention", "noise", age, "--url", cluster.urls());
+        assertEquals(1, result.status(), result.out());
+        assertTrue((result.out() + result.err()).contains("This drops 1 reading of noise"));
+        assertEquals(1, sum(cluster));
       }
     }
   }
