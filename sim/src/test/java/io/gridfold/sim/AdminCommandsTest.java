@@ -126,6 +126,15 @@ class AdminCommandsTest {
   }
 
   @Test
+  @ExpectedToFail("the write was refused")
+  void aDeletionOutdatesNoWriteToAnotherDataset() {
+    long seen = await(quick, node -> node.create("ozone")).join();
+    await(quick, node -> node.delete("ozone")).join();
+    var write = await(quick, node -> node.sentAfter(seen).write("noise", oneRow()));
+    assertFalse(write.isCompletedExceptionally(), "the write was refused");
+  }
+
+  @Test
   void aWriteThatWasStoredIsNotCalledOutdated() {
     await(quick, node -> node.create("ozone")).join();
     await(slow, node -> node.setRetention("ozone", 60_000)).join();
