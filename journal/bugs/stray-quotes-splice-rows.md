@@ -15,3 +15,6 @@ Short cells are no longer passed over. A note of several lines would need exactl
 opens and closes in different columns, and the width still comes out right. The same goes for marks in different columns, where skipping dropped two rows and reported one.
 Now the first line is also counted from the row's end and the last from its start. If together they show a date and a position, the input is refused.
 That asks for more than the first check does, as the separators prove less here. `StrayQuotesTest.dittoMarksInSeveralColumnsSpliceNoRows` shows it.
+
+A third test put the ditto marks between the numbers, so that no one cell held both a date and a position. A cell with a line end that begins and ends with the separator is now refused too,
+unless it may be a sensor: `StrayQuotesTest.dittoMarksBetweenTheNumbersSpliceNoRows`.

@@ -38,6 +38,12 @@ final class StrayQuotes {
     // Nearly any short text is a legal sensor, and exports have it as it is.
     boolean mayBeSensor =
         column == layout.column(Field.SENSOR) && cell.length() <= Rows.MAX_SENSOR_BYTES + 1;
+    // Each of two ditto marks is a cell by itself. No note begins and ends with the separator.
+    if (!mayBeSensor
+        && text[from] == layout.separator()
+        && text[until - 1] == layout.separator()) {
+      return true;
+    }
     if ((column > 0 || !mayBeSensor)
         && IntStream.of(layout.named(), layout.fields().length)
             .anyMatch(width -> areEndsOfRows(layout, column, width, first, last))) {
