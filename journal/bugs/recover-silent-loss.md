@@ -16,4 +16,4 @@ Whole segments of an unfinished copy are saved too.
 **Tests.** `SalvageTest`. `DamagedFolderIT` had asserted the lost name beside a ledger; it now asserts the name there, and `unnamed-1` without the ledger.
 
 An independent test of this fix flipped a bit near the end of `ledger/log`. The part before it passed for the whole ledger, so the chunks that the rest named were missed in silence.
-A damaged ledger is now named too: `SalvageTest.aLedgerThatIsDamagedNearItsEndIsNamed`.
+A damaged ledger is now named too, as is a lone node's that ends before its `reach`: `SalvageTest.aLedgerThatIsDamagedNearItsEndIsNamed`.

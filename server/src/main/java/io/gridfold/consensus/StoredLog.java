@@ -20,6 +20,6 @@ public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands, boole
     return new StoredLog(
         snapshot == null ? null : snapshot.state(),
         log.entries().stream().map(RaftEntry::command).filter(Objects::nonNull).toList(),
-        log.file().damage() != null);
+        log.file().damage() != null || log.file().readReach() > log.lastIndex());
   }
 }

@@ -1,5 +1,7 @@
 package io.gridfold.sim;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -66,8 +68,9 @@ class SalvageTest {
   }
 
   /** The entries behind the damage may have named the very chunks that are gone. */
-  @Test
-  void aLedgerThatIsDamagedNearItsEndIsNamed() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLedgerThatIsDamagedNearItsEndIsNamed(int framesFromTheEnd) throws IOException {
     write();
     copy("part", path -> path.startsWith("intake/") ? null : path);
     Path log = dir.resolve("part/ledger/log");
@@ -76,7 +79,7 @@ class SalvageTest {
     for (int at = 0; at < bytes.length; at += 8 + ByteBuffer.wrap(bytes).getInt(at)) {
       frames.add(at);
     }
-    bytes[frames.get(frames.size() - 2) + 8] ^= 1;
+    bytes[frames.get(frames.size() - framesFromTheEnd) + 8] ^= 1;
     Files.write(log, bytes);
     salvage("part");
     assertTrue(
