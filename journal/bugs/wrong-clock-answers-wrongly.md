@@ -7,9 +7,10 @@
 **Cause.** The front end read only the node's own clock.
 
 **Fix.** `ledger.ClusterClock`. The members ask each other for the time once a second, and other nodes ask their parent. A node keeps the time on which most members agree as a distance from its monotonic clock,
-and uses that whenever its own is over 2 s away, so even the first request after a jump is right. With no majority, as in a pair, it keeps the earlier time while any member's clock bears it out.
+and uses that whenever its own is over 2 s away, so even the first request after a jump is right. With no majority, as in a pair, it keeps the earlier time unless every member's clock speaks against it.
 
 An independent test of this fix found that a starting node still went by its own clock until it had heard another. It now gives 503 until then.
+Another found that a running node forgot the time when a restarted member had none to tell. It now keeps it.
 
 | option | why not |
 | --- | --- |

@@ -86,7 +86,7 @@ public final class ClusterClock implements InstantSource {
     if (isVoter()) {
       heard.put(from, tell.ownMillis() - runningMillis());
       agree(theirs);
-    } else {
+    } else if (theirs != null) {
       agreedOffset = theirs;
     }
     known |= agreedOffset != null;
@@ -115,7 +115,7 @@ public final class ClusterClock implements InstantSource {
 
   /**
    * Takes the time on which most voters' clocks agree. Failing that, it keeps the one that was
-   * agreed before, here or by another voter, for as long as some clock bears it out.
+   * agreed before, here or by another voter, unless all their clocks speak against it.
    */
   private void agree(@Nullable Long othersOffset) {
     heard.keySet().retainAll(voters());
@@ -128,7 +128,8 @@ public final class ClusterClock implements InstantSource {
     if (near(middle, clocks) >= Voters.majority(voters().size())) {
       agreedOffset = middle;
     } else {
-      agreedOffset = before != null && near(before, clocks) > 0 ? before : null;
+      boolean refuted = clocks.length == voters().size() && before != null && near(before, clocks) == 0;
+      agreedOffset = refuted ? null : before;
     }
   }
 

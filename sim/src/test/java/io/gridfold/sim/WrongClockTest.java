@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -40,6 +41,21 @@ class WrongClockTest {
     } catch (Refusal starting) {
       assertEquals(Refusal.Reason.UNAVAILABLE, starting.reason());
       return false;
+    }
+  }
+
+  @Test
+  void aNodeKeepsTheClustersTimeWhileTheMembersRestartOneByOne() {
+    Rig rig = start(Settings.tiny(), 4);
+    Member wrong = rig.health().inLedger("none").getFirst();
+    List<Member> members = rig.health().inLedger("leader", "member");
+    wrong.host().skewWallClock(YEAR);
+    for (Member alone : members) {
+      members.forEach(rig.cluster()::holdDown);
+      members.forEach(member -> member.host().crash());
+      rig.cluster().release(alone);
+      assertFalse(
+          rig.world().runUntil(() -> isReadyAndNeverWrong(rig, wrong) && alone.isReady(), 8 * SECONDS));
     }
   }
 
