@@ -39,9 +39,7 @@ final class StrayQuotes {
     boolean mayBeSensor =
         column == layout.column(Field.SENSOR) && cell.length() <= Rows.MAX_SENSOR_BYTES + 1;
     // Each of two ditto marks is a cell by itself. No note begins and ends with the separator.
-    if (!mayBeSensor
-        && text[from] == layout.separator()
-        && text[until - 1] == layout.separator()) {
+    if (!mayBeSensor && text[from] == layout.separator() && text[until - 1] == layout.separator()) {
       return true;
     }
     if ((column > 0 || !mayBeSensor)

@@ -128,7 +128,8 @@ public final class ClusterClock implements InstantSource {
     if (near(middle, clocks) >= Voters.majority(voters().size())) {
       agreedOffset = middle;
     } else {
-      boolean refuted = clocks.length == voters().size() && before != null && near(before, clocks) == 0;
+      boolean refuted =
+          clocks.length == voters().size() && before != null && near(before, clocks) == 0;
       agreedOffset = refuted ? null : before;
     }
   }

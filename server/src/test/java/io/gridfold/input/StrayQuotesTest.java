@@ -50,9 +50,11 @@ class StrayQuotesTest {
   @Test
   void dittoMarksBetweenTheNumbersSpliceNoRows() {
     String rows =
-        "sensor,value,unit,lat,ns,lon,ew,time\n"
-            + "s1,11,\",52.2,\",13.2,\",2026-01-05T08:01:00Z\n"
-            + "s2,12,\",52.3,\",13.3,\",2026-01-05T08:02:00Z\n";
+        """
+        sensor,value,unit,lat,ns,lon,ew,time
+        s1,11,",52.2,",13.2,",2026-01-05T08:01:00Z
+        s2,12,",52.3,",13.3,",2026-01-05T08:02:00Z
+        """;
     assertRefused(2, "hide the rows", CSV, rows, SKIP);
   }
 

@@ -1,8 +1,8 @@
 package io.gridfold.sim;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
@@ -55,7 +55,8 @@ class WrongClockTest {
       members.forEach(member -> member.host().crash());
       rig.cluster().release(alone);
       assertFalse(
-          rig.world().runUntil(() -> isReadyAndNeverWrong(rig, wrong) && alone.isReady(), 8 * SECONDS));
+          rig.world()
+              .runUntil(() -> isReadyAndNeverWrong(rig, wrong) && alone.isReady(), 8 * SECONDS));
     }
   }
 
