@@ -32,6 +32,7 @@ public final class Heart {
   private final Pacer beater;
   private final Pacer passer;
   private final DiskReserve reserve;
+  private final Isolation isolation;
   private List<String> warnings = List.of();
 
   /** The leader that has been sent all the loads, and so needs only the changes. */
@@ -60,6 +61,7 @@ public final class Heart {
     beater = new Pacer(context.loop(), () -> periodNanos(context), this::beat);
     passer = new Pacer(context.loop(), () -> PASS_ON_NANOS, this::passOn);
     this.reserve = reserve;
+    isolation = new Isolation(context);
   }
 
   static long periodNanos(Context context) {
@@ -136,7 +138,8 @@ public final class Heart {
     // A relay would hide from the leader that the two cannot reach each other.
     boolean relayed = relays.isLeaf() && !context.missesLeader();
     NodeId to = relayed ? relays.parent() : context.view().leader();
-    if (to != null) {
+    isolation.advance(periodNanos(context));
+    if (to != null && !isolation.isCutOff()) {
       context.send(to, new Heartbeats(List.of(beat), relayed));
     }
     beater.later();

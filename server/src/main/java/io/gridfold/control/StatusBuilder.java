@@ -129,10 +129,12 @@ final class StatusBuilder {
 
   /**
    * Commits and fresh-cut rounds change their voters one after the other. Only a node that counts
-   * in both can stand in for one that stops. Without a leader, Raft's voters may not be known here.
+   * in both can stand in for one that stops. But one that is away is waited for until both have
+   * dropped it. Without a leader, Raft's voters may not be known here.
    */
   private boolean isMember(NodeId node, boolean fresh) {
-    return map.header().voters().current().contains(node) && (!fresh || raftVoters.contains(node));
+    return map.header().voters().current().contains(node)
+        && (!fresh || raftVoters.contains(node) || !map.isUp(node));
   }
 
   private String whileUp(NodeInfo node, @Nullable Heartbeat beat) {

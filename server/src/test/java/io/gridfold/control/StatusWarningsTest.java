@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Feature;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.tile.Holdings;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,6 +59,18 @@ class StatusWarningsTest {
     assertEquals(List.of("a", "b"), members(OLD));
     voter(OLD, List.of());
     assertEquals(List.of("a", "b", "c"), members(OLD));
+  }
+
+  @Test
+  void aMemberThatIsAwayIsShownUntilRoundsHaveDroppedItToo() {
+    List<NodeId> pair = OLD.subList(0, 2);
+    NodeInfo away = FakeLeader.node(OLD.getLast(), "c", "");
+    leader.commit(draft -> draft.nodes.add(away.with(1, NodeInfo.Health.DOWN, away.drain())));
+    assertEquals(List.of("a", "b", "c"), members(pair));
+    voter(OLD, pair);
+    assertEquals(List.of("a", "b", "c"), members(pair));
+    voter(pair, List.of());
+    assertEquals(List.of("a", "b"), members(pair));
   }
 
   @Test

@@ -145,6 +145,49 @@ final class DeafLeaderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatRestartsAndCannotVoteIsReplaced(boolean missesLeader) {
+    start(4);
+    Member missed = missesLeader ? leader : near;
+    cut(missed, List.of(far));
+    far.host().crash();
+    scene.world.runFor(LONG_NANOS);
+    assertEquals(List.of(far), health.inLedger("none"));
+    assertEquals(0, handOversWithin(LONG_NANOS));
+    scene.rig.cluster().holdDown(missed);
+    missed.host().losePower();
+    assertServe(List.of(outside.getFirst(), far));
+    finish();
+  }
+
+  @Test
+  void orDroppedIfNoNodeCanReplaceIt() {
+    start(3);
+    cut(leader, List.of(far));
+    far.host().crash();
+    health.awaitPair(scene.world.nowNanos());
+    scene.world.runFor(LONG_NANOS);
+    leader.host().crash();
+    scene.world.runFor(5 * SECONDS);
+    assertServe(List.of(near, leader));
+    finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatReachesOnlyOneVoterIsGivenUp(boolean reachesLeader) {
+    start(5);
+    Member lost = outside.getFirst();
+    Member kept = reachesLeader ? leader : near;
+    cut(lost, scene.nodes().stream().filter(node -> node != lost && node != kept).toList());
+    health.await(() -> health.shows(lost, "given_up"), "it is not given up");
+    health.await(() -> !scene.replicas().contains(lost), "it keeps its copy");
+    assertEquals(0, handOversWithin(LONG_NANOS));
+    assertFalse(scene.replicas().contains(lost));
+    finish();
+  }
+
   private void start(int nodes) {
     start(nodes, Scene.oneTile());
   }

@@ -1,0 +1,80 @@
+package io.gridfold.control;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.Voters;
+import io.gridfold.peer.PeerMessage.Ping;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells when this node is cut off from a majority of the voters, though it may still reach the
+ * leader. It can then neither serve nor begin to vote, so it must not pass for a node that is up.
+ * Owned by the main loop.
+ */
+final class Isolation {
+  private static final Logger LOG = LoggerFactory.getLogger(Isolation.class);
+
+  /** In times of {@code down}. A member whose links come up late is still only catching up. */
+  private static final int PATIENCE_DOWNS = 5;
+
+  private final Context context;
+
+  /** Counted in steps, so that this node's own pause adds nothing. */
+  private long outOfTouchNanos;
+
+  private boolean cutOff;
+
+  Isolation(Context context) {
+    this.context = context;
+  }
+
+  boolean isCutOff() {
+    return cutOff;
+  }
+
+  /**
+   * Lets time pass. Rounds also stall for reasons that are no fault of this node's, so once they
+   * have for a while, pings decide.
+   */
+  void advance(long nanos) {
+    boolean fine =
+        context.freshness().isInTouch() || context.self().equals(context.view().leader());
+    outOfTouchNanos = fine ? 0 : outOfTouchNanos + nanos;
+    long downNanos = context.tuning().downNanos();
+    if (outOfTouchNanos <= (PATIENCE_DOWNS - 1) * downNanos) {
+      cutOff = false;
+      return;
+    }
+    List<List<NodeId>> groups = context.map().header().voters().groups();
+    List<NodeId> others =
+        groups.stream()
+            .flatMap(List::stream)
+            .distinct()
+            .filter(voter -> !voter.equals(context.self()))
+            .toList();
+    others.forEach(voter -> context.send(voter, new Ping()));
+    boolean before = cutOff;
+    cutOff =
+        outOfTouchNanos > PATIENCE_DOWNS * downNanos
+            && !groups.stream().allMatch(this::hasMajority);
+    if (cutOff && !before) {
+      LOG.warn(
+          "{} cannot reach the ledger's members {}, and counts as down until it has a majority",
+          context.self(),
+          others.stream().filter(voter -> !isAtHand(voter)).toList());
+    }
+  }
+
+  private boolean hasMajority(List<NodeId> group) {
+    return group.stream().filter(this::isAtHand).count() >= Voters.majority(group.size());
+  }
+
+  /** A voter that has restarted does not count itself until all the others have answered. */
+  private boolean isAtHand(NodeId voter) {
+    return voter.equals(context.self())
+        ? context.freshness().counts()
+        : context.peers().hasAnsweredWithin(voter, context.tuning().downNanos());
+  }
+}
