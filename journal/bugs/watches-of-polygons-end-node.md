@@ -8,4 +8,8 @@
 
 **Fix.** `Stroke.heapBytes` is the one measure. Aggregates, watches and exports lease a URL's region by it, unless that is under 16 KiB.
 
-**Test.** `RequestMemoryTest.aPolygonInAUrlIsLeasedForEachTurnOfTheWorld`.
+An independent test of this fix found that idle watches could then keep the whole budget, so that writes got 429 for good. Together they may now have half.
+
+**Cost.** A `512m` node takes about 650 watches of 400 corners, where it took all 1,450 unaccounted.
+
+**Tests.** `RequestMemoryTest`: `aPolygonInAUrlIsLeasedForEachTurnOfTheWorld` and `watchesLeaveHalfOfTheMemoryToWrites`.

@@ -32,6 +32,10 @@ final class MemoryBudget {
       }
     }
 
+    synchronized long bytes() {
+      return bytes;
+    }
+
     /** The largest share that there can ever be room for. */
     long mostBytes() {
       return limitBytes;

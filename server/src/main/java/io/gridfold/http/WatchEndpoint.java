@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.gridfold.api.Service;
 import io.netty.channel.ChannelOption;
 import java.time.InstantSource;
@@ -21,6 +22,7 @@ final class WatchEndpoint {
   private final Shared shared;
   private final InstantSource clock;
   private final Map<Watch.Key, Watch> watches = new ConcurrentHashMap<>();
+  private final AtomicLong leasedBytes = new AtomicLong();
 
   WatchEndpoint(Service service, Shared shared, InstantSource clock) {
     this.service = service;
@@ -62,6 +64,7 @@ final class WatchEndpoint {
     }
     AggregateQuery query = key.queryAt(clock.millis());
     query.claim(exchange);
+    keepLease(exchange, key);
     exchange.await(
         query.ask(service, exchange.waitedNanos()),
         answer -> {
@@ -83,6 +86,19 @@ final class WatchEndpoint {
                     .join(exchange, first);
               });
         });
+  }
+
+  /** A watch keeps its lease for good, so together they may have only half of the memory. */
+  private void keepLease(Exchange exchange, Watch.Key key) {
+    long bytes = exchange.lease.bytes();
+    exchange.onEnd(() -> {
+      leasedBytes.addAndGet(-bytes);
+      leave(key, exchange);
+    });
+    long others = leasedBytes.getAndAdd(bytes);
+    if (bytes > 0 && others > 0 && others + bytes > exchange.lease.mostBytes() / 2) {
+      throw HttpError.overloaded("this node's memory for the regions of watches is full");
+    }
   }
 
   private void leave(Watch.Key key, Exchange exchange) {

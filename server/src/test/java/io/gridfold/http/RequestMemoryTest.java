@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.util.ArrayList;
 import static io.gridfold.http.TestNode.SPEED;
 import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -99,6 +100,30 @@ class RequestMemoryTest {
     post("format=geojson", point("a").replace("'radius'", note)).refused(400, "limit");
     node.send("POST", SPEED + "/readings?time_format=ppHHmm", "a", "Content-Type", "text/csv")
         .refused(400, "time_format");
+  }
+
+  @Test
+  void watchesLeaveHalfOfTheMemoryToWrites() throws Exception {
+    String zigzag =
+        IntStream.range(0, 900).mapToObj(at -> at % 90 + "," + at % 2).collect(Collectors.joining(","));
+    var watchers = new ArrayList<RawClient>();
+    try {
+      int status = 200;
+      while (status == 200) {
+        watchers.add(node.connect());
+        status = watchers.getLast().get(SPEED + "/watch?window=1h&polygon=" + zigzag).reply().status();
+      }
+      assertEquals(429, status);
+      node.write("tug,1799136000000,1,1,2\n".repeat(50_000)).ok();
+    } finally {
+      for (RawClient watcher : watchers) {
+        watcher.close();
+      }
+    }
+    eventually("all is given back", () -> node.server.memoryInUseBytes() == 0);
+    try (RawClient watcher = node.connect()) {
+      assertEquals(200, watcher.get(SPEED + "/watch?window=1h&polygon=" + zigzag).reply().status());
+    }
   }
 
   @Test
