@@ -123,6 +123,12 @@ public final class Health {
     await(sinceNanos, () -> problem(sinceNanos));
   }
 
+  /** That is due after ten times {@code give-up}, by a clock that may run half as fast again. */
+  private boolean isForgotten(Member node, long lostAtNanos) {
+    long dueNanos = 6 * cluster.settings().tuning().giveUpNanos();
+    return of(node).isEmpty() && cluster.world().nowNanos() - lostAtNanos > dueNanos;
+  }
+
   /**
    * Runs the world until these nodes are given up, or since forgotten, and there is no problem, all
    * within one time limit from their loss. Before that a new tile may be placed on them, however
@@ -132,7 +138,7 @@ public final class Health {
     await(
         lostAtNanos,
         () ->
-            lost.stream().allMatch(node -> shows(node, "given_up") || of(node).isEmpty())
+            lost.stream().allMatch(node -> shows(node, "given_up") || isForgotten(node, lostAtNanos))
                 ? problem(lostAtNanos)
                 : Optional.of("a lost node is not given up"));
   }
