@@ -1,12 +1,12 @@
 package io.gridfold.http;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.gridfold.api.Service;
 import io.netty.channel.ChannelOption;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Serves {@code watch}. A stream's first event comes from a query of its own, which also settles

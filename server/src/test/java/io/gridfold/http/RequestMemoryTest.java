@@ -1,11 +1,11 @@
 package io.gridfold.http;
 
-import java.util.ArrayList;
 import static io.gridfold.http.TestNode.SPEED;
 import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -105,13 +105,16 @@ class RequestMemoryTest {
   @Test
   void watchesLeaveHalfOfTheMemoryToWrites() throws Exception {
     String zigzag =
-        IntStream.range(0, 900).mapToObj(at -> at % 90 + "," + at % 2).collect(Collectors.joining(","));
+        IntStream.range(0, 900)
+            .mapToObj(at -> at % 90 + "," + at % 2)
+            .collect(Collectors.joining(","));
     var watchers = new ArrayList<RawClient>();
     try {
       int status = 200;
       while (status == 200) {
         watchers.add(node.connect());
-        status = watchers.getLast().get(SPEED + "/watch?window=1h&polygon=" + zigzag).reply().status();
+        status =
+            watchers.getLast().get(SPEED + "/watch?window=1h&polygon=" + zigzag).reply().status();
       }
       assertEquals(429, status);
       node.write("tug,1799136000000,1,1,2\n".repeat(50_000)).ok();

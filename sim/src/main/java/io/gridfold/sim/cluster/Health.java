@@ -138,7 +138,8 @@ public final class Health {
     await(
         lostAtNanos,
         () ->
-            lost.stream().allMatch(node -> shows(node, "given_up") || isForgotten(node, lostAtNanos))
+            lost.stream()
+                    .allMatch(node -> shows(node, "given_up") || isForgotten(node, lostAtNanos))
                 ? problem(lostAtNanos)
                 : Optional.of("a lost node is not given up"));
   }
