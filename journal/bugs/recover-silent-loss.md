@@ -17,3 +17,6 @@ Whole segments of an unfinished copy are saved too.
 
 An independent test of this fix flipped a bit near the end of `ledger/log`. The part before it passed for the whole ledger, so the chunks that the rest named were missed in silence.
 A damaged ledger is now named too, as is a lone node's that ends before its `reach`: `SalvageTest.aLedgerThatIsDamagedNearItsEndIsNamed`.
+
+`DamagedFolderIT` then failed: it left the ledger's last record damaged and expected status 0, which was this very silence.
+It now asserts status 1 and the cause with that damage, and status 0 once the record is mended.

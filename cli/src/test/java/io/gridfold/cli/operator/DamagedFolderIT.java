@@ -74,6 +74,12 @@ class DamagedFolderIT {
     segment.resolveSibling("incoming").resolve(segment.getFileName()).toFile().delete();
     Files.delete(Path.of(node.dir(), "identity"));
     Files.delete(Path.of(node.dir(), "lock"));
+    var unsure = Gridfold.run("recover", node.dir(), "--output", dir.resolve("unsure"), "--yes");
+    assertEquals(1, unsure.status(), unsure.err());
+    assertTrue(unsure.out().contains("the ledger is damaged"), unsure.out());
+    assertEquals(ROWS, number("speed: (\\d+) readings", unsure.out()));
+    // The same bits are flipped back, which mends the ledger.
+    spoil(log, Files.size(log) - 1);
     var named = Gridfold.run("recover", node.dir(), "--output", dir.resolve("named"), "--yes");
     assertEquals(ROWS, number("speed: (\\d+) readings", named.succeeded()));
     Files.move(log.getParent(), dir.resolve("ledger"));
