@@ -77,6 +77,7 @@ class DamagedFolderIT {
     var unsure = Gridfold.run("recover", node.dir(), "--output", dir.resolve("unsure"), "--yes");
     assertEquals(1, unsure.status(), unsure.err());
     assertTrue(unsure.out().contains("the ledger is damaged"), unsure.out());
+    assertTrue(unsure.err().contains("left out 0 counted readings, and 1 parts"), unsure.err());
     assertEquals(ROWS, number("speed: (\\d+) readings", unsure.out()));
     // The same bits are flipped back, which mends the ledger.
     spoil(log, Files.size(log) - 1);
