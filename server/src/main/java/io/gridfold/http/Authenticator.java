@@ -4,6 +4,7 @@ import static io.gridfold.input.BadInputException.quote;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
@@ -88,12 +89,8 @@ final class Authenticator {
       }
       return open;
     }
-    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
-    String token =
-        authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
-            ? authorization.substring(BEARER.length()).strip()
-            : InfluxWrites.isTargetOf(exchange.request) ? InfluxWrites.token(authorization) : null;
-    Account account = token == null ? null : known.get(Tokens.hash(token));
+    String token = tokenOf(exchange.request);
+    Account account = lookUp(known, token);
     if (account == null) {
       exchange.replyHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       throw new HttpError(
@@ -103,6 +100,23 @@ final class Authenticator {
               : "send the header Authorization: Bearer TOKEN");
     }
     return account;
+  }
+
+  /** The account that the request's token opens, if any. It says nothing of what is allowed. */
+  @Nullable Account find(HttpRequest request) {
+    Map<ByteBuffer, Account> known = accounts;
+    return known.isEmpty() ? open : lookUp(known, tokenOf(request));
+  }
+
+  private static @Nullable Account lookUp(Map<ByteBuffer, Account> known, @Nullable String token) {
+    return token == null ? null : known.get(Tokens.hash(token));
+  }
+
+  private static @Nullable String tokenOf(HttpRequest request) {
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    return authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? authorization.substring(BEARER.length()).strip()
+        : InfluxWrites.isTargetOf(request) ? InfluxWrites.token(authorization) : null;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -7,29 +9,37 @@ import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a request came from, for the log.
+ * Where a request came from.
  *
  * @param forwardedFor the header in which a proxy names its own client, and anybody may
  */
 record ClientAddress(@Nullable SocketAddress address, @Nullable String forwardedFor) {
   static ClientAddress of(Exchange exchange) {
-    return new ClientAddress(
-        exchange.channel.remoteAddress(), exchange.request.headers().get("x-forwarded-for"));
+    return of(exchange.channel, exchange.request);
+  }
+
+  static ClientAddress of(Channel channel, HttpRequest request) {
+    return new ClientAddress(channel.remoteAddress(), request.headers().get("x-forwarded-for"));
+  }
+
+  @Nullable InetAddress host() {
+    return address instanceof InetSocketAddress inet ? inet.getAddress() : null;
+  }
+
+  /** The last address that the header names. */
+  @Nullable InetAddress forwarded() {
+    return forwardedFor == null
+        ? null
+        : NetUtil.createInetAddressFromIpAddressString(
+            forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip());
   }
 
   @Override
   public String toString() {
-    String host =
-        address instanceof InetSocketAddress inet
-            ? NetUtil.toAddressString(inet.getAddress())
-            : "?";
-    String last =
-        forwardedFor == null
-            ? ""
-            : forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip();
-    InetAddress forwarded = NetUtil.createInetAddressFromIpAddressString(last);
     return "client="
-        + host
-        + (forwarded == null ? "" : " forwarded_for=" + NetUtil.toAddressString(forwarded));
+        + (host() instanceof InetAddress host ? NetUtil.toAddressString(host) : "?")
+        + (forwarded() instanceof InetAddress forwarded
+            ? " forwarded_for=" + NetUtil.toAddressString(forwarded)
+            : "");
   }
 }

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -16,10 +17,9 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedWriteHandler;
 import java.util.List;
-import javax.net.ssl.SSLEngine;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +36,26 @@ final class ClientPipeline {
   private static final int HEAP_BYTES_A_MESSAGE = 400;
 
   private final Channel channel;
-  private final @Nullable Tls tls;
+  private final @Nullable HalfClosingTls tls;
   private final Decoder decoder;
   private boolean resets;
+  private boolean frugal;
 
-  /** Adds the handlers. {@code onInput} runs before each piece of plain text is decoded. */
-  ClientPipeline(Channel channel, @Nullable SslContext security, Runnable onInput) {
+  /**
+   * Adds the handlers.
+   *
+   * @param onInput runs before each piece of plain text is decoded
+   * @param owesReply says whether the client still waits for a reply
+   */
+  ClientPipeline(
+      Channel channel, @Nullable SslContext security, Runnable onInput, BooleanSupplier owesReply) {
     this.channel = channel;
     channel.config().setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    tls = security == null ? null : new Tls(security.newEngine(channel.alloc()));
+    tls =
+        security == null
+            ? null
+            : new HalfClosingTls(security.newEngine(channel.alloc()), owesReply);
     decoder = new Decoder(new Lines(), onInput);
     if (tls != null) {
       channel.pipeline().addLast(tls);
@@ -79,15 +89,40 @@ final class ClientPipeline {
    * @param headBytes the heap of the head that is being served
    */
   long heldBytes(long headBytes) {
-    if (!channel.isActive()) {
-      return 0;
-    }
     long unsentBytes =
         channel.isWritable()
             ? UNSENT.high() + 1 - channel.bytesBeforeUnwritable()
             : UNSENT.low() - 1 + channel.bytesBeforeWritable();
-    long unusualBytes = Math.max(0, headBytes + decoder.heapBytes() - HttpLimits.USUAL_HEAD_BYTES);
-    return unsentBytes + unusualBytes + decoder.heldBytes() + (tls == null ? 0 : tls.heldBytes());
+    return unsentBytes
+        + unusualBytes(headBytes)
+        + decoder.heldBytes()
+        + (tls == null ? 0 : tls.heldBytes());
+  }
+
+  long unusualBytes(long headBytes) {
+    return Math.max(0, headBytes + decoder.heapBytes() - HttpLimits.USUAL_HEAD_BYTES);
+  }
+
+  /** While this is on, the kernel takes little for a client that does not read, not megabytes. */
+  void setFrugal(boolean on) {
+    if (on != frugal && channel.isOpen()) {
+      frugal = on;
+      channel
+          .config()
+          .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, on ? HttpLimits.UNSENT_BYTES : 0L);
+    }
+  }
+
+  /** Goes on with any input that had to wait for a reply. */
+  void readOn() {
+    if (tls != null) {
+      tls.readOn();
+    }
+  }
+
+  /** From now on input is read, but not decoded. */
+  void discardInput() {
+    decoder.discards = true;
   }
 
   /**
@@ -113,13 +148,13 @@ final class ClientPipeline {
     }
   }
 
-  private static final class Tls extends SslHandler {
-    Tls(SSLEngine engine) {
-      super(engine);
-    }
-
-    int heldBytes() {
-      return internalBuffer().capacity();
+  /** Closes for another's sake, from any thread. The reset frees the kernel's buffers too. */
+  static void evict(Channel channel) {
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(() -> evict(channel));
+    } else if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      drop(channel);
     }
   }
 
@@ -147,6 +182,8 @@ final class ClientPipeline {
     /** Netty keeps a buffer that is as long as the longest line so far. */
     private long lineBufferBytes;
 
+    boolean discards;
+
     Decoder(Lines lines, Runnable onInput) {
       super(
           new HttpDecoderConfig()
@@ -168,6 +205,10 @@ final class ClientPipeline {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
+      if (discards || !context.channel().isOpen()) {
+        in.skipBytes(in.readableBytes());
+        return;
+      }
       int from = in.readerIndex();
       super.decode(context, in, out);
       // Netty keeps no more, though it passes over blank lines and whatever follows a failure.

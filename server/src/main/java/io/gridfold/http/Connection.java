@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslContext;
@@ -52,17 +53,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Shared shared;
   private final Router router;
   private final ClientPipeline pipeline;
-  private final boolean overLimit;
   private final long openedNanos = System.nanoTime();
   private final ArrayDeque<HttpObject> parked = new ArrayDeque<>(1);
-  private final MemoryBudget.Lease parkedLease;
+  private Client client;
   private @Nullable Exchange current;
   private boolean betweenRequests = true;
+  private boolean overLimit;
+  private boolean hasServed;
+  private boolean paused;
+  private boolean hasWaited;
   private boolean resuming;
   private boolean closing;
   private boolean holding;
   private boolean inputEnded;
   private long headBytes;
+  private long parkedBytes;
   private long lastInputNanos;
   private long deadlineNanos;
 
@@ -70,14 +75,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.shared = shared;
     this.router = router;
-    overLimit = ConnectionLimit.isExcess(channel);
-    parkedLease = shared.memory.new Lease();
-    pipeline = new ClientPipeline(channel, tls, this::onInput);
+    client = Client.unknown(channel);
+    pipeline = new ClientPipeline(channel, tls, this::onInput, this::owesReply);
   }
 
   void install() {
     long periodNanos = shared.limits.timeout().toNanos() / 10;
-    allow(overLimit ? Duration.ofNanos(periodNanos) : shared.limits.idle());
+    allow(shared.limits.idle());
     ScheduledFuture<?> timer =
         channel
             .eventLoop()
@@ -85,6 +89,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 this::checkDeadline, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
     channel.closeFuture().addListener(_ -> closed(timer));
     channel.pipeline().addLast(this);
+    shared.connectionLimit.assign(channel, client);
   }
 
   private void onInput() {
@@ -99,13 +104,54 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (closing) {
       ReferenceCountUtil.release(message);
-    } else if (parked.isEmpty() && wantsInput()) {
+    } else if (parked.isEmpty() && wantsInput() && takeTurn((HttpObject) message)) {
       handle((HttpObject) message);
     } else {
       // Reading stays on until now so that a client's leaving is noticed.
       channel.config().setAutoRead(false);
       parked.add(onHeap((HttpObject) message));
-      parkedLease.grow(ClientPipeline.heapBytes(parked.getLast()));
+      parkedBytes += ClientPipeline.heapBytes(parked.getLast());
+      countBuffers();
+    }
+  }
+
+  /**
+   * Finds out whose the next message is, and says whether to handle it now. If not, it is a
+   * stranger's and is tried again after a pause. A probe on a new connection never waits.
+   */
+  private boolean takeTurn(HttpObject message) {
+    if (message instanceof HttpRequest request) {
+      belongTo(router.clientOf(channel, request));
+    }
+    boolean free =
+        !client.isStranger()
+            || hasWaited
+            || message instanceof LastHttpContent
+            || (!hasServed
+                && message instanceof HttpRequest request
+                && StatusEndpoints.isProbe(request.uri()));
+    hasWaited = false;
+    if (free || shared.strangersRate.admit(System.nanoTime()) == 0) {
+      return !closing;
+    }
+    paused = true;
+    allow(shared.limits.timeout().plus(HttpLimits.STRANGERS_WAIT));
+    channel
+        .eventLoop()
+        .schedule(this::endPause, HttpLimits.STRANGERS_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    return false;
+  }
+
+  private void endPause() {
+    paused = false;
+    hasWaited = true;
+    resume();
+  }
+
+  private void belongTo(Client next) {
+    if (!next.equals(client) || overLimit) {
+      client = next;
+      overLimit = !shared.connectionLimit.assign(channel, next);
     }
   }
 
@@ -120,14 +166,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean wantsInput() {
-    return current == null || !current.isRead();
+    return !paused && (current == null || !current.isRead());
+  }
+
+  /** Whether a reply is to come that will end by itself. */
+  private boolean owesReply() {
+    return !closing && !wantsInput() && (current == null || !current.endless);
   }
 
   private void handle(HttpObject message) {
     try {
       if (message instanceof HttpRequest request) {
         betweenRequests = false;
-        current = new Exchange(this, channel, shared, request);
+        hasServed = true;
+        channel.attr(ConnectionLimit.BUSY).set(true);
+        pipeline.setFrugal(client.isStranger());
+        current = new Exchange(this, channel, shared, request, client);
         headBytes = ClientPipeline.heapBytes(request);
         if (overLimit) {
           current.closeAfterReply();
@@ -171,6 +225,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The current request has been read and answered. */
   void finished(boolean keepAlive) {
     current = null;
+    channel.attr(ConnectionLimit.BUSY).set(false);
     pipeline.setResetOnClose(false);
     if (!keepAlive || (inputEnded && parked.isEmpty())) {
       linger();
@@ -181,24 +236,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
     countBuffers();
     if (!resuming && !parked.isEmpty()) {
       resume();
+    } else {
+      pipeline.readOn();
     }
   }
 
   private void resume() {
     resuming = true;
-    while (!closing && !parked.isEmpty() && wantsInput()) {
-      parkedLease.grow(-ClientPipeline.heapBytes(parked.element()));
+    while (!closing && !parked.isEmpty() && wantsInput() && takeTurn(parked.element())) {
+      parkedBytes -= ClientPipeline.heapBytes(parked.element());
       handle(parked.remove());
     }
     resuming = false;
     if (parked.isEmpty()) {
       channel.config().setAutoRead(true);
+      pipeline.readOn();
       refuseIfCutShort();
     }
+    countBuffers();
   }
 
   private void endOfInput() {
     inputEnded = true;
+    if (paused) {
+      return;
+    }
     if (current == null) {
       channel.close();
     } else if (!current.isRead()) {
@@ -214,6 +276,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Moves the unusual heap of the current head from the held buffers to a lease. */
+  void leaseHead(MemoryBudget.Lease lease) {
+    long bytes = pipeline.unusualBytes(headBytes);
+    lease.grow(bytes);
+    headBytes -= bytes;
+  }
+
   /** Until the current reply is whole. */
   void resetOnClose() {
     pipeline.setResetOnClose(true);
@@ -225,6 +294,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     closing = true;
+    pipeline.discardInput();
     allow(shared.limits.timeout().dividedBy(5));
     if (last.length == 0) {
       channel.close();
@@ -240,6 +310,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void linger() {
     closing = true;
     betweenRequests = false;
+    pipeline.discardInput();
     if (inputEnded) {
       channel.close();
       return;
@@ -263,12 +334,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Reports what waits for this client, and drops the slowest clients if that is too much. */
   void countBuffers() {
-    long bytes = pipeline.heldBytes(current == null ? 0 : headBytes);
+    long bytes =
+        channel.isActive() ? parkedBytes + pipeline.heldBytes(current == null ? 0 : headBytes) : 0;
     if (bytes > 0 || holding) {
       holding = bytes > 0;
-      for (Channel slow : shared.buffers.hold(channel, bytes)) {
+      for (Channel slow : shared.buffers.hold(channel, client, bytes)) {
         shared.meters.slowClients.accept(1);
-        ClientPipeline.drop(slow);
+        ClientPipeline.evict(slow);
       }
     }
   }
@@ -296,7 +368,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (current == null) {
       var unread = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
-      current = new Exchange(this, channel, shared, unread);
+      current = new Exchange(this, channel, shared, unread, client);
     }
     current.abandon(
         new HttpError(
@@ -348,7 +420,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     timer.cancel(false);
     parked.forEach(ReferenceCountUtil::release);
     parked.clear();
-    parkedLease.resize(0);
+    shared.connectionLimit.release(channel);
     countBuffers();
     if (current != null) {
       current.end();

@@ -1,64 +1,59 @@
 package io.gridfold.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.List;
 
 /**
- * Bounds the clients' sockets as they are accepted, so that they never take the files that the node
- * needs. Connections past the limit are kept long enough to be told so, or to probe the node, and
- * the oldest of them makes room for the newest. The listener's event loop owns it.
+ * Shares out the connections. Each belongs to the client of its latest request. Strangers have what
+ * tokens leave, and some spare ones in which to show a token, to probe the node or to be refused.
+ * Any thread may call.
  */
-final class ConnectionLimit extends ChannelInboundHandlerAdapter {
-  private static final AttributeKey<Boolean> EXCESS = AttributeKey.valueOf("gridfold.excess");
+final class ConnectionLimit {
+  /** Whether a request is under way, so that closing the connection would break it. */
+  static final AttributeKey<Boolean> BUSY = AttributeKey.valueOf("gridfold.busy");
 
-  private final Shared shared;
-  private final SequencedSet<Channel> excess = new LinkedHashSet<>();
-  private int admitted;
+  private final int limit;
+  private final FairShares<Channel> admitted = new FairShares<>();
+  private final FairShares<Channel> strangers = new FairShares<>();
 
-  ConnectionLimit(Shared shared) {
-    this.shared = shared;
+  ConnectionLimit(int limit) {
+    this.limit = limit;
   }
 
-  static boolean isExcess(Channel client) {
-    return client.hasAttr(EXCESS);
-  }
-
-  @Override
-  public void channelRead(ChannelHandlerContext listener, Object accepted) {
-    var client = (Channel) accepted;
-    if (admitted < shared.limits.connections()) {
-      admitted++;
-    } else {
-      client.attr(EXCESS).set(true);
-      excess.add(client);
+  /**
+   * Gives a connection to a client, and closes others to make room.
+   *
+   * @return false if the node is full and no client has more than this one. It is then a stranger's
+   */
+  boolean assign(Channel channel, Client client) {
+    List<Channel> evicted = List.of();
+    List<Channel> surplus;
+    boolean taken;
+    synchronized (this) {
+      release(channel);
+      if (!client.isStranger()) {
+        evicted = admitted.admit(channel, client, 1, limit, ConnectionLimit::isIdle);
+      }
+      taken = !evicted.contains(channel);
+      if (client.isStranger() || !taken) {
+        strangers.put(channel, new Client(null, client.address(), client.forwardedFor()), 1);
+      }
+      surplus = strangers.trimTo(limit - admitted.total() + HttpLimits.EXCESS_CONNECTIONS);
     }
-    count(listener, 1);
-    listener.fireChannelRead(client);
-    client
-        .closeFuture()
-        .addListener(_ -> listener.executor().execute(() -> closed(listener, client)));
-    if (excess.size() > HttpLimits.EXCESS_CONNECTIONS) {
-      Channel oldest = excess.removeFirst();
-      oldest.eventLoop().execute(() -> ClientPipeline.drop(oldest));
+    if (taken) {
+      evicted.forEach(ClientPipeline::evict);
     }
+    surplus.forEach(ClientPipeline::evict);
+    return taken;
   }
 
-  private void closed(ChannelHandlerContext listener, Channel client) {
-    if (isExcess(client)) {
-      excess.remove(client);
-    } else {
-      admitted--;
-    }
-    count(listener, -1);
+  synchronized void release(Channel channel) {
+    admitted.remove(channel);
+    strangers.remove(channel);
   }
 
-  /** While closing lags behind, new connections wait in the kernel, where they take no file. */
-  private void count(ChannelHandlerContext listener, int change) {
-    int open = shared.connections.addAndGet(change);
-    listener.channel().config().setAutoRead(open < shared.limits.sockets());
+  private static boolean isIdle(Channel channel) {
+    return !Boolean.TRUE.equals(channel.attr(BUSY).get());
   }
 }

@@ -46,6 +46,7 @@ final class Exchange {
 
   final HttpRequest request;
   final Channel channel;
+  final Client client;
   final MemoryBudget.Lease lease;
   final Permit permit;
   final HttpHeaders replyHeaders =
@@ -75,12 +76,14 @@ final class Exchange {
   private boolean written;
   private boolean ended;
 
-  Exchange(Connection connection, Channel channel, Shared shared, HttpRequest request) {
+  Exchange(
+      Connection connection, Channel channel, Shared shared, HttpRequest request, Client client) {
     this.connection = connection;
     this.channel = channel;
     this.shared = shared;
     this.request = request;
-    lease = shared.memory.new Lease();
+    this.client = client;
+    lease = shared.memory.new Lease(client);
     permit = new Permit(this, shared.stranger);
     keepAlive = HttpUtil.isKeepAlive(request);
   }
@@ -88,6 +91,11 @@ final class Exchange {
   /** Refuses a request that is meant for a cluster which this node is not in. */
   void checkCluster() {
     shared.cluster.check(request.headers());
+  }
+
+  /** Leases the heap of an unusually large head, for a reply that no client's delay explains. */
+  void leaseHead() {
+    connection.leaseHead(lease);
   }
 
   /** Collects the body and passes it on. */

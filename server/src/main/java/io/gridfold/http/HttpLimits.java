@@ -31,7 +31,12 @@ record HttpLimits(
   /** A body must keep up this average once its time-out has passed. */
   static final int MIN_BODY_BYTES_PER_SECOND = 4096;
 
-  /** Connections past the limit that are kept until they have had a reply. */
+  /** Past this rate, each request and piece of a body from a stranger waits for a while. */
+  static final int STRANGERS_REQUESTS_A_SECOND = 1000;
+
+  static final Duration STRANGERS_WAIT = Duration.ofMillis(500);
+
+  /** Strangers may have so many connections past the limit. */
   static final int EXCESS_CONNECTIONS = 128;
 
   /** The least limit on open files at which clients' sockets fit in half of them. */

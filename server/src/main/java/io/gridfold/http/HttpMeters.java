@@ -56,7 +56,7 @@ final class HttpMeters {
   /** Brings the gauges up to date, before a scrape. */
   void sample(Shared shared) {
     connections.accept(shared.connections.get());
-    watches.accept(shared.watches.get());
+    watches.accept(shared.watches.count());
     memoryBytes.accept(shared.memory.usedBytes());
   }
 }

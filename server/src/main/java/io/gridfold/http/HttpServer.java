@@ -58,7 +58,7 @@ public final class HttpServer implements AutoCloseable {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
-            .handler(new ConnectionLimit(shared))
+            .handler(new SocketLimit(shared))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -119,7 +119,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   int openWatches() {
-    return shared.watches.get();
+    return shared.watches.count();
   }
 
   void sumUp() {

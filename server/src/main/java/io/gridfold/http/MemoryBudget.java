@@ -1,24 +1,34 @@
 package io.gridfold.http;
 
-import java.util.concurrent.atomic.AtomicLong;
-
-/** Bounds the heap that requests in flight hold. Any thread may lease from it. */
+/**
+ * Bounds the heap that requests in flight hold. Each client must leave free a part of what it holds
+ * itself, so none can fill it. Any thread may lease from it.
+ */
 final class MemoryBudget {
   private final long limitBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+
+  /** Its lock comes after a lease's. */
+  private final FairShares<Lease> leases = new FairShares<>();
 
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   long usedBytes() {
-    return usedBytes.get();
+    synchronized (leases) {
+      return leases.total();
+    }
   }
 
   /** One request's share. Any thread may use it. */
   final class Lease {
+    private final Client client;
     private long bytes;
     private boolean closed;
+
+    Lease(Client client) {
+      this.client = client;
+    }
 
     /** From now on it can only shrink, which ends any work that would take more. */
     synchronized void close() {
@@ -43,8 +53,10 @@ final class MemoryBudget {
 
     /** Throws a 429 now if there is no room for an estimated share. It takes nothing. */
     synchronized void expect(long estimatedBytes) {
-      long shareBytes = Math.min(estimatedBytes, limitBytes);
-      check(shareBytes, usedBytes.get() + shareBytes - bytes);
+      synchronized (leases) {
+        long shareBytes = Math.min(estimatedBytes, limitBytes);
+        check(client, shareBytes, shareBytes - bytes);
+      }
     }
 
     /** Changes the share's size, or throws a 429 or 413. Shrinking always works. */
@@ -56,13 +68,12 @@ final class MemoryBudget {
       if (growth > 0) {
         requireOpen();
       }
-      long used;
-      do {
-        used = usedBytes.get();
+      synchronized (leases) {
         if (growth > 0) {
-          check(newBytes, used + growth);
+          check(client, newBytes, growth);
         }
-      } while (!usedBytes.compareAndSet(used, used + growth));
+        leases.put(this, client, newBytes);
+      }
       bytes = newBytes;
     }
 
@@ -71,7 +82,7 @@ final class MemoryBudget {
     }
   }
 
-  private void check(long shareBytes, long totalBytes) {
+  private void check(Client client, long shareBytes, long growthBytes) {
     if (shareBytes > limitBytes) {
       throw new HttpError(
           HttpError.Code.TOO_LARGE,
@@ -79,9 +90,15 @@ final class MemoryBudget {
               + (limitBytes >> 20)
               + " MiB that this node has for requests; send it in parts, or raise --memory");
     }
-    // Large requests leave an eighth to the small ones, unless they need nearly all.
-    long reserveBytes = shareBytes > limitBytes / 64 ? limitBytes / 8 : 0;
-    if (totalBytes > Math.max(limitBytes - reserveBytes, shareBytes + limitBytes / 16)) {
+    // A client's large requests leave an eighth to its small ones, and those leave half of that.
+    long heldBytes = leases.heldBy(client) + growthBytes;
+    long smallBytes = limitBytes / 64;
+    long reserveBytes =
+        shareBytes > smallBytes ? Math.max(heldBytes / 7, smallBytes) : heldBytes / 15;
+    // One request may need nearly all, and then other clients still have a sixteenth.
+    long largestBytes = Math.max(shareBytes, leases.mostBesides(client));
+    long roomBytes = Math.max(limitBytes - reserveBytes, largestBytes + limitBytes / 16);
+    if (leases.total() + growthBytes > roomBytes) {
       throw HttpError.overloaded("the node's memory for requests in flight is full");
     }
   }

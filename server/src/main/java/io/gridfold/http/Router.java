@@ -4,6 +4,7 @@ import static io.gridfold.input.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -18,12 +19,35 @@ final class Router {
   private static final List<String> NAMED_PREFIXES =
       List.of("/v1/datasets/", "/v1/nodes/", "/page/");
 
+  /** A path as the routes have it, and what stood for its {@code {name}}. */
+  private record Path(String pattern, String name) {
+    static Path of(String path) {
+      for (String prefix : NAMED_PREFIXES) {
+        if (path.startsWith(prefix) && path.length() > prefix.length()) {
+          int slash = path.indexOf('/', prefix.length());
+          int end = slash < 0 ? path.length() : slash;
+          return new Path(
+              prefix + "{name}" + path.substring(end), path.substring(prefix.length(), end));
+        }
+      }
+      return new Path(path, "");
+    }
+  }
+
   private final Authenticator authenticator;
   private final Map<String, List<Route>> routesByPath;
 
   Router(Authenticator authenticator, List<Route> routes) {
     this.authenticator = authenticator;
     routesByPath = routes.stream().collect(Collectors.groupingBy(Route::path));
+  }
+
+  /** Whose a request is, before any work is done for it. */
+  Client clientOf(Channel channel, HttpRequest request) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    List<Route> routes = routesByPath.get(Path.of(path).pattern);
+    boolean needsToken = routes != null && routes.getFirst().right() != null;
+    return Client.of(needsToken ? authenticator.find(request) : null, channel, request);
   }
 
   void route(Exchange exchange) {
@@ -39,17 +63,8 @@ final class Router {
     // Netty gives each byte as a character, and curl sends UTF-8 unescaped.
     String target = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
     var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
-    String path = uri.rawPath();
-    String name = "";
-    for (String prefix : NAMED_PREFIXES) {
-      if (path.startsWith(prefix) && path.length() > prefix.length()) {
-        int slash = path.indexOf('/', prefix.length());
-        int end = slash < 0 ? path.length() : slash;
-        name = path.substring(prefix.length(), end);
-        path = prefix + "{name}" + path.substring(end);
-      }
-    }
-    List<Route> routes = routesByPath.get(path);
+    Path path = Path.of(uri.rawPath());
+    List<Route> routes = routesByPath.get(path.pattern);
     if (routes == null) {
       throw new HttpError(
           HttpError.Code.NOT_FOUND,
@@ -58,7 +73,7 @@ final class Router {
     Route route = choose(routes, exchange);
     exchange.right = route.right();
     exchange.permit.open(route, authenticator);
-    Parameters parameters = Parameters.of(name, uri, route.parameters());
+    Parameters parameters = Parameters.of(path.name, uri, route.parameters());
     if (!exchange.permit.admit(parameters)) {
       return;
     }

@@ -25,7 +25,10 @@ final class Shared {
   final Audit audit;
   final Account stranger;
   final AtomicInteger connections = new AtomicInteger();
-  final AtomicInteger watches = new AtomicInteger();
+  final ConnectionLimit connectionLimit;
+  final WatchLimit watches;
+  final RateLimit strangersRate =
+      new RateLimit(HttpLimits.STRANGERS_REQUESTS_A_SECOND, System.nanoTime());
   private final Executor quickWork;
   private final Executor bulkWork;
 
@@ -38,6 +41,8 @@ final class Shared {
     long memoryBytes = settings.memoryBytes();
     memory = new MemoryBudget(memoryBytes);
     buffers = new HeldBuffers(Math.min(memoryBytes / 3, PlatformDependent.maxDirectMemory() / 3));
+    connectionLimit = new ConnectionLimit(limits.connections());
+    watches = new WatchLimit(limits.watches(), memoryBytes / 2);
     meters = new HttpMeters(recorder);
     audit = new Audit(recorder, settings.log());
     stranger = new Account(Set.of(), Grant.UNLIMITED, null, audit.of(Audit.UNKNOWN));

@@ -29,8 +29,7 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
   }
 
   void readyz(Exchange exchange) {
-    String obstacle =
-        ConnectionLimit.isExcess(exchange.channel) ? shared.limits.describeFull() : shared.obstacle;
+    String obstacle = shared.obstacle;
     if (obstacle != null) {
       throw new HttpError(HttpError.Code.UNAVAILABLE, obstacle);
     }

@@ -6,7 +6,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Serves {@code watch}. A stream's first event comes from a query of its own, which also settles
@@ -22,7 +21,6 @@ final class WatchEndpoint {
   private final Shared shared;
   private final InstantSource clock;
   private final Map<Watch.Key, Watch> watches = new ConcurrentHashMap<>();
-  private final AtomicLong leasedBytes = new AtomicLong();
 
   WatchEndpoint(Service service, Shared shared, InstantSource clock) {
     this.service = service;
@@ -58,13 +56,10 @@ final class WatchEndpoint {
 
   private void start(Exchange exchange, Watch.Key key) {
     exchange.onEnd(() -> leave(key, exchange));
-    if (shared.watches.incrementAndGet() > shared.limits.watches()) {
-      throw HttpError.overloaded(
-          "this node has its limit of " + shared.limits.watches() + " watches");
-    }
     AggregateQuery query = key.queryAt(clock.millis());
     query.claim(exchange);
-    keepLease(exchange, key);
+    exchange.leaseHead();
+    shared.watches.admit(exchange);
     exchange.await(
         query.ask(service, exchange.waitedNanos()),
         answer -> {
@@ -88,21 +83,8 @@ final class WatchEndpoint {
         });
   }
 
-  /** A watch keeps its lease for good, so together they may have only half of the memory. */
-  private void keepLease(Exchange exchange, Watch.Key key) {
-    long bytes = exchange.lease.bytes();
-    exchange.onEnd(() -> {
-      leasedBytes.addAndGet(-bytes);
-      leave(key, exchange);
-    });
-    long others = leasedBytes.getAndAdd(bytes);
-    if (bytes > 0 && others > 0 && others + bytes > exchange.lease.mostBytes() / 2) {
-      throw HttpError.overloaded("this node's memory for the regions of watches is full");
-    }
-  }
-
   private void leave(Watch.Key key, Exchange exchange) {
-    shared.watches.decrementAndGet();
+    shared.watches.leave(exchange);
     watches.computeIfPresent(key, (_, watch) -> watch.leave(exchange) ? watch : null);
   }
 }

@@ -212,9 +212,9 @@ class ConnectionTest {
   void refusesAConnectionTooMany() throws Exception {
     try (var small = new TestNode(new HttpLimits(1, 1, LONG, LONG, LONG), 8 << 20);
         RawClient first = small.connect()) {
-      first.get("/healthz").reply().ok();
+      first.get("/v1/datasets").reply().ok();
       small.get("/v1/datasets").refused(429, "1 connections");
-      first.get("/healthz").reply().ok();
+      first.get("/v1/datasets").reply().ok();
     }
   }
 
@@ -222,12 +222,14 @@ class ConnectionTest {
   void answersProbesHoweverManyClientsWait() throws Exception {
     var crowd = new ArrayList<RawClient>();
     try (var small = new TestNode(new HttpLimits(1, 1, Duration.ofHours(1), LONG, LONG), 8 << 20)) {
+      crowd.add(small.connect());
+      crowd.getFirst().get("/v1/datasets").reply().ok();
       for (int i = 0; i < 4 * HttpLimits.EXCESS_CONNECTIONS; i++) {
         crowd.add(small.connect());
       }
       small.get("/healthz").ok();
       assertEquals("up 1\n", small.get("/metrics").text());
-      small.get("/readyz").refused(503, "1 connections");
+      small.get("/readyz").ok();
       eventually(
           "the oldest in excess are closed",
           () -> small.server.openConnections() <= 1 + HttpLimits.EXCESS_CONNECTIONS);

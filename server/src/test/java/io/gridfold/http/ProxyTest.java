@@ -7,18 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import javax.net.ssl.KeyManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -99,24 +96,7 @@ class ProxyTest {
     node.write(ROW).ok();
     node.service.exportRepeats = 5000;
     byte[] whole = node.get(SPEED + "/readings").bytes();
-    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    Programs.output(
-        new ProcessBuilder(
-                keytool,
-                "-genkeypair",
-                "-keyalg",
-                "EC",
-                "-dname",
-                "CN=node",
-                "-keystore",
-                "keys",
-                "-storepass",
-                "secret")
-            .directory(folder.toFile()));
-    char[] password = "secret".toCharArray();
-    var keys = KeyManagerFactory.getInstance("PKIX");
-    keys.init(KeyStore.getInstance(folder.resolve("keys").toFile(), password), password);
-    node.server.use(SslContextBuilder.forServer(keys).build());
+    node.useTls(folder);
 
     Programs.output(curl(SPEED + "/readings", "-o", "whole"));
     assertArrayEquals(whole, Files.readAllBytes(folder.resolve("whole")));

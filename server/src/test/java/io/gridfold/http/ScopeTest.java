@@ -206,7 +206,12 @@ class ScopeTest {
     request.headers().set("Authorization", "Bearer city" + PAD);
     var channel = new EmbeddedChannel();
     var exchange =
-        new Exchange(new Connection(channel, null, shared, router), channel, shared, request);
+        new Exchange(
+            new Connection(channel, null, shared, router),
+            channel,
+            shared,
+            request,
+            Client.unknown(channel));
     assertThrows(IllegalStateException.class, () -> router.route(exchange));
     assertFalse(exchange.hasReplied());
   }

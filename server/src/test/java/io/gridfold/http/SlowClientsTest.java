@@ -108,15 +108,16 @@ class SlowClientsTest {
   @Test
   void progressPutsAConnectionLastInLine() {
     var buffers = new HeldBuffers(100);
+    var client = new Client(null, null, null);
     Channel first = new EmbeddedChannel();
     Channel second = new EmbeddedChannel();
     Channel third = new EmbeddedChannel();
-    assertTrue(buffers.hold(first, 50).isEmpty());
-    assertTrue(buffers.hold(second, 50).isEmpty());
-    assertTrue(buffers.hold(first, 40).isEmpty());
-    assertEquals(List.of(second), buffers.hold(third, 50));
-    assertTrue(buffers.hold(second, 0).isEmpty());
-    assertTrue(buffers.hold(first, 0).isEmpty());
-    assertTrue(buffers.hold(third, 100).isEmpty());
+    assertTrue(buffers.hold(first, client, 50).isEmpty());
+    assertTrue(buffers.hold(second, client, 50).isEmpty());
+    assertTrue(buffers.hold(first, client, 40).isEmpty());
+    assertEquals(List.of(second), buffers.hold(third, client, 50));
+    assertTrue(buffers.hold(second, client, 0).isEmpty());
+    assertTrue(buffers.hold(first, client, 0).isEmpty());
+    assertTrue(buffers.hold(third, client, 100).isEmpty());
   }
 }

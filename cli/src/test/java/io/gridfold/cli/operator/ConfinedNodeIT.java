@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.cli.fixture.Gridfold;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node with one core, little memory, few files and no temp folder, as in a tight container. */
 class ConfinedNodeIT {
+  private static final byte[] REQUEST =
+      "GET /v1/token HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+
   @TempDir Path dir;
   private final int port = Gridfold.freePorts(2);
 
@@ -65,6 +69,12 @@ class ConfinedNodeIT {
       }
       Gridfold.await("new files", () -> curl("/metrics").contains("\ngridfold_buffer_bytes 0.0"));
       assertEquals("{\"status\":\"up\"}", curl("/healthz").strip());
+      assertTrue(curl("/v1/datasets").contains("speed"));
+      for (int i = 0; i < 256; i++) {
+        crowd.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        crowd.getLast().getOutputStream().write(REQUEST);
+        assertEquals('H', crowd.getLast().getInputStream().read());
+      }
       assertTrue(curl("/v1/datasets").contains("limit of 256 connections"));
       for (Socket socket : crowd) {
         socket.close();

@@ -1,0 +1,50 @@
+package io.gridfold.http;
+
+import java.util.List;
+
+/**
+ * Shares out the watches, and the memory that they keep for good. When either is used up, a new
+ * watch ends those of a client that has more. Any thread may call.
+ */
+final class WatchLimit {
+  private final int limit;
+  private final long limitBytes;
+  private final FairShares<Exchange> streams = new FairShares<>();
+  private final FairShares<Exchange> leases = new FairShares<>();
+
+  WatchLimit(int limit, long limitBytes) {
+    this.limit = limit;
+    this.limitBytes = limitBytes;
+  }
+
+  /** Counts a watch and its lease until it leaves, or throws a 429. */
+  void admit(Exchange watch) {
+    String full = "this node has its limit of " + limit + " watches";
+    take(streams, watch, 1, limit, full);
+    full = "this node's memory for the regions of watches is full";
+    take(leases, watch, watch.lease.bytes(), limitBytes, full);
+  }
+
+  private void take(
+      FairShares<Exchange> shares, Exchange watch, long size, long most, String whenFull) {
+    List<Exchange> evicted;
+    synchronized (this) {
+      evicted = shares.admit(watch, watch.client, size, most, _ -> true);
+    }
+    evicted.stream()
+        .filter(other -> !other.equals(watch))
+        .forEach(other -> ClientPipeline.evict(other.channel));
+    if (evicted.contains(watch)) {
+      throw HttpError.overloaded(whenFull);
+    }
+  }
+
+  synchronized void leave(Exchange watch) {
+    streams.remove(watch);
+    leases.remove(watch);
+  }
+
+  synchronized int count() {
+    return (int) streams.total();
+  }
+}
