@@ -43,9 +43,15 @@ public interface Disk {
 
   /**
    * Maps a finished file, read-only, holding no descriptor. The mapping outlives the file's name,
-   * and ends when nothing refers to it.
+   * and keeps its room until it is discarded or collected.
    */
   MemorySegment map(String path);
+
+  /**
+   * Parts what {@link #map} gave from its file, whose room then comes back if it has been deleted.
+   * The addresses stay valid, so a late reader meets damage and not a crash.
+   */
+  default void discard(MemorySegment file) {}
 
   /**
    * Takes the parts of a mapped file that are about to be read. From now on, any other miss waits

@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,6 +29,7 @@ final class Rebuild {
   private final HotShape shape;
   private final HotMemory memory;
   private final HeldRows held;
+  private final Hold hold;
   private final long binMillis;
   private final long untilMillis;
   private final Runnable onStep;
@@ -49,6 +51,7 @@ final class Rebuild {
     this.shape = shape;
     this.memory = memory;
     this.held = held;
+    hold = held.hold();
     this.binMillis = binMillis;
     this.onStep = onStep;
     slabs = new Slabs(shape, memory, readers, 2);
@@ -99,6 +102,7 @@ final class Rebuild {
     if (next == State.RUNNING) {
       start();
     } else {
+      hold.close();
       memory.endRebuild();
     }
     BuildScratch.trim(shape);

@@ -95,6 +95,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void discard(MemorySegment file) {
+    BlankPages.cover(file);
+  }
+
+  @Override
   public Consumer<MemorySegment> readAhead(MemorySegment file) {
     return new ReadAdvice(file)::willNeed;
   }

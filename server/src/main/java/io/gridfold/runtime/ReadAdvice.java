@@ -49,7 +49,7 @@ final class ReadAdvice {
     advise(file.address(), file.byteSize(), MADV_RANDOM);
   }
 
-  private static MethodHandle find(String name, FunctionDescriptor type) {
+  static MethodHandle find(String name, FunctionDescriptor type) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type);
   }

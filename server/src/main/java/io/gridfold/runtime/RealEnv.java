@@ -21,7 +21,7 @@ public final class RealEnv {
 
   private static final long SAMPLE_NANOS = 250 * MILLIS;
 
-  /** A file's mapping, and with it a deleted file's room, is freed only by a collection. */
+  /** The addresses of a mapping are freed only by a collection. */
   private static final long COLLECT_NANOS = 20 * SECONDS;
 
   private RealEnv() {}

@@ -2,20 +2,28 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Run;
 import io.gridfold.env.Disk;
+import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
- * A tile's durable state: exactly its readings at one cut. The contents stay readable while this is
- * referred to, even once the store has deleted the files.
+ * A tile's durable state: exactly its readings at one cut. The contents stay readable while it is
+ * held, even once the store has deleted the files.
  *
  * @param manifest what {@link Stores#install} needs besides the files
+ * @param holds see {@link #hold}
  */
-public record Checkpoint(long cut, byte[] manifest, List<File> files) {
+public record Checkpoint(long cut, byte[] manifest, List<File> files, Supplier<Hold> holds) {
+  /** As {@link TileVersion#hold}. */
+  public Hold hold() {
+    return holds.get();
+  }
+
   /** An immutable file, named within the tile's folder. */
   public record File(String name, long bytes, Run run) {
     /** May block on the disk, and may meet damage. */

@@ -7,6 +7,7 @@ import io.gridfold.cell.RowSet;
 import io.gridfold.cell.Sieve;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Hold;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.piece.TilePieces;
 import io.gridfold.reading.Box;
@@ -49,11 +50,15 @@ final class Contents {
   private static final int TAIL_BYTES_A_ROW = 58;
 
   final int batchRows;
-  final Locators locators = new Locators();
+  final Locators locators;
 
   private final NodeStores node;
   private final Sieve sieve = new Sieve();
   private volatile Version version;
+
+  /** The store's own hold on that version's files. */
+  private Hold own;
+
   private volatile Box retained = Box.ALL;
   private long cut;
   private boolean adding;
@@ -84,6 +89,8 @@ final class Contents {
             null,
             0,
             0);
+    own = version.hold();
+    locators = new Locators(node.mappings);
   }
 
   Version version() {
@@ -104,7 +111,7 @@ final class Contents {
 
   Version add(long newCut, boolean ends, List<Rows> offered) {
     Before before = beginAdd(newCut, offered.stream().mapToInt(Rows::size).sum());
-    try {
+    try (var _ = before.hold) {
       // Whatever can meet damage comes first, so that an add is whole or not at all.
       var batches = new ArrayDeque<>(batches(offered));
       for (Arrivals batch : batches) {
@@ -133,14 +140,15 @@ final class Contents {
   }
 
   /** A version, and as of the same moment the filters that hold its rows in memory. */
-  private record Before(Version version, List<Filter> filters) {}
+  private record Before(Version version, Hold hold, List<Filter> filters) {}
 
   private synchronized Before beginAdd(long newCut, int rows) {
     if (newCut < cut) {
       throw new IllegalArgumentException("expected cut " + cut + " or later but got " + newCut);
     }
+    Hold hold = version.hold();
     adding = true;
-    return new Before(version, sieve.offer(rows));
+    return new Before(version, hold, sieve.offer(rows));
   }
 
   private synchronized void endAdd() {
@@ -264,5 +272,15 @@ final class Contents {
   /** Takes new segments, in place of the old ones and of some parts in memory. */
   synchronized void sealed(List<? extends Part> gone, List<Segment> segments) {
     version = version.withSegments(segments, gone);
+    Hold replaced = own;
+    own = version.hold();
+    node.mappings.closeLater(replaced);
+  }
+
+  /** Lets go of the files. Only the disk job calls it. */
+  synchronized void close() {
+    node.mappings.closeLater(own);
+    own = Hold.NONE;
+    locators.close();
   }
 }

@@ -102,6 +102,7 @@ final class DiskWork {
       now.version().segments().forEach(segment -> node.filters.forget(segment.run()));
       regrouping.end();
       folder.close();
+      contents.close();
       closed.complete(null);
       scrubs.forEach(left -> left.ended.complete(null));
       return false;

@@ -34,8 +34,8 @@ final class Folder {
   /** Files that no manifest on the disk can name. */
   private final List<String> uncommitted = new ArrayList<>();
 
-  /** The runs of the files that are in use, by the files' numbers. */
-  private final Map<Long, Run> runs = new TreeMap<>();
+  /** The segments that are in use, by their files' numbers. */
+  private final Map<Long, Segment> opened = new TreeMap<>();
 
   /** The numbers of the files of a regrouping that is under way. */
   private final Set<Long> aside = new TreeSet<>();
@@ -176,7 +176,7 @@ final class Folder {
   /** Deletes the segments that were written aside, and that no commit has named. */
   void dropAside() {
     for (long number : aside) {
-      runs.remove(number);
+      forget(number);
       disk.deleteIfRoom(pathOf(Manifest.Entry.name(number)));
     }
     aside.clear();
@@ -204,9 +204,17 @@ final class Folder {
   }
 
   private Segment open(Manifest.Entry file) {
-    Run run = Run.outlined(outline(file), mappings.source(path, file.number()));
-    runs.put(file.number(), run);
-    return new Segment(file, run);
+    MappedFile mapped = mappings.file(path, file.number());
+    var segment = new Segment(file, Run.outlined(outline(file), mapped), mapped);
+    opened.put(file.number(), segment);
+    return segment;
+  }
+
+  /** Lets go of a file that no version ever had. */
+  private void forget(long number) {
+    if (opened.remove(number) instanceof Segment segment) {
+      segment.mapped().end();
+    }
   }
 
   /** Makes a manifest the folder's own. After a {@link DiskFullException} the old one stands. */
@@ -234,10 +242,11 @@ final class Folder {
     var named = new HashSet<>(List.of(MANIFEST));
     manifest.segments().forEach(file -> named.add(file.name()));
     aside.forEach(number -> named.add(Manifest.Entry.name(number)));
-    for (long number : List.copyOf(runs.keySet())) {
-      if (!named.contains(Manifest.Entry.name(number)) && runs.remove(number) instanceof Run run) {
+    for (long number : List.copyOf(opened.keySet())) {
+      if (!named.contains(Manifest.Entry.name(number))
+          && opened.remove(number) instanceof Segment gone) {
         // Earlier versions still read it.
-        Mappings.keep(run);
+        Mappings.keep(gone.run());
       }
     }
     unswept = null;
@@ -262,15 +271,17 @@ final class Folder {
 
   /** Deletes what was written since the last commit, and was not kept. */
   void abandon() {
-    runs.keySet().removeIf(number -> uncommitted.contains(Manifest.Entry.name(number)));
+    List.copyOf(opened.keySet()).stream()
+        .filter(number -> uncommitted.contains(Manifest.Entry.name(number)))
+        .forEach(this::forget);
     uncommitted.forEach(name -> disk.deleteIfRoom(pathOf(name)));
     uncommitted.clear();
   }
 
   /** Lets the versions that are still in use outlive the folder. */
   void close() {
-    runs.values().forEach(mappings::keepIfRoom);
-    runs.clear();
+    opened.values().forEach(segment -> mappings.keepIfRoom(segment.run()));
+    opened.clear();
   }
 
   String pathOf(String name) {

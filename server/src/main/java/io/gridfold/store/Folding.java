@@ -60,13 +60,15 @@ final class Folding {
     });
     version.pieces().keepUp(version);
     TileStore.Size size = version.size();
-    try {
+    try (var _ = version.hold()) {
       if (!index.step(version, size.rows() - size.sealedRows())) {
         return false;
       }
     } catch (DamagedFileException damage) {
       index.end();
       onDamage.accept(damage);
+    } catch (OutdatedException _) {
+      // This step stood still for seconds. The next takes the newest version.
     }
     contents.folded(index.version(), 0);
     return true;

@@ -5,6 +5,7 @@ import io.gridfold.cell.Locator;
 import io.gridfold.cell.Run;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +50,30 @@ final class Locators {
   /** Oldest first, which is mostly largest first. */
   private volatile List<Group> groups = List.of();
 
+  private final Mappings mappings;
   private int scrubs;
+
+  Locators(Mappings mappings) {
+    this.mappings = mappings;
+  }
+
+  void close() {
+    setGroups(List.of());
+  }
+
+  /** A writer that still reads one of those that go finds it damaged. */
+  private void setGroups(List<Group> left) {
+    for (Group group : groups) {
+      if (!left.contains(group)) {
+        mappings.closeLater(() ->
+            mappings.discard(
+                List.of(
+                    new WeakReference<>(group.locator.buckets()),
+                    new WeakReference<>(group.locator.entries()))));
+      }
+    }
+    groups = left;
+  }
 
   /** Marks the arrivals that these segments hold. */
   void markHeld(List<Segment> segments, Arrivals arrivals) {
@@ -86,7 +110,7 @@ final class Locators {
   /** Counts time as a store can, so that idle locators give their room on the disk back. */
   void onScrub() {
     if (++scrubs % IDLE_SCRUBS == 0) {
-      groups = groups.stream().filter(group -> group.used).toList();
+      setGroups(groups.stream().filter(group -> group.used).toList());
       groups.forEach(group -> group.used = false);
     }
   }
@@ -105,7 +129,7 @@ final class Locators {
       return false;
     }
     Map<Long, Run> runs = byNumber(segments);
-    groups = groups.stream().filter(group -> !group.damaged && isAlive(group, runs)).toList();
+    setGroups(groups.stream().filter(group -> !group.damaged && isAlive(group, runs)).toList());
     for (int newer = groups.size() - 1; newer > 0; newer--) {
       Group one = groups.get(newer - 1);
       Group other = groups.get(newer);
@@ -174,7 +198,7 @@ final class Locators {
     } catch (DamagedFileException _) {
       // Their segments are searched one by one, until they ask for locators again.
     }
-    groups = changed;
+    setGroups(changed);
   }
 
   private static Map<Long, Run> byNumber(List<Segment> segments) {

@@ -46,7 +46,7 @@ final class NodeStores implements Stores {
   private final LongConsumer builtRows;
   private final LongConsumer cellSplits;
   private final Disk disk;
-  private final Mappings mappings;
+  final Mappings mappings;
   final Workspaces workspaces = new Workspaces();
 
   /** Whether some store is regrouping. They take turns, since each needs room on the disk. */
@@ -197,6 +197,11 @@ final class NodeStores implements Stores {
 
   private Runnable hurriable(Runnable build) {
     return () -> Turn.runUrgentWhile(() -> hurrying, build);
+  }
+
+  @Override
+  public void tick() {
+    mappings.tick(background);
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.gridfold.store;
 
 import io.gridfold.cell.Part;
 import io.gridfold.cell.RowSelector;
-import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
@@ -10,14 +9,14 @@ import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Pages through the rows of some parts that lie in a box. One thread uses it at a time. */
+/** Pages through the rows of a version that lie in a box. One thread uses it at a time. */
 final class PartsCursor implements TileVersion.Cursor {
   /** A page ends, even empty, once it has left out this many times the rows that it may have. */
   private static final int MOST_LEFT_OUT = 16;
 
+  private final Segments segments;
   private final Iterator<Part> parts;
   private final Box box;
   private final Selection selection;
@@ -25,15 +24,16 @@ final class PartsCursor implements TileVersion.Cursor {
   private Rows batch = Rows.NONE;
   private int row;
 
-  PartsCursor(List<Part> parts, Box box, Selection selection) {
+  PartsCursor(Version version, Box box, Selection selection) {
     this.selection = selection;
-    this.parts = parts.iterator();
+    segments = version.segments();
+    parts = version.parts().iterator();
     this.box = box;
   }
 
   @Override
   public @Nullable Rows next(int maxRows) {
-    return DamagedFileException.<@Nullable Rows>whileMapped(() -> read(maxRows));
+    return segments.<@Nullable Rows>read(() -> read(maxRows));
   }
 
   private @Nullable Rows read(int maxRows) {

@@ -131,6 +131,6 @@ final class Sealer {
             .map(segment ->
                 new Checkpoint.File(segment.file().name(), segment.file().bytes(), segment.run()))
             .toList();
-    return new Checkpoint(manifest.cut(), manifest.encode(), files);
+    return new Checkpoint(manifest.cut(), manifest.encode(), files, new Segments(segments)::hold);
   }
 }

@@ -3,4 +3,4 @@ package io.gridfold.store;
 import io.gridfold.cell.Run;
 
 /** A sealed run: one whose bytes are a file, which is mapped while it is read. */
-record Segment(Manifest.Entry file, Run run) {}
+record Segment(Manifest.Entry file, Run run, MappedFile mapped) {}

@@ -1,13 +1,18 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Part;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version's segments, with their times side by side. A tile has over a hundred, and a search that
- * looked at each one's own bounds would wait for memory as often. Immutable.
+ * looked at each one's own bounds would wait for memory as often. The list is immutable. Its files
+ * stay readable while it is held, and any thread may hold it.
  */
 final class Segments extends AbstractList<Segment> {
   final long rows;
@@ -16,6 +21,7 @@ final class Segments extends AbstractList<Segment> {
   private final List<Segment> all;
   private final long[] fromMillis;
   private final long[] untilMillis;
+  private int holders;
 
   Segments(List<Segment> segments) {
     all = List.copyOf(segments);
@@ -23,6 +29,31 @@ final class Segments extends AbstractList<Segment> {
     bytes = all.stream().mapToLong(one -> one.file().bytes()).sum();
     fromMillis = all.stream().mapToLong(one -> one.run().bounds().fromMillis()).toArray();
     untilMillis = all.stream().mapToLong(one -> one.run().bounds().untilMillis()).toArray();
+  }
+
+  /** Throws {@link OutdatedException} if one of its files is gone. */
+  synchronized Hold hold() {
+    for (int i = 0; holders == 0 && i < all.size(); i++) {
+      if (!all.get(i).mapped().hold()) {
+        all.subList(0, i).forEach(held -> held.mapped().release());
+        throw new OutdatedException();
+      }
+    }
+    holders++;
+    return this::release;
+  }
+
+  private synchronized void release() {
+    if (--holders == 0) {
+      all.forEach(held -> held.mapped().release());
+    }
+  }
+
+  /** Runs work that reads its files. */
+  <T extends @Nullable Object> T read(Supplier<T> work) {
+    try (var _ = hold()) {
+      return DamagedFileException.whileMapped(work);
+    }
   }
 
   /** Adds the runs whose times overlap a box's. */

@@ -35,6 +35,9 @@ public interface Stores {
   TileStore install(
       String copy, String folder, byte[] manifest, Consumer<DamagedFileException> onDamage);
 
+  /** Call it ten times a second. It gives back the room of deleted files that nothing holds. */
+  void tick();
+
   /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
   boolean isBuildingMuch();
 

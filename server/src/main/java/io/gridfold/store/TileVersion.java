@@ -1,5 +1,6 @@
 package io.gridfold.store;
 
+import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.PieceCells;
@@ -9,8 +10,9 @@ import io.gridfold.reading.Totals;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tile's readings after some cut. It never changes, any thread may read it, and it stays whole
- * for as long as anything refers to it. Reading a damaged file throws {@link
+ * A tile's readings after some cut. It never changes, and any thread may read it. Once the store
+ * has replaced its files or closed, it stays whole for five seconds, and for as long as it is held.
+ * After that, reading it may throw {@link OutdatedException}. Reading a damaged file throws {@link
  * io.gridfold.env.DamagedFileException}.
  */
 public interface TileVersion {
@@ -19,6 +21,9 @@ public interface TileVersion {
     /** About this many more rows, or null after the last. Under a selection, there may be none. */
     @Nullable Rows next(int maxRows);
   }
+
+  /** Keeps it whole. Throws {@link OutdatedException} if it is too late. */
+  Hold hold();
 
   /** Adds the readings that lie in both the clip and the buckets, and that the buckets select. */
   void aggregate(Box clip, Buckets buckets, Totals totals);

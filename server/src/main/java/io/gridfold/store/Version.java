@@ -4,7 +4,7 @@ import io.gridfold.cell.Part;
 import io.gridfold.cell.Search;
 import io.gridfold.cell.Tail;
 import io.gridfold.cell.TotalsCache;
-import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Hold;
 import io.gridfold.hot.Columns;
 import io.gridfold.hot.HeldRows;
 import io.gridfold.hot.HotVersion;
@@ -123,7 +123,7 @@ record Version(
     if (clip.isEmpty()) {
       return;
     }
-    DamagedFileException.whileMapped(() -> {
+    segments.read(() -> {
       Search.aggregate(partsDuring(clip.intersect(buckets.bounds())), clip, buckets, totals, known);
       return totals;
     });
@@ -131,7 +131,12 @@ record Version(
 
   @Override
   public Cursor scan(Box box, Selection selection) {
-    return new PartsCursor(parts(), box, selection);
+    return new PartsCursor(this, box, selection);
+  }
+
+  @Override
+  public Hold hold() {
+    return segments.hold();
   }
 
   @Override
@@ -143,7 +148,7 @@ record Version(
 
   @Override
   public void read(long fromMillis, long untilMillis, Columns out) {
-    DamagedFileException.whileMapped(() -> {
+    segments.read(() -> {
       parts().forEach(part -> part.forEach(Box.ALL.during(fromMillis, untilMillis), out::add));
       return out;
     });

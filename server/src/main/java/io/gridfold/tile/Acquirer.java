@@ -288,7 +288,7 @@ final class Acquirer {
 
     private void failOnDisk(RuntimeException failure) {
       if (failure instanceof DamagedFileException) {
-        replica.mapped = null;
+        replica.releaseMapped();
       }
       fail(String.valueOf(failure.getMessage()));
     }
@@ -300,7 +300,7 @@ final class Acquirer {
         return;
       }
       end();
-      replica.mapped = null;
+      replica.releaseMapped();
       tiles.follow(replica, filled, cut, this::onDamage);
     }
 

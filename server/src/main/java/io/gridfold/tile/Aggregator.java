@@ -8,6 +8,7 @@ import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
+import io.gridfold.store.OutdatedException;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Read;
 import io.gridfold.tile.TileMessage.Result;
@@ -104,6 +105,8 @@ public final class Aggregator {
     } catch (DamagedFileException damage) {
       context.loop().execute(() -> pinned.onDamage().accept(damage));
       return Result.of(pinned.share(), Outcome.ABSENT);
+    } catch (OutdatedException _) {
+      return Result.of(pinned.share(), Outcome.OUTDATED);
     }
     long nanos = context.nowNanos() - startedAtNanos;
     pinned.queryNanos().addAndGet(nanos);

@@ -99,6 +99,7 @@ final class Checkpointer {
   }
 
   void tick() {
+    stores.tick();
     var held = tiles.awake().stream().filter(replica -> replica.follower != null).toList();
 
     choose(stores.isBuildingMuch());

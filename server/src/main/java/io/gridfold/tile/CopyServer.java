@@ -5,6 +5,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.store.Checkpoint;
+import io.gridfold.store.OutdatedException;
 import io.gridfold.tile.TileMessage.AskBytes;
 import io.gridfold.tile.TileMessage.AskCopy;
 import io.gridfold.tile.TileMessage.CopyOffer;
@@ -24,12 +25,12 @@ public final class CopyServer {
 
   private final Context context;
   private final Tiles tiles;
-  private final Leases<Checkpoint> offers;
+  private final Leases<HeldCheckpoint> offers;
 
   public CopyServer(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
-    offers = new Leases<>(context.loop(), OFFER_NANOS);
+    offers = new Leases<>(context.loop(), OFFER_NANOS, offer -> offer.hold().close());
   }
 
   /**
@@ -49,14 +50,18 @@ public final class CopyServer {
   }
 
   private void offer(NodeId from, AskCopy ask) {
-    Checkpoint checkpoint =
-        tiles.follower(ask.tile()) instanceof Follower follower ? follower.store.durable() : null;
-    if (checkpoint == null || checkpoint.cut() < context.cuts().trimmedTouch(ask.tile())) {
+    // A repeated request must be offered the files that the first one was.
+    HeldCheckpoint held = offers.renew(from, ask.call());
+    if (held == null
+        && tiles.follower(ask.tile()) instanceof Follower follower
+        && HeldCheckpoint.of(follower.store) instanceof HeldCheckpoint newest) {
+      held = offers.put(from, ask.call(), newest);
+    }
+    if (held == null || held.checkpoint().cut() < context.cuts().trimmedTouch(ask.tile())) {
       context.send(from, new CopyOffer(ask.call(), 0, 0, new byte[0], List.of()));
       return;
     }
-    // A repeated request must be offered the files that the first one was.
-    checkpoint = offers.put(from, ask.call(), checkpoint);
+    Checkpoint checkpoint = held.checkpoint();
     var files =
         checkpoint.files().stream().map(file -> new FileSize(file.name(), file.bytes())).toList();
     context.send(
@@ -66,7 +71,7 @@ public final class CopyServer {
   }
 
   public void onAskBytes(NodeId from, AskBytes ask) {
-    Checkpoint checkpoint = offers.renew(from, ask.offer());
+    HeldCheckpoint held = offers.renew(from, ask.offer());
     context
         .env()
         .heavy()
@@ -74,7 +79,7 @@ public final class CopyServer {
             context.send(
                 from,
                 new FileBytes(
-                    ask.call(), checkpoint == null ? new byte[0] : read(checkpoint, ask))));
+                    ask.call(), held == null ? new byte[0] : read(held.checkpoint(), ask))));
   }
 
   /**
@@ -87,10 +92,10 @@ public final class CopyServer {
       return new byte[0];
     }
     Checkpoint.File file = checkpoint.files().get(ask.file());
-    try {
+    try (var _ = checkpoint.hold()) {
       return DamagedFileException.whileMapped(
           () -> file.contents(ask.offset(), ask.length()).toArray(ValueLayout.JAVA_BYTE));
-    } catch (DamagedFileException _) {
+    } catch (DamagedFileException | OutdatedException _) {
       return new byte[0];
     }
   }

@@ -23,14 +23,14 @@ final class OnlyCopy {
 
   void start() {
     Replica replica = attempt.replica;
-    Checkpoint mapped = replica.mapped;
-    if (mapped == null) {
+    if (replica.mapped == null) {
       throw new DataLossException(
           (replica.damage == null
                   ? replica.folder() + " is missing, or older than the ledger"
                   : replica.damage.getMessage())
               + ", and no other node has that tile");
     }
+    Checkpoint mapped = replica.mapped.checkpoint();
     String folder = TileFolders.incoming(replica.tile.shape());
     attempt.onDisk(
         () -> {

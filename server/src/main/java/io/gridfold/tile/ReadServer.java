@@ -188,8 +188,7 @@ public final class ReadServer {
       }
     }
     if (read.parts().isEmpty()) {
-      scans.open(from, read.read(), pinned);
-      pinned.forEach(one -> results.add(Result.of(one.share(), Outcome.DONE)));
+      results.addAll(scans.open(from, read.read(), pinned));
     } else if (!pinned.isEmpty()) {
       aggregator.start(from, read, pinned, arrivedAtNanos + read.leftNanos());
     }

@@ -5,7 +5,6 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
-import io.gridfold.store.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,7 +39,7 @@ final class Replica {
   @Nullable DamagedFileException damage;
 
   /** The damaged store's checkpoint, if no peer has the tile. Mappings outlive deleted files. */
-  @Nullable Checkpoint mapped;
+  @Nullable HeldCheckpoint mapped;
 
   /** Whether its files were lately found whole, for the sake of a move. */
   boolean verified;
@@ -76,6 +75,13 @@ final class Replica {
     long before = countedQueryNanos;
     countedQueryNanos = queryNanos.get();
     return countedQueryNanos - before;
+  }
+
+  void releaseMapped() {
+    if (mapped != null) {
+      mapped.hold().close();
+      mapped = null;
+    }
   }
 
   boolean hasNoPeer() {

@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.HeapShare;
+import io.gridfold.env.Hold;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -10,8 +11,11 @@ import io.gridfold.ledger.Context;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.reading.Selection;
+import io.gridfold.store.OutdatedException;
 import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.NextPage;
+import io.gridfold.tile.TileMessage.Outcome;
+import io.gridfold.tile.TileMessage.Result;
 import io.gridfold.tile.TileMessage.ScanPage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +47,7 @@ final class Scans {
     /** Breaks off the page that is being read. */
     volatile boolean ended;
 
+    Hold hold;
     boolean reading;
     int page = -1;
     long lastCall;
@@ -50,8 +55,19 @@ final class Scans {
 
     Scan(Pinned pinned, long openedAtNanos, long memoryBytes) {
       this.pinned = pinned;
+      hold = pinned.version().hold();
       this.openedAtNanos = openedAtNanos;
       this.memoryBytes = memoryBytes;
+    }
+
+    void release() {
+      hold.close();
+      hold = Hold.NONE;
+    }
+
+    void end() {
+      ended = true;
+      release();
     }
 
     /** Only before its last page. */
@@ -75,21 +91,27 @@ final class Scans {
     shedder = new Pacer(context.loop(), () -> Tuning.SECONDS, this::shed);
     reads =
         new Leases<>(
-            context.loop(),
-            30 * Tuning.SECONDS,
-            scans -> scans.values().forEach(scan -> scan.ended = true));
+            context.loop(), 30 * Tuning.SECONDS, scans -> scans.values().forEach(Scan::end));
   }
 
-  void open(NodeId from, long read, List<Pinned> shares) {
+  List<Result> open(NodeId from, long read, List<Pinned> shares) {
+    var results = new ArrayList<Result>();
     Map<Integer, Scan> scans = reads.put(from, read, new HashMap<>());
     for (Pinned pinned : shares) {
       long bytes =
           tiles.follower(pinned.share().tile()) instanceof Follower follower
               ? follower.store.size().memoryBytes()
               : 0;
-      scans.putIfAbsent(pinned.share().number(), new Scan(pinned, context.nowNanos(), bytes));
+      try {
+        scans.computeIfAbsent(
+            pinned.share().number(), _ -> new Scan(pinned, context.nowNanos(), bytes));
+        results.add(Result.of(pinned.share(), Outcome.DONE));
+      } catch (OutdatedException _) {
+        results.add(Result.of(pinned.share(), Outcome.OUTDATED));
+      }
     }
     shedder.later();
+    return results;
   }
 
   void keep(NodeId from, long read) {
@@ -125,6 +147,7 @@ final class Scans {
                 if (rows != null && rows.length == 0) {
                   scan.pinned = null;
                   scan.cursor = null;
+                  scan.release();
                 }
                 reply(from, scan);
               });
@@ -194,6 +217,9 @@ final class Scans {
       return rows == null ? new byte[0] : RowsCodec.encode(rows);
     } catch (DamagedFileException damage) {
       context.loop().execute(() -> pinned.onDamage().accept(damage));
+      return null;
+    } catch (OutdatedException _) {
+      // The scan has ended, and let go of its version.
       return null;
     }
   }

@@ -318,7 +318,7 @@ public final class Tiles {
   void onDamage(Replica replica, DamagedFileException damage) {
     report(replica, damage);
     if (replica.hasNoPeer() && replica.follower instanceof Follower follower) {
-      replica.mapped = follower.store.durable();
+      replica.mapped = HeldCheckpoint.of(follower.store);
     }
     drop(replica);
   }
@@ -342,6 +342,7 @@ public final class Tiles {
       acquirer.wake();
       return;
     }
+    replica.releaseMapped();
     context
         .loop()
         .offload(

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -143,5 +144,10 @@ class DroppingTest implements HeldRows {
     held.stream()
         .filter(row -> row.time >= fromMillis && row.time < untilMillis)
         .forEach(row -> out.add(row.lon, row.lat, row.time, row.value));
+  }
+
+  @Override
+  public Hold hold() {
+    return Hold.NONE;
   }
 }

@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.env.Hold;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -71,6 +72,11 @@ class InterruptedSearchTest {
 
   private TileVersion withFalseStarts(TileVersion version) {
     return new TileVersion() {
+      @Override
+      public Hold hold() {
+        return Hold.NONE;
+      }
+
       @Override
       public long[] packed(Box clip, Buckets buckets) {
         throw new UnsupportedOperationException();
