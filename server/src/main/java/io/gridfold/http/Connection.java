@@ -196,7 +196,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         exchange.receive(content);
       } else {
         allow(shared.limits.timeout());
-        exchange.attempt(() -> router.route(exchange));
+        if (!shared.readiness.declines(exchange)) {
+          exchange.attempt(() -> router.route(exchange));
+        }
       }
     } finally {
       ReferenceCountUtil.release(message);

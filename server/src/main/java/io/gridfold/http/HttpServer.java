@@ -91,7 +91,7 @@ public final class HttpServer implements AutoCloseable {
 
   /** While there is one, {@code /readyz} gives 503 and names it. */
   public void setObstacle(@Nullable String obstacle) {
-    shared.obstacle = obstacle;
+    shared.readiness.obstacle = obstacle;
   }
 
   /** Replaces the tokens, and ends the requests and streams that the new ones do not allow. */

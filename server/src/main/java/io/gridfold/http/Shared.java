@@ -18,6 +18,7 @@ final class Shared {
   static final int BULK_BYTES = 512 << 10;
 
   final ClusterHeader cluster;
+  final Readiness readiness;
   final HttpLimits limits;
   final MemoryBudget memory;
   final HeldBuffers buffers;
@@ -32,11 +33,9 @@ final class Shared {
   private final Executor quickWork;
   private final Executor bulkWork;
 
-  /** What else keeps this node from serving. */
-  volatile @Nullable String obstacle;
-
   Shared(HttpSettings settings, Meters recorder, HttpLimits limits, Service service) {
     cluster = new ClusterHeader(service);
+    readiness = new Readiness(service);
     this.limits = limits;
     long memoryBytes = settings.memoryBytes();
     memory = new MemoryBudget(memoryBytes);

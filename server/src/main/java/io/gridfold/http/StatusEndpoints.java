@@ -29,12 +29,8 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
   }
 
   void readyz(Exchange exchange) {
-    String obstacle = shared.obstacle;
-    if (obstacle != null) {
-      throw new HttpError(HttpError.Code.UNAVAILABLE, obstacle);
-    }
-    if (!service.isReady()) {
-      throw new HttpError(HttpError.Code.UNAVAILABLE, service.whyUnready());
+    if (shared.readiness.whyUnready() instanceof HttpError why) {
+      throw why;
     }
     exchange.replyJson(Json.object(out -> out.writeStringProperty("status", "ready")));
   }

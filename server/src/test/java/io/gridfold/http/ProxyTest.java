@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Refusal;
 import java.io.BufferedReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -146,9 +148,85 @@ class ProxyTest {
       String path = method.equals("POST") ? "/v1/nodes/d/drain" : SPEED;
       String status =
           Programs.output(curl(path, "-X" + method, "--no-fail", "-o", "reply", "-w%{http_code}"));
-      assertEquals(method.equals("POST") ? "504" : "503", status);
+      assertEquals("503", status);
       assertEquals(before, node.service.calls);
     }
+  }
+
+  private String status(String method, String path, String... options) throws Exception {
+    var command = curl(path, "-X" + method, "--no-fail", "-o", "reply", "-w%{http_code}");
+    command.command().addAll(List.of(options));
+    return Programs.output(command);
+  }
+
+  private String writeStatus() throws Exception {
+    Files.writeString(folder.resolve("rows"), TestNode.HEADER + ROW.repeat(50_000));
+    return status(
+        "POST", SPEED + "/readings", "-HContent-Type: text/csv", "--data-binary", "@rows");
+  }
+
+  /** The first node is down, and the second is cut off from its peers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "POST", "PUT"})
+  void theExampleSendsNothingToBeDoneToAnUnreadyNode(String method) throws Exception {
+    try (var cutOff = new TestNode()) {
+      cutOff.service.refusal = new Refusal(Refusal.Reason.UNAVAILABLE, "no majority");
+      startProxy(
+          Files.readString(Path.of("../deploy/nginx.conf"))
+              .replace("127.0.0.1:8401", "127.0.0.1:" + cutOff.server.port()));
+      node.write(ROW).ok();
+      for (int i = 0; i < 6; i++) {
+        assertEquals(
+            "200",
+            switch (method) {
+              case "GET" -> status(method, SPEED + "/aggregate");
+              case "POST" -> writeStatus();
+              default -> status(method, SPEED);
+            });
+      }
+      assertEquals(List.of(), cutOff.service.calls);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theExampleUsesUnreadyNodesIfThereAreNoOthers(int running) throws Exception {
+    String site = Files.readString(Path.of("../deploy/nginx.conf"));
+    startProxy(running == 1 ? site : site.replaceAll(":840[01];", ":8402;"));
+    node.server.setObstacle("unready");
+    for (int i = 0; i < 3; i++) {
+      assertEquals("200", writeStatus());
+      assertEquals("200", status("GET", SPEED + "/aggregate"));
+      assertEquals("503", status("GET", "/readyz"));
+      assertTrue(Files.readString(folder.resolve("reply")).contains("unready"));
+    }
+  }
+
+  @Test
+  void norDoesItRepeatOneThatReachedANodeAfterAllHadDeclined() throws Exception {
+    try (var paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      startProxy(
+          Files.readString(Path.of("../deploy/nginx.conf"))
+              .replaceFirst("(?s)(gridfold_any.*?):8400", "$1:" + paused.getLocalPort())
+              .replaceAll(":840[01];", ":8402;")
+              .replace("proxy_connect_timeout", "proxy_read_timeout 1s; proxy_connect_timeout"));
+      node.server.setObstacle("unready");
+      assertEquals("503", status("PUT", SPEED));
+      assertEquals(List.of(), node.service.calls);
+    }
+  }
+
+  /** A 503 leaves a change in doubt. Here all three addresses lead to the one node. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theExampleDoesNotRepeatAChangeThatGot503(boolean ready) throws Exception {
+    startProxy(Files.readString(Path.of("../deploy/nginx.conf")).replaceAll(":840[01];", ":8402;"));
+    node.server.setObstacle(ready ? null : "unready");
+    node.service.gate =
+        CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, "in doubt"));
+    assertEquals("503", writeStatus());
+    assertTrue(Files.readString(folder.resolve("reply")).contains("in doubt"));
+    assertEquals(1, node.counters.get("gridfold_http_unavailable_total"));
   }
 
   @Test
