@@ -48,14 +48,19 @@ public final class Checker {
         verdict);
     only(Write.class, events).forEach(write -> ReplyCheck.checkWrite(write, verdict));
     ReplyCheck.checkReads(only(Read.class, events), verdict);
-    only(Duty.class, events).forEach(duty -> DutyCheck.check(duty, requests, verdict));
+    List<Duty> duties = only(Duty.class, events);
+    List<Event.Unsent> unsent = only(Event.Unsent.class, events);
+    duties.forEach(duty -> DutyCheck.check(duty, requests, unsent, verdict));
     for (Incident incident : only(Incident.class, events)) {
       verdict.check(
           incident.promise(), false, () -> incident.atMicros() + " us: " + incident.text());
     }
     for (Event.Healed _ : only(Event.Healed.class, events)) {
       verdict.kept(Promise.THE_CLUSTER_HEALS);
-      verdict.kept(Promise.NODES_STAY_UP);
+      // Without duties the nodes were somebody else's, and an exit looks like their fault.
+      if (!duties.isEmpty()) {
+        verdict.kept(Promise.NODES_STAY_UP);
+      }
     }
     checkDatasets(order);
     long explained = verdict.counted(DatasetCheck.EXPLAINED);

@@ -1,5 +1,7 @@
 package io.gridfold.chaos.check;
 
+import java.util.stream.LongStream;
+import io.gridfold.chaos.history.Event.Unsent;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Event.Duty;
 import io.gridfold.chaos.history.Event.Read;
@@ -14,9 +16,19 @@ final class DutyCheck {
   /** The promised five seconds, and half a second for the trip and the client's own scheduling. */
   static final long LIMIT_MICROS = 5_500_000;
 
+  static final String FAILED_WRITES = "writes failed or were held back while they were owed";
+
+  /** Failures that are closer together than this are not single ones. */
+  private static final long APART_MICROS = 1_000_000;
+
   private DutyCheck() {}
 
-  static void check(Duty duty, List<Request> all, Verdict verdict) {
+  static void check(Duty duty, List<Request> all, List<Unsent> allUnsent, Verdict verdict) {
+    List<Unsent> unsent =
+        allUnsent.stream()
+            .filter(each -> each.atMicros() >= duty.fromMicros())
+            .filter(each -> each.atMicros() <= duty.toMicros())
+            .toList();
     List<Request> requests =
         all.stream()
             .filter(request -> duty.nodes().contains(request.call().node()))
@@ -28,8 +40,17 @@ final class DutyCheck {
             .filter(request -> request.call().startMicros() >= duty.fromMicros())
             .toList();
     switch (duty.owed()) {
-      case ANSWER_QUERIES -> begun.forEach(request -> checkAnswered(duty, request, verdict));
-      case TAKE_WRITES -> checkWritesGoOn(duty, requests, verdict);
+      case ANSWER_QUERIES -> {
+        begun.forEach(request -> checkAnswered(duty, request, verdict));
+        unsent.stream()
+            .filter(Unsent::wasQuery)
+            .forEach(
+                each -> verdict.check(Promise.QUERIES_GO_ON, false, () -> each + " under " + duty));
+      }
+      case TAKE_WRITES -> {
+        checkWritesGoOn(duty, requests, verdict);
+        checkFailuresEnd(duty, begun, unsent, verdict);
+      }
       case REFUSE_ALL -> checkRefused(Promise.CUT_OFF_NODES_REFUSE, duty, begun, verdict);
       case WAIT_TO_JOIN -> checkRefused(Promise.ONE_CLUSTER_ANSWERS, duty, begun, verdict);
       case WAIT_FOR_NAME -> checkRefused(Promise.ONE_PROCESS_HAS_A_NAME, duty, begun, verdict);
@@ -64,6 +85,35 @@ final class DutyCheck {
     }
   }
 
+  /** A single write may fail, and so may those of a few seconds. */
+  private static void checkFailuresEnd(
+      Duty duty, List<Request> begun, List<Unsent> unsent, Verdict verdict) {
+    long[] failed =
+        LongStream.concat(
+                Checker.only(Write.class, begun).stream()
+                    .map(Write::call)
+                    .filter(call -> !call.ok() && call.status() != 400)
+                    .filter(call -> call.endMicros() <= duty.toMicros())
+                    .mapToLong(Call::startMicros),
+                unsent.stream().filter(Unsent::wasWrite).mapToLong(Unsent::atMicros))
+            .sorted()
+            .toArray();
+    verdict.count(FAILED_WRITES, failed.length);
+    int first = 0;
+    for (int i = 0; i < failed.length; i++) {
+      if (i + 1 == failed.length || failed[i + 1] - failed[i] > APART_MICROS) {
+        long from = failed[first];
+        long to = failed[i];
+        int count = i + 1 - first;
+        verdict.check(
+            Promise.WRITES_GO_ON,
+            to - from <= LIMIT_MICROS,
+            () -> count + " writes failed from " + from + " to " + to + " us, under " + duty);
+        first = i + 1;
+      }
+    }
+  }
+
   private static void checkRefused(
       Promise promise, Duty duty, List<Request> requests, Verdict verdict) {
     for (Request request : requests) {
@@ -87,7 +137,6 @@ final class DutyCheck {
     }
   }
 
-  /** A trickle of acknowledgements between refusals would pass {@link #checkWritesGoOn}. */
   private static void checkRoomFound(Duty duty, Request request, Verdict verdict) {
     if (request instanceof Write) {
       verdict.check(Promise.WRITES_GO_ON, !blamesADisk(request.call()), evidence(duty, request));

@@ -74,7 +74,16 @@ public sealed interface Event {
   record ClusterNamed(long atMicros, String node, String id) implements Event {}
 
   /** A request that was due, and was left out because too many of its kind waited on every node. */
-  record Unsent(long atMicros, String kind) implements Event {}
+  record Unsent(long atMicros, String kind) implements Event {
+    /** Whether it is one of the dashboards' queries, of which many may wait. */
+    public boolean wasQuery() {
+      return kind.endsWith("query") || kind.equals("frame");
+    }
+
+    public boolean wasWrite() {
+      return kind.startsWith("write ");
+    }
+  }
 
   /** A step of the nemesis. */
   record Fault(long atMicros, String text) implements Event {}

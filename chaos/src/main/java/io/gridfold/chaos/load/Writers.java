@@ -124,8 +124,9 @@ final class Writers {
     byte[] bytes = gzip ? Body.gzip(plain) : plain;
     String path = "/v1/datasets/" + batch.dataset() + "/readings" + (skip ? "?on_error=skip" : "");
     var stored = new AtomicBoolean();
-    targets.withAny(
-        "write " + batch.dataset(),
+    String kind = "write " + batch.dataset();
+    boolean sent = targets.withAny(
+        kind,
         WAITING_PER_NODE,
         node -> {
           var request =
@@ -147,6 +148,9 @@ final class Writers {
                   reply.body().path("earliest_cut").asLong(reply.call().cut())));
           stored.set(reply.call().ok());
         });
+    if (!sent) {
+      history.add(new Event.Unsent(history.nowMicros(), kind));
+    }
     return stored.get();
   }
 }

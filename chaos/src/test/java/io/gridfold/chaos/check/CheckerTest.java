@@ -1,5 +1,10 @@
 package io.gridfold.chaos.check;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.StringWriter;
+import java.io.PrintWriter;
 import static io.gridfold.chaos.check.Story.DATASET;
 import static io.gridfold.chaos.check.Story.NOW_MS;
 import static io.gridfold.chaos.check.Story.everything;
@@ -237,6 +242,58 @@ class CheckerTest {
     story.duty(Owed.ANSWER_QUERIES, 0);
     story.duty(Owed.TAKE_WRITES, 0);
     assertBroken(Promise.QUERIES_GO_ON, Promise.WRITES_GO_ON);
+  }
+
+  @Test
+  void aQueryThatWasHeldBackCountsAsUnanswered() {
+    story.events.add(new Event.Unsent(story.micros, "query"));
+    story.duty(Owed.ANSWER_QUERIES, 0);
+    assertBroken(Promise.QUERIES_GO_ON);
+  }
+
+  @Test
+  void anExportMayBeHeldBackAndSoMayAQueryThatNobodyOwes() {
+    story.events.add(new Event.Unsent(story.micros, "export"));
+    story.duty(Owed.ANSWER_QUERIES, 0);
+    story.events.add(new Event.Unsent(story.micros + 1, "query"));
+    assertBroken();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, 5, true", "429, 8, false", "503, 8, false", "0, 8, false", "-1, 8, false"})
+  void writesMayFailForSecondsButNotOnAndOn(int status, int seconds, boolean lawful) {
+    long from = story.micros;
+    for (int i = 0; i < 2 * seconds; i++) {
+      story.write(story.batch(1, false), story.call(200, 2 + i, 500_000, ""));
+      if (status < 0) {
+        story.events.add(new Event.Unsent(story.micros, "write speed"));
+      } else {
+        story.write(story.batch(1, false), story.call(status, 0));
+      }
+    }
+    story.duty(Owed.TAKE_WRITES, from);
+    assertEquals(lawful ? Set.of() : Set.of(Promise.WRITES_GO_ON), story.broken());
+  }
+
+  @Test
+  void everyFailedWriteIsCountedThoughSingleOnesAreLawful() {
+    long from = story.micros;
+    for (int i = 0; i < 8; i++) {
+      story.write(story.batch(1, false), story.call(200, 2 + i, 2_000_000, ""));
+      story.write(429, 0);
+    }
+    story.duty(Owed.TAKE_WRITES, from);
+    Verdict verdict = story.verdict();
+    assertEquals(Set.of(), verdict.broken());
+    assertEquals(8, verdict.counted(DutyCheck.FAILED_WRITES));
+  }
+
+  @Test
+  void aRunThatKnowsNoFaultsDoesNotSayThatNodesStayedUp() {
+    story.events.add(new Event.Healed(story.micros, "the run", 0));
+    var report = new StringWriter();
+    story.verdict().print(new PrintWriter(report));
+    assertTrue(report.toString().contains("not tried nodes-stay-up"), report.toString());
   }
 
   @Test
