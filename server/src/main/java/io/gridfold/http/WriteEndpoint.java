@@ -66,12 +66,33 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
     exchange.compute(
         batches.size() == 1 ? 0 : BodyParser.heapBytes(batches),
         () -> parser.join(batches),
-        parsed -> store(exchange, write, parsed));
+        parsed -> {
+          exchange.permit.claim(parsed.rows());
+          if (StoredReadings.areRestored(
+              exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""))) {
+            storeIfDatasetExists(exchange, write, parsed);
+          } else {
+            store(exchange, write, parsed);
+          }
+        });
+  }
+
+  /** A deletion after this look outdates the write's admin cut, so it is sent again. */
+  private void storeIfDatasetExists(Exchange exchange, WriteRequest write, Parsed parsed) {
+    exchange.await(
+        service.datasets(),
+        all -> {
+          if (all.datasets().stream().noneMatch(each -> each.name().equals(write.dataset()))) {
+            throw new HttpError(
+                HttpError.Code.NOT_FOUND,
+                "the dataset " + write.dataset() + " was deleted during the restore");
+          }
+          store(exchange, write, parsed);
+        });
   }
 
   private void store(Exchange exchange, WriteRequest write, Parsed parsed) {
     Rows rows = parsed.rows();
-    exchange.permit.claim(rows);
     CompletableFuture<Service.Written> stored =
         rows.size() == 0
             ? service.datasets().thenApply(all -> new Service.Written(all.cut(), all.cut(), 0))

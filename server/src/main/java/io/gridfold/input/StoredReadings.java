@@ -14,6 +14,12 @@ public final class StoredReadings {
   /** The {@code Content-Type} of a write of them. */
   public static final String CSV_TYPE = "text/csv; readings=stored";
 
+  /**
+   * The same for a restore, which has made the dataset itself. If that has been deleted since, the
+   * write must not make it anew, without its retention and its other readings.
+   */
+  public static final String RESTORED_CSV_TYPE = CSV_TYPE + "; dataset=existing";
+
   private static final Pattern PARAMETER = Pattern.compile("(?i); *+readings=stored *+(;|$)");
 
   private StoredReadings() {}
@@ -21,5 +27,10 @@ public final class StoredReadings {
   /** Whether a {@code Content-Type} says that the body holds them. */
   public static boolean areIn(String contentType) {
     return contentType.indexOf(';') >= 0 && PARAMETER.matcher(contentType).find();
+  }
+
+  /** Whether a {@code Content-Type} says that the body is part of a restore. */
+  public static boolean areRestored(String contentType) {
+    return contentType.equals(RESTORED_CSV_TYPE);
   }
 }

@@ -1,15 +1,15 @@
 package io.gridfold.chaos.check;
 
-import java.util.stream.LongStream;
-import io.gridfold.chaos.history.Event.Unsent;
 import io.gridfold.chaos.history.Call;
 import io.gridfold.chaos.history.Event.Duty;
 import io.gridfold.chaos.history.Event.Read;
 import io.gridfold.chaos.history.Event.Request;
+import io.gridfold.chaos.history.Event.Unsent;
 import io.gridfold.chaos.history.Event.Write;
 import io.gridfold.chaos.history.Promise;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Holds nodes to what they owed while the nemesis knew which faults were in force. */
 final class DutyCheck {

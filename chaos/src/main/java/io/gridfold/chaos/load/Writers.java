@@ -125,29 +125,30 @@ final class Writers {
     String path = "/v1/datasets/" + batch.dataset() + "/readings" + (skip ? "?on_error=skip" : "");
     var stored = new AtomicBoolean();
     String kind = "write " + batch.dataset();
-    boolean sent = targets.withAny(
-        kind,
-        WAITING_PER_NODE,
-        node -> {
-          var request =
-              api.request(node, path)
-                  .header("Content-Type", form.contentType)
-                  .POST(BodyPublishers.ofByteArray(bytes));
-          Api.Reply reply =
-              api.json(node, gzip ? request.header("Content-Encoding", "gzip") : request);
-          history.add(
-              new Event.Write(
-                  reply.call(),
-                  batch,
-                  rows.size(),
-                  spoil ? form.lineOf(badIndex) : 0,
-                  skip,
-                  reply.body().path("accepted").asLong(0),
-                  reply.body().path("rejected").asLong(0),
-                  reply.body().path("expired").asLong(0),
-                  reply.body().path("earliest_cut").asLong(reply.call().cut())));
-          stored.set(reply.call().ok());
-        });
+    boolean sent =
+        targets.withAny(
+            kind,
+            WAITING_PER_NODE,
+            node -> {
+              var request =
+                  api.request(node, path)
+                      .header("Content-Type", form.contentType)
+                      .POST(BodyPublishers.ofByteArray(bytes));
+              Api.Reply reply =
+                  api.json(node, gzip ? request.header("Content-Encoding", "gzip") : request);
+              history.add(
+                  new Event.Write(
+                      reply.call(),
+                      batch,
+                      rows.size(),
+                      spoil ? form.lineOf(badIndex) : 0,
+                      skip,
+                      reply.body().path("accepted").asLong(0),
+                      reply.body().path("rejected").asLong(0),
+                      reply.body().path("expired").asLong(0),
+                      reply.body().path("earliest_cut").asLong(reply.call().cut())));
+              stored.set(reply.call().ok());
+            });
     if (!sent) {
       history.add(new Event.Unsent(history.nowMicros(), kind));
     }

@@ -1,14 +1,10 @@
 package io.gridfold.chaos.check;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.StringWriter;
-import java.io.PrintWriter;
 import static io.gridfold.chaos.check.Story.DATASET;
 import static io.gridfold.chaos.check.Story.NOW_MS;
 import static io.gridfold.chaos.check.Story.everything;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.chaos.fleet.Batch;
 import io.gridfold.chaos.fleet.Row;
@@ -19,10 +15,14 @@ import io.gridfold.chaos.history.Part;
 import io.gridfold.chaos.history.Promise;
 import io.gridfold.chaos.history.Query;
 import io.gridfold.chaos.history.Query.Kind;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each kind of violation is caught under its own name, and its lawful neighbour is not. */
 class CheckerTest {

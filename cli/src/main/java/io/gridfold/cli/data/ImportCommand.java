@@ -5,6 +5,7 @@ import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
 import io.gridfold.input.Parsed;
+import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import java.io.EOFException;
 import java.io.IOException;
@@ -92,7 +93,9 @@ public final class ImportCommand implements Callable<Integer> {
             load(
                 sources,
                 options,
-                (rows, stored) -> uploader.send(dataset, rows, stored),
+                (rows, stored) ->
+                    uploader.send(
+                        dataset, rows, stored ? StoredReadings.CSV_TYPE : Uploader.CSV_TYPE),
                 uploader::await,
                 uploader::acknowledgedRows);
         requireGoodRows(uploader.acknowledgedRows());

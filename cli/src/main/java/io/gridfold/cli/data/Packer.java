@@ -1,18 +1,17 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 
-/** Repacks pages of any size into full batches for an {@link Uploader}. One thread uses it. */
+/** Repacks a backup's pages into full batches for an {@link Uploader}. One thread uses it. */
 final class Packer {
   private final Uploader uploader;
-  private final boolean stored;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
 
-  Packer(Uploader uploader, boolean stored) {
+  Packer(Uploader uploader) {
     this.uploader = uploader;
-    this.stored = stored;
   }
 
   void add(String pageDataset, Rows rows) {
@@ -35,7 +34,7 @@ final class Packer {
   }
 
   private void send() {
-    uploader.send(dataset, batch.build(), stored);
+    uploader.send(dataset, batch.build(), StoredReadings.RESTORED_CSV_TYPE);
     batch = new RowsBuilder(batch.size());
   }
 }

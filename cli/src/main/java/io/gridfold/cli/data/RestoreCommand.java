@@ -70,7 +70,7 @@ public final class RestoreCommand implements Callable<Integer> {
         var missing = plan.toCreate(Retention.ofAll(client).keySet());
         persist(() -> client.request("POST", plan.notice, null));
         missing.forEach((dataset, retention) -> create(client, dataset, retention));
-        var packer = new Packer(uploader, /* stored= */ true);
+        var packer = new Packer(uploader);
         try (var in = source.open(file)) {
           new BackupReader(in).forEachPage(page -> packer.add(page.dataset(), page.rows()));
         }

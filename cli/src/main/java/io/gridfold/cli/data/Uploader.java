@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Uploader implements AutoCloseable {
   public static final int BATCH_ROWS = 10_000;
   public static final int IN_FLIGHT = 8;
+  static final String CSV_TYPE = "text/csv";
 
   private static final long NOTICE_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -56,12 +57,12 @@ public final class Uploader implements AutoCloseable {
   /**
    * Waits while too many batches are unacknowledged.
    *
-   * @param stored whether they are {@link StoredReadings}
+   * @param type {@link #CSV_TYPE}, or one of {@link StoredReadings}
    */
-  void send(String dataset, Rows rows, boolean stored) {
+  void send(String dataset, Rows rows, String type) {
     if (rows.size() > 0) {
       sent = true;
-      pipeline.submit(() -> write(dataset, rows, stored ? StoredReadings.CSV_TYPE : "text/csv"));
+      pipeline.submit(() -> write(dataset, rows, type));
     }
   }
 

@@ -35,6 +35,10 @@ class WrongClockBackupIT {
       assertWhole(fresh);
       Gridfold.run("restore", "--merge", backup, "--url", fresh.urls()).succeeded();
       assertWhole(fresh);
+      Gridfold.run("delete", "noise", "--yes", "--url", fresh.urls()).succeeded();
+      Gridfold.run("delete", "speed", "--yes", "--url", fresh.urls()).succeeded();
+      Gridfold.run("restore", "--merge", backup, "--url", fresh.urls()).succeeded();
+      assertWhole(fresh);
     }
   }
 
