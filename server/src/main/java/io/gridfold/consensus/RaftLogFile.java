@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * before anything is acknowledged. Owned by the consensus loop.
  */
 final class RaftLogFile {
-  private static final String FOLDER = "ledger";
+  static final String FOLDER = "ledger";
 
   /**
    * What a member remembers besides its log.

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param damaged whether entries that once followed them are lost
  */
 public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged) {
+  /** Whether the folder has none of a member's files. Blocks on the disk. */
+  public static boolean isMissing(Disk disk) {
+    return disk.list(RaftLogFile.FOLDER).isEmpty();
+  }
+
   /** Blocks on the disk, and does not change it. A folder with no log gives an empty one. */
   public static StoredLog read(Disk disk) {
     var log = new Log(disk, List.of());

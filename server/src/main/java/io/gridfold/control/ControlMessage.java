@@ -20,6 +20,19 @@ public sealed interface ControlMessage extends Message {
   /** Answers {@link AskReach} with those that have answered lately. */
   record TellReach(List<NodeId> nodes) implements ControlMessage {}
 
+  /** The leader of a ledger that has stood still asks how far a node has seen it go. */
+  record AskSeen() implements ControlMessage {}
+
+  /**
+   * Answers {@link AskSeen}.
+   *
+   * @param cut the newest that the sender knows, or that its folder showed at its start
+   * @param groupIndex the entry that set the newest members that it has stored
+   * @param inTouch one of its fresh-cut rounds has ended lately
+   */
+  record TellSeen(long clusterId, long cut, long groupIndex, boolean inTouch)
+      implements ControlMessage {}
+
   /** Asks the leader what it knows. */
   record AskStatus(long call) implements ControlMessage {}
 

@@ -146,6 +146,11 @@ public final class Admission {
     return cluster.joined();
   }
 
+  /** The id of the cluster that this node has heard of, even if it has not joined. 0 for none. */
+  public long knownClusterId() {
+    return cluster.id();
+  }
+
   /** Whether this node was given none of the addresses that its folder remembers. */
   public boolean isDisplaced() {
     return addresses.isDisplaced();

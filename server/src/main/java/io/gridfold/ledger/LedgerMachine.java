@@ -41,7 +41,10 @@ public final class LedgerMachine implements Consensus.Machine {
         env.meters().gauge("gridfold_ledger_snapshot_bytes", "The size of the last one.");
   }
 
-  /** How far this node's own Raft log has been applied. Any thread may ask. */
+  /**
+   * How far this node's own Raft log has been applied. The view is ahead of it only by what it has
+   * from peers. Any thread may ask.
+   */
   public long appliedCut() {
     return appliedCut;
   }
@@ -49,9 +52,9 @@ public final class LedgerMachine implements Consensus.Machine {
   @Override
   public void apply(byte[] command) {
     long cut = state.cut + 1;
+    appliedCut = cut;
     mainLoop.execute(() -> view.learn(cut, command));
     state.apply(Stored.decode(command, Entry.class));
-    appliedCut = cut;
   }
 
   @Override
@@ -66,9 +69,9 @@ public final class LedgerMachine implements Consensus.Machine {
   public void restore(byte[] snapshot) {
     var image = Stored.decode(snapshot, LedgerState.Image.class);
     var viewsCopy = new LedgerState(image);
+    appliedCut = viewsCopy.cut;
     mainLoop.execute(() -> view.learn(viewsCopy));
     state = new LedgerState(image);
-    appliedCut = state.cut;
   }
 
   @Override

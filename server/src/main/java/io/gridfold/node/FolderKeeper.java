@@ -39,9 +39,11 @@ final class FolderKeeper {
     writer = new Pacer(context.loop(), () -> RETRY_NANOS, this::write);
   }
 
-  /** Takes the highest stream in the buffer. */
-  void read(int stream, Consumer<Inventory> then) {
-    context.loop().offload(context.env().io(), () -> Inventory.read(disk, stream, reports), then);
+  /** Takes the highest stream in the buffer, and whether no other node can have the ledger. */
+  void read(int stream, boolean alone, Consumer<Inventory> then) {
+    context
+        .loop()
+        .offload(context.env().io(), () -> Inventory.read(disk, stream, alone, reports), then);
   }
 
   /**
@@ -51,18 +53,23 @@ final class FolderKeeper {
   boolean start(Inventory found) {
     Optional<String> unknown = found.beyond(context.view());
     if (unknown.isPresent()) {
-      context.view().distrust();
-      context
-          .env()
-          .io()
-          .execute(() -> {
-            throw Inventory.condemn(disk, unknown.orElseThrow());
-          });
+      condemn("this folder has " + unknown.orElseThrow());
       return false;
     }
     context.loop().every(Tuning.SECONDS, this::scrub);
     wake();
     return true;
+  }
+
+  /** Stops the node for good, given who has what that its ledger lacks. It answers no more. */
+  void condemn(String unknown) {
+    context.view().distrust();
+    context
+        .env()
+        .io()
+        .execute(() -> {
+          throw Inventory.condemn(disk, unknown);
+        });
   }
 
   /** Once it has started, call it whenever the view advances. */

@@ -1,5 +1,6 @@
 package io.gridfold.node;
 
+import io.gridfold.consensus.StoredLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.env.AtomicFile;
@@ -32,7 +33,7 @@ record Inventory(
   private static final String VERDICT = "stopped";
 
   /** Blocks on the disk. */
-  static Inventory read(Disk disk, int stream, DamageReports reports) {
+  static Inventory read(Disk disk, int stream, boolean alone, DamageReports reports) {
     if (disk.list("").contains(VERDICT)) {
       throw stop(new String(disk.read(VERDICT, 0, (int) disk.size(VERDICT)), UTF_8).strip());
     }
@@ -42,15 +43,23 @@ record Inventory(
     } catch (DamagedFileException damage) {
       reports.report(damage, "it will be written again");
     }
+    if (alone && identity != null && StoredLog.isMissing(disk)) {
+      throw new DataLossException("ledger/log is missing, and the ledger has no other member");
+    }
     List<TileFolders.Found> tiles = TileFolders.list(disk);
     long tileCut =
         tiles.stream().mapToLong(tile -> new StoredTile(disk, tile.folder()).cut()).max().orElse(0);
     return new Inventory(identity, tiles, tileCut, stream);
   }
 
+  /** The newest cut that the folder showed. */
+  long cut() {
+    return Math.max(tileCut, identity == null ? 0 : identity.cut());
+  }
+
   /** Something that the ledger does not know of, if there is any. The start must be registered. */
   Optional<String> beyond(LedgerView ledger) {
-    long cut = Math.max(tileCut, identity == null ? 0 : identity.cut());
+    long cut = cut();
     if (cut >= ledger.incarnation()) {
       return Optional.of("cut " + cut);
     }
@@ -67,7 +76,7 @@ record Inventory(
   /** Keeps the verdict for later starts, and returns what stops this one. Blocks on the disk. */
   static DataLossException condemn(Disk disk, String unknown) {
     String verdict =
-        "the ledger has lost its newest entries: this folder has "
+        "the ledger has lost its newest entries: "
             + unknown
             + ", of which it knows nothing";
     try {

@@ -21,7 +21,7 @@ import io.gridfold.tile.TileMessage;
  * The way of each message to the role that takes it. Only the process that the map has registered
  * under a name takes part in rounds and stores chunks. Called on the main loop.
  */
-record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk, Roles roles)
+record MessageRouter(Context context, Sequencer sequencer, Revival revival, StatusDesk statusDesk, Roles roles)
     implements Network.Receiver {
   @Override
   public void receive(NodeId from, long process, Message message) {
@@ -40,7 +40,10 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
         }
       }
       case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
-      case LedgerMessage.Follow follow -> context.feed().onFollow(from, follow);
+      case LedgerMessage.Follow follow -> {
+        context.feed().onFollow(from, follow);
+        revival.onFollow(from, follow.afterCut());
+      }
       case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
       case LedgerMessage.AskClock ask -> roles.clock.onAsk(from, ask);
       case LedgerMessage.TellClock tell -> roles.clock.onTell(from, tell);
@@ -52,6 +55,8 @@ record MessageRouter(Context context, Sequencer sequencer, StatusDesk statusDesk
           sequencer.receive(forLeader);
         }
       }
+      case ControlMessage.AskSeen _ -> revival.onAsk(from);
+      case ControlMessage.TellSeen seen -> revival.onTell(from, seen);
       case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);
       case ControlMessage.Heartbeats beats when !beats.passOn() -> {
         if (registered) {

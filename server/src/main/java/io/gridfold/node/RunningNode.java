@@ -41,6 +41,7 @@ final class RunningNode {
   private final NodeConfig config;
   private final Witness witness;
   private final FolderKeeper keeper;
+  private final Revival revival;
   private final LongConsumer cutGauge;
   private final LongConsumer bufferGauge;
   private @Nullable Registrar registrar;
@@ -87,6 +88,7 @@ final class RunningNode {
     witness = new Witness(context, consensus, machine);
     roles = new Roles(context, settings, relays, witness::hasCaughtUp);
     sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
+    revival = new Revival(context, machine, admission, keeper, sequencer::onGroup, config.absent());
     statusDesk = new StatusDesk(context, sequencer);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
@@ -94,15 +96,17 @@ final class RunningNode {
   }
 
   void start() {
-    admission.listen(new MessageRouter(context, sequencer, statusDesk, roles));
+    admission.listen(new MessageRouter(context, sequencer, revival, statusDesk, roles));
     context.freshness().start();
     context.feed().start();
     roles.clock.start();
-    roles.log.load(() -> keeper.read(roles.log.highestStream(), this::register));
+    boolean alone = config.contacts().all().equals(List.of(config.self()));
+    roles.log.load(() -> keeper.read(roles.log.highestStream(), alone, this::register));
   }
 
   private void register(Inventory inventory) {
     found = inventory;
+    revival.onFound(inventory);
     registrar = new Registrar(context, config, admission);
     registrar.wake();
   }
@@ -121,21 +125,25 @@ final class RunningNode {
   String whyUnready() {
     return context.view().isRegistered()
         ? "this node is catching up or cannot reach a majority, or the ledger has no leader"
-        : admission.whyWaiting();
+        : whyWaiting();
+  }
+
+  private String whyWaiting() {
+    return revival.whyWaiting() instanceof String why ? why : admission.whyWaiting();
   }
 
   /** For a status that no leader answers. */
   List<String> ownWarnings() {
     var warnings = new ArrayList<>(roles.heart.warnings());
     if (!context.view().isRegistered()) {
-      warnings.addFirst("Not ready: " + admission.whyWaiting() + ".");
+      warnings.addFirst("Not ready: " + whyWaiting() + ".");
     }
     return warnings;
   }
 
   private void onGroup(@Nullable NodeId leader, List<NodeId> voters) {
     context.freshness().leaderWatch().onGroup(leader != null);
-    sequencer.onGroup(leader, voters);
+    revival.onGroup(leader, voters);
   }
 
   private void advance() {

@@ -20,33 +20,19 @@ final class KnownDiskIssuesTest {
 
   private Scene scene;
 
+  /** With successors that the old disks name, see {@link RevivalTest}. */
   @Test
   @ExpectedToFail(STALE)
   void twoOldDisksReviveNoFormerLedger() {
-    scene = new Scene(1, Scene.oneTile().with("giveUpNanos", 10 * SECONDS), 6);
-    Health health = scene.rig.health();
-    List<Member> founders = scene.nodes().subList(0, 3);
-    List<Member> drained = founders.subList(1, 3);
-    Member successor = scene.nodes().getLast();
-    scene.write(successor, scene.newReadings(5));
-    scene.world.runFor(SECONDS);
-    var oldDisks = drained.stream().map(node -> node.host().disk().snapshot()).toList();
-    stop(founders.getFirst());
-    health.await(() -> health.shows(founders.getFirst(), "given_up"), "it is not given up");
-    for (Member node : drained) {
-      scene.rig.insist("a drain", outcome -> scene.rig.client().drain(successor, node, outcome));
-      health.await(() -> health.shows(node, "drained"), "the drain goes on");
+    scene = new Scene(1, Scene.oneTile().with("giveUpNanos", 10 * SECONDS), 3);
+    var founders = new FormerMembers(scene);
+    for (int i = 3; i < 6; i++) {
+      scene.rig.cluster().join("m" + i, founders.nodes.stream().map(n -> n.host().id()).toList());
     }
-    scene.write(successor, scene.newReadings(5));
-
-    founders.forEach(scene.rig.cluster()::unwatch);
-    for (int i = 0; i < drained.size(); i++) {
-      stop(drained.get(i));
-      drained.get(i).host().disk().rollBack(oldDisks.get(i));
-    }
-    scene.world.network().isolate(founders.stream().map(Member::host).toList());
-    founders.forEach(scene.rig.cluster()::release);
-    assertShowsNoFewerThan(12, founders.getFirst());
+    founders.replace();
+    founders.rollBack(founders.drained);
+    founders.startAlone();
+    assertShowsNoFewerThan(12, founders.away);
   }
 
   @Test

@@ -1,0 +1,199 @@
+package io.gridfold.node;
+
+import io.gridfold.consensus.Consensus;
+import io.gridfold.control.ControlMessage.AskSeen;
+import io.gridfold.control.ControlMessage.TellSeen;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
+import io.gridfold.identity.Admission;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.LedgerMachine;
+import io.gridfold.ledger.NodeInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a ledger that has stood still against what the nodes outside it have seen. Members that all
+ * have old disks cannot tell by themselves, and a sole member has no fellow to ask. So their leader
+ * writes no entry, and thus registers no start, until it has asked the other nodes in its map.
+ * Owned by the main loop.
+ */
+final class Revival {
+  private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
+  private static final long ASK_NANOS = 100 * Tuning.MILLIS;
+
+  /** How long the rest may take to answer, once the ledger could do without them. */
+  private static final int PATIENT_ASKS = 10;
+
+  private static final int ASKS_PER_WARNING = 300;
+
+  private final Context context;
+  private final Consensus consensus;
+  private final LedgerMachine machine;
+  private final Admission admission;
+  private final FolderKeeper keeper;
+  private final LedgerMachine.GroupListener sequencer;
+  private final List<NodeId> absent;
+  private final Pacer asker;
+  private List<NodeId> voters = List.of();
+  private boolean leads;
+  private @Nullable Inventory found;
+  private @Nullable Inquiry inquiry;
+
+  /** What a new leader has heard so far. */
+  private static final class Inquiry {
+    final Set<NodeId> answered = new HashSet<>();
+    @Nullable NodeId knowsMore;
+    boolean vouchedFor;
+    int asks;
+    int patientAsks;
+  }
+
+  /** The sequencer hears that this node leads only once it may write. */
+  Revival(
+      Context context,
+      LedgerMachine machine,
+      Admission admission,
+      FolderKeeper keeper,
+      LedgerMachine.GroupListener sequencer,
+      List<NodeId> absent) {
+    this.context = context;
+    this.machine = machine;
+    this.admission = admission;
+    this.keeper = keeper;
+    this.sequencer = sequencer;
+    this.absent = absent;
+    consensus = admission.consensus();
+    asker = new Pacer(context.loop(), () -> ASK_NANOS, this::ask);
+  }
+
+  void onFound(Inventory inventory) {
+    found = inventory;
+  }
+
+  void onGroup(@Nullable NodeId leader, List<NodeId> newVoters) {
+    boolean led = leads;
+    leads = context.self().equals(leader);
+    voters = newVoters;
+    if (!leads) {
+      inquiry = null;
+    } else if (!led && !context.freshness().isInTouch() && !outsiders().isEmpty()) {
+      inquiry = new Inquiry();
+      asker.soon();
+    }
+    sequencer.onGroup(inquiry == null ? leader : null, voters);
+  }
+
+  void onAsk(NodeId from) {
+    if (found != null) {
+      context.send(
+          from,
+          new TellSeen(
+              admission.knownClusterId(),
+              Math.max(context.view().cut(), found.cut()),
+              consensus.known().index(),
+              context.freshness().isInTouch()));
+    }
+  }
+
+  /** A sole member's folder may be from before the others joined, and then they speak first. */
+  void onFollow(NodeId from, long afterCut) {
+    if (isSole() && afterCut > machine.appliedCut()) {
+      context.send(from, new AskSeen());
+    }
+  }
+
+  void onTell(NodeId from, TellSeen seen) {
+    boolean ours = seen.clusterId() == context.map().header().clusterId();
+    boolean ahead =
+        ours
+            && (seen.cut() > machine.appliedCut() || seen.groupIndex() > consensus.known().index());
+    if (ahead && isSole()) {
+      // Any other leader may just have been deposed, which it will soon find.
+      keeper.condemn("node " + from + " has cut " + seen.cut());
+    }
+    if (inquiry instanceof Inquiry open) {
+      open.answered.add(from);
+      open.knowsMore = ahead ? from : open.knowsMore;
+      open.vouchedFor |= ours && seen.inTouch() && !isSole();
+      review(open);
+    }
+  }
+
+  /** Why this node, which leads, writes no entry, or null if it does. */
+  @Nullable String whyWaiting() {
+    if (!(inquiry instanceof Inquiry open)) {
+      return null;
+    }
+    return open.knowsMore != null
+        ? ("node %s has seen more of the ledger than its members %s hold, so their folders are out"
+                + " of date. Put the newer ones back, or empty those of former members")
+            .formatted(open.knowsMore, voters)
+        : ("the ledger's members cannot tell whether their folders are out of date, and wait to"
+                + " hear from one of %s. Start one; if all are lost for good, restart the members"
+                + " with them declared absent")
+            .formatted(outsiders().stream().map(NodeInfo::id).sorted().limit(10).toList());
+  }
+
+  private boolean isSole() {
+    return leads && voters.size() == 1;
+  }
+
+  private List<NodeInfo> outsiders() {
+    return context.map().nodes().stream()
+        .filter(node -> node.takesWork() && !voters.contains(node.id()))
+        .filter(node -> !absent.contains(node.id()))
+        .toList();
+  }
+
+  private void ask() {
+    if (!(inquiry instanceof Inquiry open)) {
+      return;
+    }
+    for (NodeInfo node : context.map().nodes()) {
+      if (!node.id().equals(context.self()) && !open.answered.contains(node.id())) {
+        context.send(node.id(), new AskSeen());
+        context.peers().probe(node.id());
+      }
+    }
+    open.patientAsks += mayDoWithoutTheRest(open) ? 1 : 0;
+    if (++open.asks % ASKS_PER_WARNING == 3 * PATIENT_ASKS) {
+      LOG.warn("The ledger writes nothing: {}.", whyWaiting());
+    }
+    review(open);
+    asker.later();
+  }
+
+  /**
+   * It must heal though one machine is lost for good, and a copy must not wait for the original's
+   * nodes. A node that answers only pings is still reading its folder, or is of an earlier release.
+   */
+  private boolean mayDoWithoutTheRest(Inquiry open) {
+    List<NodeInfo> outsiders = outsiders();
+    return admission.isDisplaced()
+        || (!isSole() && outsiders.stream().map(NodeInfo::machine).distinct().count() < 2)
+        || outsiders.stream()
+            .map(NodeInfo::id)
+            .anyMatch(node ->
+                open.answered.contains(node)
+                    || context.peers().hasAnsweredWithin(node, Tuning.SECONDS));
+  }
+
+  private void review(Inquiry open) {
+    boolean enough =
+        open.vouchedFor
+            || context.freshness().isInTouch()
+            || open.patientAsks > PATIENT_ASKS
+            || outsiders().stream().allMatch(node -> open.answered.contains(node.id()));
+    boolean outdated = open.knowsMore != null || context.view().cut() > machine.appliedCut();
+    if (enough && !outdated) {
+      inquiry = null;
+      sequencer.onGroup(context.self(), voters);
+    }
+  }
+}
