@@ -66,6 +66,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final RaftLoop loop;
   private final RaftNodeImpl raft;
   private final RaftState state;
+  private final Ballots ballots;
   private final Guard guard;
   private final RollCall rollCall;
   private final Followers followers;
@@ -102,6 +103,7 @@ final class Member implements RaftLoop.Listener, Transport {
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     state = raft.state();
+    ballots = new Ballots(state);
     guard = new Guard(options, random.nextLong(), log.standing().known(), log.standing().blank());
     rollCall = new RollCall(self, guard, log, raft, this::send);
     followers = new Followers(raft, loop);
@@ -340,6 +342,7 @@ final class Member implements RaftLoop.Listener, Transport {
     if (raft.getStatus() == RaftNodeStatus.TERMINATED) {
       throw new IllegalStateException("MicroRaft has stopped; its log line above says why");
     }
+    ballots.check();
     fifthVoter.catchUp();
     rollCall.review();
     owner.onStored(log.standing());
@@ -387,6 +390,11 @@ final class Member implements RaftLoop.Listener, Transport {
             raft.toFollower(term);
           }
         });
+  }
+
+  @Override
+  public void onBallotBegun() {
+    ballots.onBegun();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.gridfold.consensus;
 
+import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Loop;
 import io.microraft.executor.RaftNodeExecutor;
@@ -34,6 +35,9 @@ final class RaftLoop implements RaftNodeExecutor {
 
     /** MicroRaft has stood for election. Left to itself, it would soon raise its term again. */
     void onCandidacy();
+
+    /** MicroRaft has taken the last step of asking for votes or pre-votes. */
+    void onBallotBegun();
 
     /** The loop has stopped, and nothing unsynced has been seen outside. */
     void onDiskFull();
@@ -136,6 +140,9 @@ final class RaftLoop implements RaftNodeExecutor {
       listener.onCandidacy();
     } else if (!(task instanceof RaftStateSummaryPublishTask)) {
       after(unit.toMillis(delay), task);
+    }
+    if (task instanceof LeaderElectionTimeoutTask || task instanceof PreVoteTimeoutTask) {
+      listener.onBallotBegun();
     }
   }
 
