@@ -33,6 +33,12 @@ public sealed interface ControlMessage extends Message {
   record TellSeen(long clusterId, long cut, long groupIndex, boolean inTouch)
       implements ControlMessage {}
 
+  /** A node that has yet to read its files asks whether another can take the clients meanwhile. */
+  record AskReady(long call) implements ControlMessage {}
+
+  /** Answers {@link AskReady}. */
+  record TellReady(long call, boolean ready) implements ControlMessage, Reply {}
+
   /** Asks the leader what it knows. */
   record AskStatus(long call) implements ControlMessage {}
 

@@ -55,6 +55,7 @@ record MessageRouter(Context context, Sequencer sequencer, Revival revival, Stat
           sequencer.receive(forLeader);
         }
       }
+      case ControlMessage.AskReady ask -> roles.onAskReady(from, ask);
       case ControlMessage.AskSeen _ -> revival.onAsk(from);
       case ControlMessage.TellSeen seen -> revival.onTell(from, seen);
       case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);

@@ -38,6 +38,8 @@ final class NodeService implements Service {
   private static final int EARLY_QUERIES_A_CORE = 48;
 
   private static final String STARTING = "this node is starting";
+  private static final String CHECKING =
+      "this node serves, but is checking its files, of which there is only one other copy";
 
   /** What the process has to warn of, beside what the node itself finds. */
   volatile List<String> warnings = List.of();
@@ -86,9 +88,10 @@ final class NodeService implements Service {
                 caughtUp = true;
               }
               checkedAtNanos = env.loop().nanoTime();
-              ready = serves && whileWarming == null;
+              boolean warm = serves && whileWarming == null;
+              ready = warm && started.roles.fileCheck.isOver();
               started.roles.setReady(ready);
-              whyUnready = level ? "this node is warming up" : started.whyUnready();
+              whyUnready = !level ? started.whyUnready() : warm ? CHECKING : "this node is warming up";
               started.roles.heart.setWarnings(
                   Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);

@@ -1,5 +1,6 @@
 package io.gridfold.node;
 
+import io.gridfold.control.ControlMessage;
 import io.gridfold.api.Export;
 import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
@@ -59,6 +60,7 @@ final class Roles {
   final ProgressReports progress;
   final CopyServer copies;
   final Rehearsal rehearsal;
+  final FileCheck fileCheck;
 
   /** Whether the node has told its clients that it is ready. */
   private boolean ready;
@@ -92,6 +94,7 @@ final class Roles {
     writes = new WriteGateway(context, commands, sampler, memory, tiles.batchGap());
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
+    fileCheck = new FileCheck(context, tiles);
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
     heart =
@@ -120,6 +123,10 @@ final class Roles {
     if (ready) {
       firstReadyAtCut = Math.min(firstReadyAtCut, context.view().cut());
     }
+  }
+
+  void onAskReady(NodeId from, ControlMessage.AskReady ask) {
+    context.send(from, new ControlMessage.TellReady(ask.call(), ready));
   }
 
   /** Nodes that start together are equally cold, so none rehearses for another. */

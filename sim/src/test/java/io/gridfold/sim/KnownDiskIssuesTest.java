@@ -51,8 +51,17 @@ final class KnownDiskIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("no sound copy is left")
   void aReadyNodeOfAPairHasASoundCopy() {
+    damageOneOfAPairAndEmptyTheOther(false);
+  }
+
+  @Test
+  @ExpectedToFail("no sound copy is left")
+  void theFirstReadyNodeOfARestartedPairHasASoundCopy() {
+    damageOneOfAPairAndEmptyTheOther(true);
+  }
+
+  private void damageOneOfAPairAndEmptyTheOther(boolean bothRestart) {
     scene = new Scene(1, Scene.oneTile().with("copyBytesPerSecond", 1L << 12), 3);
     Member damaged = scene.nodes().get(0);
     Member emptied = scene.nodes().get(1);
@@ -64,10 +73,15 @@ final class KnownDiskIssuesTest {
     scene.rig.health().awaitPair(scene.world.nowNanos());
 
     damaged.host().crash();
+    if (bothRestart) {
+      emptied.prepareWith(node -> node.beginWarmUp(_ -> {}));
+      emptied.host().crash();
+    }
     SimDisk disk = damaged.host().disk();
     disk.flipBit(
         disk.paths().stream().filter(path -> path.endsWith(".segment")).findFirst().orElseThrow());
     assertTrue(scene.world.runUntil(damaged::isReady, 600 * SECONDS));
+    emptied.prepareWith(_ -> {});
     emptied.host().crash();
     emptied.host().disk().wipe();
     assertTrue(scene.world.runUntil(emptied::isReady, 120 * SECONDS), "no sound copy is left");

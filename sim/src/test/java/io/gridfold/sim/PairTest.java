@@ -110,6 +110,30 @@ final class PairTest {
     scene.finish();
   }
 
+  /** Reading the files takes minutes here. A balancer needs one node meanwhile. */
+  @Test
+  void oneOfARestartedPairIsReadyAtOnceAndBothServe() {
+    start(Scene.oneTile().with("copyBytesPerSecond", 1L << 8));
+    for (int i = 0; i < 40; i++) {
+      scene.write(leader, scene.newReadings(20));
+    }
+    scene.awaitTrim();
+    leave();
+    health.awaitPair(scene.world.nowNanos());
+    List.of(leader, other).forEach(node -> node.host().crash());
+    assertTrue(scene.world.runUntil(() -> leader.isReady() || other.isReady(), 5 * SECONDS));
+
+    Member ready = leader.isReady() ? leader : other;
+    Member checking = leader.isReady() ? other : leader;
+    checking.host().crash();
+    assertFalse(scene.world.runUntil(checking::isReady, 5 * SECONDS));
+    assertTrue(checking.service().orElseThrow().whyUnready().contains("checking its files"));
+    scene.write(checking, scene.newReadings(5));
+    scene.export(checking);
+    ready.host().crash();
+    assertTrue(scene.world.runUntil(checking::isReady, 5 * SECONDS));
+  }
+
   /** A cluster that forgot it would count two nodes of one machine as two copies. */
   @Test
   void theLostMachineIsNotForgottenAndNoMachineGetsTwoVotes() {
