@@ -100,6 +100,7 @@ By reading `Guard`, `RollCall`, `Member`, `VoterChanges`, `Freshness`, `Round`, 
 | X is cut off from the leader B alone, so it is dropped, but still hears A. B misses a chunk, and A's repeat goes to X | Nothing: a repeat also goes to a replica that is down. The chunk is acknowledged on A and X |
 
 The last is the exception to "any later chunk is on both". It loses nothing, since X has the chunk. But if A is emptied and X
-vanishes before B has fetched it, queries of its tiles get 503 until X returns. Not counting X would only refuse more writes, so it stays.
+vanishes before B has fetched it, queries of its tiles get 503 until X returns. Not counting X would only refuse more writes, so it stayed,
+[until 0.4.1](bugs/dropped-member-holds-second-copy.md).
 
 **Verdict.** No order of the faults that are said to be survived loses an acknowledged reading or gives a stale answer.

@@ -7,7 +7,7 @@
 **Cause.** A start reads only manifests. The status withheld `healthy` until the files were read, but `/readyz`, which says that the next node may be touched, did not.
 
 **Fix.** `node.FileCheck`. While the ledger is a pair, a starting node stays unready until it has read all its files and has copied again what was damaged. It serves meanwhile.
-It asks a member whether that is ready, and ends its wait if not.
+It asks a member whether that has been ready since its own start, and ends its wait if not. Asking whether it is ready just now failed: it never is while its only fellow restarts.
 
 | option | why not |
 | --- | --- |
@@ -18,6 +18,6 @@ It asks a member whether that is ready, and ends its wait if not.
 **What is left.** When both restart, the first is ready with unread files. No node can read a terabyte in 30 seconds, so one of the two promises must give, and the guarantees already count a disk as at fault until the status
 shows every tile healthy. `KnownDiskIssuesTest.theFirstReadyNodeOfARestartedPairHasASoundCopy` is expected to fail.
 
-**Cost.** In a pair, a restarted node is unready for about 80 minutes a terabyte, unless the other stops being ready or a third member comes. 0.4.0 ignores `AskReady`, and so is taken for ready.
+**Cost.** In a pair, a restarted node is unready for about 80 minutes a terabyte, unless the other restarts or a third member comes. 0.4.0 ignores `AskReady`, and so is taken for ready.
 
 **Tests.** `KnownDiskIssuesTest.aReadyNodeOfAPairHasASoundCopy` and `PairTest.oneOfARestartedPairIsReadyAtOnceAndBothServe`.

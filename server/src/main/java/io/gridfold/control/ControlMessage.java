@@ -36,7 +36,7 @@ public sealed interface ControlMessage extends Message {
   /** A node that has yet to read its files asks whether another can take the clients meanwhile. */
   record AskReady(long call) implements ControlMessage {}
 
-  /** Answers {@link AskReady}. */
+  /** Answers {@link AskReady}: whether the sender has been ready since its start. */
   record TellReady(long call, boolean ready) implements ControlMessage, Reply {}
 
   /** Asks the leader what it knows. */

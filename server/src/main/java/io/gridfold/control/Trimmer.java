@@ -89,7 +89,7 @@ final class Trimmer implements Policy {
       return through;
     }
     List<NodeId> held =
-        tile.replicas().stream()
+        context.map().dependable(tile.replicas()).stream()
             .filter(node -> heartbeats.holds(node, tile))
             .sorted(Comparator.comparingLong(node -> -durableThrough(node, tile)))
             .toList();

@@ -162,8 +162,13 @@ final class StreamWriter {
   }
 
   private boolean isDurable(Unconfirmed chunk) {
-    return chunk.synced.size() >= Voters.majority(stream.replicas().size())
-        && context.map().isSpread(chunk.synced);
+    if (chunk.reported) {
+      return true;
+    }
+    var copies =
+        context.map().dependable(stream.replicas()).stream().filter(chunk.synced::contains).toList();
+    return copies.size() >= Voters.majority(stream.replicas().size())
+        && context.map().isSpread(copies);
   }
 
   /** Tells the leader of the durable chunks that it has not been told of, or of all of them. */

@@ -84,6 +84,28 @@ public final class ClusterMap {
   }
 
   /**
+   * Those of a stream's or a tile's replicas on whose copies a promise may rest. A ledger of two
+   * promises that either of its machines may lose its disks, so a copy on a third does not count
+   * until that votes again. Nor does one on a node that is down, which may be about to be dropped.
+   */
+  public List<NodeId> dependable(List<NodeId> replicas) {
+    List<NodeId> pair = header().voters().pair();
+    boolean onBoth =
+        pair != null
+            && pair.stream()
+                .allMatch(voter -> replicas.stream().anyMatch(node -> failsWith(node, voter)));
+    return replicas.stream()
+        .filter(this::isUp)
+        .filter(node ->
+            pair == null || !onBoth || pair.stream().anyMatch(voter -> failsWith(node, voter)))
+        .toList();
+  }
+
+  private boolean failsWith(NodeId node, NodeId other) {
+    return node.equals(other) || !isSpread(List.of(node, other));
+  }
+
+  /**
    * Whether some of a tile's replicas are enough to go on with: most of them, or one on most of
    * their machines. So a machine that has several of them is still one fault.
    */

@@ -125,8 +125,9 @@ final class Roles {
     }
   }
 
+  /** One of a pair is unready while the other restarts, and ready again as soon as that is back. */
   void onAskReady(NodeId from, ControlMessage.AskReady ask) {
-    context.send(from, new ControlMessage.TellReady(ask.call(), ready));
+    context.send(from, new ControlMessage.TellReady(ask.call(), firstReadyAtCut != Long.MAX_VALUE));
   }
 
   /** Nodes that start together are equally cold, so none rehearses for another. */

@@ -56,7 +56,6 @@ final class KnownOutagesTest {
   }
 
   @Test
-  @ExpectedToFail(UNSERVED)
   void aPairBearsAnEmptyDiskThoughTheDroppedMemberTookAWrite() {
     scene.write(leader, scene.newReadings(20));
     scene.world.network().isolate(List.of(third.host()));
@@ -67,7 +66,10 @@ final class KnownOutagesTest {
     scene.swallow((to, message) ->
         to.equals(leader.host())
             && (message instanceof StoreChunk || message instanceof FetchedChunks));
-    scene.write(other, scene.newReadings(5));
+    // It may be refused, since both nodes that can store it are about to lose it.
+    var outcomes = new ArrayList<Boolean>();
+    scene.rig.client().write(other, scene.dataset.newBatch(scene.newReadings(5)), outcomes::add);
+    assertTrue(scene.world.runUntil(() -> !outcomes.isEmpty(), 6 * SECONDS));
 
     stop(third);
     other.host().crash();

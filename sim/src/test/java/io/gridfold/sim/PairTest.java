@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import java.util.ArrayList;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -113,7 +114,7 @@ final class PairTest {
   /** Reading the files takes minutes here. A balancer needs one node meanwhile. */
   @Test
   void oneOfARestartedPairIsReadyAtOnceAndBothServe() {
-    start(Scene.oneTile().with("copyBytesPerSecond", 1L << 8));
+    start(Scene.oneTile().with("copyBytesPerSecond", 1L << 8).with("scrubNanos", NEVER));
     for (int i = 0; i < 40; i++) {
       scene.write(leader, scene.newReadings(20));
     }
@@ -125,13 +126,36 @@ final class PairTest {
 
     Member ready = leader.isReady() ? leader : other;
     Member checking = leader.isReady() ? other : leader;
+    scene.rig.cluster().holdDown(checking);
     checking.host().crash();
+    scene.world.runFor(5 * SECONDS);
+    scene.rig.cluster().release(checking);
     assertFalse(scene.world.runUntil(checking::isReady, 5 * SECONDS));
     assertTrue(checking.service().orElseThrow().whyUnready().contains("checking its files"));
     scene.write(checking, scene.newReadings(5));
     scene.export(checking);
     ready.host().crash();
     assertTrue(scene.world.runUntil(checking::isReady, 5 * SECONDS));
+  }
+
+  /** It is up, and stores chunks, but cannot be given its vote back. */
+  @Test
+  void aDroppedVotersCopyDoesNotCountUntilItVotesAgain() {
+    start(Scene.oneTile().with("snapshotEvery", 10_000));
+    leave();
+    health.awaitPair(scene.world.nowNanos());
+    scene.swallow((to, message) ->
+        to.equals(absent.host())
+            ? message instanceof RaftAppend
+            : to.equals(leader.host())
+                && (message instanceof StoreChunk || message instanceof FetchedChunks));
+    scene.rig.cluster().release(absent);
+    health.await(() -> health.shows(absent, "catching_up"), "it does not register");
+    var outcomes = new ArrayList<Boolean>();
+    scene.rig.client().write(other, scene.dataset.newBatch(scene.newReadings(5)), outcomes::add);
+    scene.world.runFor(6 * SECONDS);
+    assertEquals(List.of(false), outcomes);
+    scene.finish();
   }
 
   /** A cluster that forgot it would count two nodes of one machine as two copies. */
