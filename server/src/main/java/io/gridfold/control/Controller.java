@@ -64,6 +64,7 @@ final class Controller {
                 context,
                 heartbeats,
                 voter -> down.isLongGone(voter) && reach.isConfirmedSilent(voter),
+                reach,
                 consensus),
             new Retiler(context, heartbeats, traffic),
             new Replicas(context, heartbeats, absences),

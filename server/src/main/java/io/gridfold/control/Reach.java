@@ -1,5 +1,6 @@
 package io.gridfold.control;
 
+import java.util.stream.Stream;
 import io.gridfold.control.ControlMessage.AskReach;
 import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.env.NodeId;
@@ -32,6 +33,9 @@ final class Reach {
 
   /** Those of them that do not answer this node's pings. */
   private final Set<NodeId> missed = new HashSet<>();
+
+  /** The nodes that a pair would take as its third, and since when. */
+  private final Map<NodeId, Long> wantedSinceNanos = new LinkedHashMap<>();
 
   private long watchedNanos;
   private long askedAtNanos;
@@ -78,9 +82,12 @@ final class Reach {
 
     boolean disputed = missed.stream().anyMatch(this::isReachedByAnother);
     agreedAtNanos = disputed ? agreedAtNanos : watchedNanos;
+    wantedSinceNanos.keySet().retainAll(voters.size() == 2 ? Set.copyOf(all) : Set.of());
+    List<NodeId> inQuestion =
+        Stream.concat(silent.stream(), wantedSinceNanos.keySet().stream()).distinct().toList();
     for (NodeId voter : voters) {
-      if (!missed.isEmpty() && !voter.equals(context.self())) {
-        context.send(voter, new AskReach(disputed ? all : silent));
+      if ((!missed.isEmpty() || !wantedSinceNanos.isEmpty()) && !voter.equals(context.self())) {
+        context.send(voter, new AskReach(disputed ? all : inQuestion));
       }
     }
     return watchedNanos - agreedAtNanos > patienceNanos() ? heir(all.size() - missed.size()) : null;
@@ -94,6 +101,17 @@ final class Reach {
     return silentSinceNanos.get(node) instanceof Long since
         && watchedNanos - since > patienceNanos()
         && !(missed.contains(node) && isReachedByAnother(node));
+  }
+
+  /**
+   * Whether the other of a pair reaches a node that is to be their third. One that it does not
+   * could never vote, and yet a member that restarts would wait for it. Ask again until it does. A
+   * learner is given time, and a voter of an earlier release never says.
+   */
+  boolean mayBeThird(NodeId node, boolean isLearner) {
+    long sinceNanos = wantedSinceNanos.computeIfAbsent(node, _ -> watchedNanos);
+    return isReachedByAnother(node)
+        || (watchedNanos - sinceNanos > patienceNanos() ? accounts.isEmpty() : isLearner);
   }
 
   private boolean isSilent(NodeId node) {

@@ -32,14 +32,16 @@ final class VoterChoice {
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Predicate<NodeId> isLongGone;
+  private final Reach reach;
   private final Group group;
   private final Placement placement;
 
   VoterChoice(
-      Context context, LastHeartbeats heartbeats, Predicate<NodeId> isLongGone, Group group) {
+      Context context, LastHeartbeats heartbeats, Predicate<NodeId> isLongGone, Reach reach, Group group) {
     this.context = context;
     this.heartbeats = heartbeats;
     this.isLongGone = isLongGone;
+    this.reach = reach;
     this.group = group;
     placement = new Placement(context, heartbeats);
   }
@@ -53,7 +55,8 @@ final class VoterChoice {
       for (NodeInfo candidate : candidates) {
         var set = new ArrayList<>(stayers);
         set.add(candidate);
-        if (mayJoin(candidate, stayers) && BY_WORTH.compare(set, best) > 0) {
+        if (mayJoin(candidate, stayers) && BY_WORTH.compare(set, best) > 0
+            && (voters.size() != 2 || reach.mayBeThird(candidate.id(), group.has(candidate.id())))) {
           best = set;
         }
       }

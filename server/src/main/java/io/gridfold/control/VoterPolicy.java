@@ -19,16 +19,19 @@ final class VoterPolicy implements Policy {
   private final Context context;
   private final LastHeartbeats heartbeats;
   private final Predicate<NodeId> isLongGone;
+  private final Reach reach;
   private final Consensus consensus;
 
   VoterPolicy(
       Context context,
       LastHeartbeats heartbeats,
       Predicate<NodeId> isLongGone,
+      Reach reach,
       Consensus consensus) {
     this.context = context;
     this.heartbeats = heartbeats;
     this.isLongGone = isLongGone;
+    this.reach = reach;
     this.consensus = consensus;
   }
 
@@ -49,7 +52,7 @@ final class VoterPolicy implements Policy {
     } else if (voters.current().size() > 1) {
       // A lone founder keeps its ledger to itself: with an empty disk it would found another.
       consensus.changeVoters(
-          new VoterChoice(context, heartbeats, isLongGone, group).next(),
+          new VoterChoice(context, heartbeats, isLongGone, reach, group).next(),
           draft.map.has(Feature.LEDGER_SWAPS));
     }
   }

@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import io.gridfold.control.ControlMessage.AskReach;
 import java.util.ArrayList;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -155,6 +156,32 @@ final class PairTest {
     scene.rig.client().write(other, scene.dataset.newBatch(scene.newReadings(5)), outcomes::add);
     scene.world.runFor(6 * SECONDS);
     assertEquals(List.of(false), outcomes);
+    scene.finish();
+  }
+
+  /** As a learner it would be waited for, by a member that cannot reach it. */
+  @Test
+  void aDroppedVoterThatReachesOnlyTheLeaderDoesNotHoldUpARestart() {
+    start(Scene.oneTile().with("downNanos", 3 * SECONDS));
+    leave();
+    health.awaitPair(scene.world.nowNanos());
+    Member follower = health.inLedger("member").getFirst();
+    scene.world.network().block(List.of(follower.host()), List.of(absent.host()));
+    scene.world.network().block(List.of(absent.host()), List.of(follower.host()));
+    scene.rig.cluster().release(absent);
+    scene.world.runFor(5 * SECONDS);
+    follower.host().crash();
+    assertTrue(scene.world.runUntil(follower::isReady, 30 * SECONDS));
+    scene.world.network().heal();
+    scene.finish();
+  }
+
+  @Test
+  void aPairWhoseFollowerIsOfAnEarlierReleaseTakesItsThirdBack() {
+    start(Scene.oneTile());
+    scene.swallow((_, message) -> message instanceof AskReach);
+    leave();
+    health.awaitPair(scene.world.nowNanos());
     scene.finish();
   }
 
