@@ -9,7 +9,10 @@
 **Fix.** A 409 is transient, so a write is sent again for as long as `retryWritesFor` allows. An admin call still reaches one node
 at most.
 
-**Cost.** Writes that take longer than one deletion still wait until the job pauses, since a node does not know which datasets a
-command touched.
+That left writes which take longer than one deletion waiting until the job paused, since a node noted only one cut for all datasets. It now notes one for each
+name (`ledger.Reopenings`), so a deletion or a longer retention outdates only that dataset's writes.
 
-**Tests.** `GridfoldTest.aWriteOutlastsAnyNumberOfDeletionsOfOtherDatasets`.
+**Cost.** A node keeps up to 4,000 names. For older ones, and after a snapshot, it assumes the worst as before.
+
+**Tests.** `GridfoldTest.aWriteOutlastsAnyNumberOfDeletionsOfOtherDatasets`, `AdminCommandsTest.aDeletionOutdatesNoWriteToAnotherDataset` and `ReopeningsTest`.
+`aWriteThatWasStoredIsNotCalledOutdated` overtook its write with a command on another dataset, and now uses the same one.

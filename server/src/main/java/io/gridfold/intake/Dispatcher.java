@@ -194,7 +194,7 @@ final class Dispatcher {
    */
   private @Nullable StreamInfo assign(Flight flight) {
     if (flight.batch.writes().stream()
-        .anyMatch(write -> commands.isOutdatedWrite(write.seenAdminCut()))) {
+        .anyMatch(write -> commands.isOutdatedWrite(write.dataset(), write.seenAdminCut()))) {
       forget(flight);
       listener.onOutdated(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
       return null;

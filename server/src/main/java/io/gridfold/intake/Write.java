@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One client's request, from its admission to its answer.
  *
- * @param seenAdminCut it is outdated once a later command deletes a dataset or lowers a horizon
+ * @param seenAdminCut it is outdated once a later command deletes its dataset or lowers its horizon
  * @param earliestCut the lowest cut at which an earlier batch may have added it
  */
 record Write(

@@ -149,7 +149,7 @@ public final class WriteGateway {
     var writes = new ArrayList<Write>();
     long bytes = 0;
     for (Write write : ofOneFlow) {
-      if (commands.isOutdatedWrite(write.seenAdminCut())) {
+      if (commands.isOutdatedWrite(write.dataset(), write.seenAdminCut())) {
         refuseOutdated(write);
       } else if (dataset == null) {
         creator.createFor(write);

@@ -44,15 +44,13 @@ public final class AdminCommands {
   private final List<Pending> pending = new ArrayList<>();
   private final Pacer sender;
   private final Stalls stalls;
+  private final Reopenings reopenings = new Reopenings();
   private volatile long lastCut;
-
-  /** No earlier than the last command that deleted a dataset or let a horizon fall. */
-  private long reopenedCut;
 
   public AdminCommands(Context context) {
     this.context = context;
     lastCut = context.map().header().commandCut();
-    reopenedCut = lastCut;
+    reopenings.onSnapshot(context.map());
     sender = new Pacer(context.loop(), () -> REPEAT_NANOS, this::repeat);
     stalls = new Stalls(context, this::lastCut);
     context.view().onAdvance(this::onAdvance);
@@ -108,21 +106,19 @@ public final class AdminCommands {
   }
 
   /** Whether a write that was sent after this cut might by now bring back dropped rows. */
-  public boolean isOutdatedWrite(long seenAdminCut) {
+  public boolean isOutdatedWrite(String dataset, long seenAdminCut) {
     noteCommands();
-    return reopenedCut > stalls.seenBy(seenAdminCut);
+    return reopenings.lastCut(dataset) > stalls.seenBy(seenAdminCut);
   }
 
-  /** A snapshot does not say which commands it skipped, so any may have been a deletion. */
   private void noteCommands() {
     long cut = context.map().header().commandCut();
     if (cut != lastCut) {
       lastCut = cut;
-      Change change = context.view().change();
-      if (change == null
-          || !change.removedDatasets().isEmpty()
-          || change.datasets().stream().anyMatch(dataset -> !dataset.drops().isEmpty())) {
-        reopenedCut = cut;
+      if (context.view().change() instanceof Change change) {
+        reopenings.onCommands(change);
+      } else {
+        reopenings.onSnapshot(context.map());
       }
     }
   }
@@ -218,7 +214,7 @@ public final class AdminCommands {
   }
 
   private boolean refuseIfOutdated(Pending one) {
-    return isOutdatedWrite(one.writerSaw)
+    return isOutdatedWrite(one.command.name(), one.writerSaw)
         && one.done.completeExceptionally(outdated(one.writerSaw));
   }
 

@@ -126,7 +126,6 @@ class AdminCommandsTest {
   }
 
   @Test
-  @ExpectedToFail("the write was refused")
   void aDeletionOutdatesNoWriteToAnotherDataset() {
     long seen = await(quick, node -> node.create("ozone")).join();
     await(quick, node -> node.delete("ozone")).join();
@@ -136,17 +135,17 @@ class AdminCommandsTest {
 
   @Test
   void aWriteThatWasStoredIsNotCalledOutdated() {
-    await(quick, node -> node.create("ozone")).join();
-    await(slow, node -> node.setRetention("ozone", 60_000)).join();
+    await(slow, node -> node.setRetention("noise", 60_000)).join();
     world
         .network()
         .setWrapper(
             (_, message) -> message instanceof IntakeMessage.Appended ? Scene.NOTHING : message);
     Service gateway = slow.service().orElseThrow();
-    var write = gateway.sentAfter(gateway.adminCut()).write("noise", oneRow());
+    Rows current = new RowsBuilder(1).add("mic-1", world.nowMillis(), 0, 0, 40).build();
+    var write = gateway.sentAfter(gateway.adminCut()).write("noise", current);
     world.runFor(300 * MILLIS);
 
-    await(quick, node -> node.setRetention("ozone", 0)).join();
+    await(quick, node -> node.setRetention("noise", 0)).join();
     world.runFor(SECONDS);
     assertOvertaken(write);
     assertEquals(Refusal.Reason.UNAVAILABLE, ((Refusal) write.exceptionNow()).reason());

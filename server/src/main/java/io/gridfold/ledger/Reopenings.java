@@ -1,0 +1,54 @@
+package io.gridfold.ledger;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * When a command last deleted each dataset or let its horizon fall. A write from before then might
+ * bring dropped rows back. Where the cut is not known, a later one stands in, which costs a client
+ * one resend. Owned by the main loop.
+ */
+final class Reopenings {
+  private static final int MOST_NAMES = 4 * Dataset.MAX_COUNT;
+
+  /** The oldest first. */
+  private final SequencedMap<String, Long> cuts = new LinkedHashMap<>();
+
+  /** A change gives only the id of a dataset that it deletes. */
+  private final Map<Integer, String> names = new HashMap<>();
+
+  private long othersCut;
+
+  /** A snapshot does not say which commands it skipped, so any may have been a deletion. */
+  void onSnapshot(ClusterMap map) {
+    othersCut = map.header().commandCut();
+    cuts.clear();
+    names.clear();
+    map.datasets().forEach(dataset -> names.put(dataset.id(), dataset.name()));
+  }
+
+  /** Takes a change that ran commands. */
+  void onCommands(Change change) {
+    long cut = change.cut();
+    for (int id : change.removedDatasets()) {
+      if (names.remove(id) instanceof String name) {
+        cuts.putLast(name, cut);
+      }
+    }
+    for (Dataset dataset : change.datasets()) {
+      names.put(dataset.id(), dataset.name());
+      if (!dataset.drops().isEmpty()) {
+        cuts.putLast(dataset.name(), cut);
+      }
+    }
+    while (cuts.size() > MOST_NAMES) {
+      othersCut = cuts.pollFirstEntry().getValue();
+    }
+  }
+
+  long lastCut(String dataset) {
+    return cuts.getOrDefault(dataset, othersCut);
+  }
+}

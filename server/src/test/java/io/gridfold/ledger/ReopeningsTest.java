@@ -1,0 +1,34 @@
+package io.gridfold.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReopeningsTest {
+  private final Reopenings reopenings = new Reopenings();
+  private long cut;
+
+  @Test
+  void aNameThatIsForgottenNeverSeemsDeletedEarlierThanItWas() {
+    for (int id = 1; id <= 10_000; id++) {
+      run(List.of(new Dataset(id, "d" + id, 0, 0)), List.of());
+      run(List.of(), List.of(id));
+      if (id == Dataset.MAX_COUNT) {
+        assertEquals(0, reopenings.lastCut("untouched"));
+      }
+    }
+    for (int id = 1; id <= 10_000; id++) {
+      assertTrue(reopenings.lastCut("d" + id) >= 2L * id);
+    }
+    assertEquals(cut, reopenings.lastCut("d10000"));
+    assertTrue(reopenings.lastCut("untouched") < cut - Dataset.MAX_COUNT);
+  }
+
+  private void run(List<Dataset> made, List<Integer> deleted) {
+    reopenings.onCommands(
+        new Change(
+            ++cut, null, List.of(), List.of(), List.of(), made, deleted, List.of(), List.of()));
+  }
+}
