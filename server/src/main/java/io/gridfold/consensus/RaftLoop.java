@@ -1,10 +1,10 @@
 package io.gridfold.consensus;
 
-import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Loop;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.microraft.impl.task.RaftNodeStatusAwareTask;
 import io.microraft.impl.task.RaftStateSummaryPublishTask;
 import java.time.Clock;

@@ -1,6 +1,5 @@
 package io.gridfold.control;
 
-import java.util.stream.Stream;
 import io.gridfold.control.ControlMessage.AskReach;
 import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.env.NodeId;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -37,7 +37,11 @@ final class VoterChoice {
   private final Placement placement;
 
   VoterChoice(
-      Context context, LastHeartbeats heartbeats, Predicate<NodeId> isLongGone, Reach reach, Group group) {
+      Context context,
+      LastHeartbeats heartbeats,
+      Predicate<NodeId> isLongGone,
+      Reach reach,
+      Group group) {
     this.context = context;
     this.heartbeats = heartbeats;
     this.isLongGone = isLongGone;
@@ -55,8 +59,10 @@ final class VoterChoice {
       for (NodeInfo candidate : candidates) {
         var set = new ArrayList<>(stayers);
         set.add(candidate);
-        if (mayJoin(candidate, stayers) && BY_WORTH.compare(set, best) > 0
-            && (voters.size() != 2 || reach.mayBeThird(candidate.id(), group.has(candidate.id())))) {
+        if (mayJoin(candidate, stayers)
+            && BY_WORTH.compare(set, best) > 0
+            && (voters.size() != 2
+                || reach.mayBeThird(candidate.id(), group.has(candidate.id())))) {
           best = set;
         }
       }

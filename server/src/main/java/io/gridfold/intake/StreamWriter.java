@@ -166,7 +166,9 @@ final class StreamWriter {
       return true;
     }
     var copies =
-        context.map().dependable(stream.replicas()).stream().filter(chunk.synced::contains).toList();
+        context.map().dependable(stream.replicas()).stream()
+            .filter(chunk.synced::contains)
+            .toList();
     return copies.size() >= Voters.majority(stream.replicas().size())
         && context.map().isSpread(copies);
   }

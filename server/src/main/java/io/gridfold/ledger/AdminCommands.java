@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends clients' admin commands to the leader until an entry runs them. Even a command that changes
- * nothing gets an entry, since that is what voids the earlier ones that are still on their way.
- * Owned by the main loop.
+ * nothing or is refused gets an entry, since that is what voids the earlier ones that are still on
+ * their way. Owned by the main loop.
  */
 public final class AdminCommands {
   private static final long REPEAT_NANOS = 100 * Tuning.MILLIS;
@@ -30,10 +30,19 @@ public final class AdminCommands {
     /** For a creation that a write needs, the admin cut that the write's client had seen. */
     final long writerSaw;
 
+    /** It is refused only once a command has run at this cut or later. */
+    final long voidsFromCut;
+
     final CompletableFuture<Long> done;
 
-    Pending(AdminCommand command, int datasetId, long writerSaw, CompletableFuture<Long> done) {
+    Pending(
+        AdminCommand command,
+        int datasetId,
+        long writerSaw,
+        long voidsFromCut,
+        CompletableFuture<Long> done) {
       this.writerSaw = writerSaw;
+      this.voidsFromCut = voidsFromCut;
       this.command = command;
       this.datasetId = datasetId;
       this.done = done;
@@ -158,6 +167,7 @@ public final class AdminCommands {
             start(
                 new AdminCommand(kind, name, retentionMillis, List.of(), context.view().cut()),
                 Changes.ANY_ADMIN_CUT,
+                context.view().cut() + 1,
                 done);
           }
         });
@@ -176,6 +186,7 @@ public final class AdminCommands {
             start(
                 new AdminCommand(AdminCommand.Kind.CREATE, name, 0, places, context.view().cut()),
                 seenAdminCut,
+                0,
                 done);
           } else {
             succeed(done);
@@ -197,9 +208,11 @@ public final class AdminCommands {
     context.freshness().fresh(_ -> then.run());
   }
 
-  private void start(AdminCommand command, long writerSaw, CompletableFuture<Long> done) {
+  private void start(
+      AdminCommand command, long writerSaw, long voidsFromCut, CompletableFuture<Long> done) {
     Dataset dataset = context.map().dataset(command.name());
-    var started = new Pending(command, dataset == null ? 0 : dataset.id(), writerSaw, done);
+    var started =
+        new Pending(command, dataset == null ? 0 : dataset.id(), writerSaw, voidsFromCut, done);
     if (!refuseIfOutdated(started) && !refuseIfBlocked(started)) {
       pending.add(started);
       send(started);
@@ -277,12 +290,28 @@ public final class AdminCommands {
 
   private boolean refuseIfBlocked(Pending one) {
     Refusal refusal = obstacle(one.command, context.map());
-    if (refusal != null) {
-      context
-          .freshness()
-          .confirm(context.view().cut(), () -> one.done.completeExceptionally(refusal));
+    if (refusal == null || (lastCut < one.voidsFromCut && idle(one.command.seenCut()) != null)) {
+      return false;
     }
-    return refusal != null;
+    context
+        .freshness()
+        .confirm(context.view().cut(), () -> one.done.completeExceptionally(refusal));
+    return true;
+  }
+
+  /**
+   * A command that changes nothing, and gets an entry from the leader of any release: it cancels
+   * the drain of a node that has none. Null while an upgrade keeps that feature off.
+   */
+  private @Nullable AdminCommand idle(long seenCut) {
+    return context.map().nodes().stream()
+        .filter(node -> node.drain() == NodeInfo.Drain.NONE)
+        .map(node ->
+            new AdminCommand(
+                AdminCommand.Kind.CANCEL_DRAIN, node.id().name(), 0, List.of(), seenCut))
+        .findFirst()
+        .filter(command -> obstacle(command, context.map()) == null)
+        .orElse(null);
   }
 
   private void repeat() {
@@ -295,7 +324,11 @@ public final class AdminCommands {
 
   /** Its cut is confirmed first, so that the entry of any later command comes after that cut. */
   private void send(Pending one) {
-    AdminCommand command = one.command;
+    AdminCommand command =
+        obstacle(one.command, context.map()) != null
+                && idle(one.command.seenCut()) instanceof AdminCommand standIn
+            ? standIn
+            : one.command;
     context
         .freshness()
         .confirm(

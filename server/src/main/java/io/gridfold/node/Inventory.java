@@ -1,8 +1,8 @@
 package io.gridfold.node;
 
-import io.gridfold.consensus.StoredLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gridfold.consensus.StoredLog;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
@@ -76,9 +76,7 @@ record Inventory(
   /** Keeps the verdict for later starts, and returns what stops this one. Blocks on the disk. */
   static DataLossException condemn(Disk disk, String unknown) {
     String verdict =
-        "the ledger has lost its newest entries: "
-            + unknown
-            + ", of which it knows nothing";
+        "the ledger has lost its newest entries: " + unknown + ", of which it knows nothing";
     try {
       AtomicFile.write(disk, VERDICT, (verdict + "\n").getBytes(UTF_8));
     } catch (DiskFullException _) {

@@ -21,7 +21,8 @@ import io.gridfold.tile.TileMessage;
  * The way of each message to the role that takes it. Only the process that the map has registered
  * under a name takes part in rounds and stores chunks. Called on the main loop.
  */
-record MessageRouter(Context context, Sequencer sequencer, Revival revival, StatusDesk statusDesk, Roles roles)
+record MessageRouter(
+    Context context, Sequencer sequencer, Revival revival, StatusDesk statusDesk, Roles roles)
     implements Network.Receiver {
   @Override
   public void receive(NodeId from, long process, Message message) {

@@ -91,7 +91,8 @@ final class NodeService implements Service {
               boolean warm = serves && whileWarming == null;
               ready = warm && started.roles.fileCheck.isOver();
               started.roles.setReady(ready);
-              whyUnready = !level ? started.whyUnready() : warm ? CHECKING : "this node is warming up";
+              whyUnready =
+                  !level ? started.whyUnready() : warm ? CHECKING : "this node is warming up";
               started.roles.heart.setWarnings(
                   Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);

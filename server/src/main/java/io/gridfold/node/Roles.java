@@ -1,7 +1,7 @@
 package io.gridfold.node;
 
-import io.gridfold.control.ControlMessage;
 import io.gridfold.api.Export;
+import io.gridfold.control.ControlMessage;
 import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.DiskReserve;

@@ -1,6 +1,5 @@
 package io.gridfold.consensus;
 
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -22,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,9 +64,21 @@ class FailedElectionTest implements Loop, Consensus.Machine {
     var disk = new FileDisk(folder);
     var env =
         new Env(
-            null, this, null, null, null, null, null, null, disk, new Random(1), null, Meters.NONE,
+            null,
+            this,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            disk,
+            new Random(1),
+            null,
+            Meters.NONE,
             null);
-    var options = new Consensus.Options(NODES.getFirst(), NODES, 300 * Tuning.MILLIS, 20, List.of());
+    var options =
+        new Consensus.Options(NODES.getFirst(), NODES, 300 * Tuning.MILLIS, 20, List.of());
     consensus = Consensus.start(env, options, this, this::answer);
     consensus.found();
   }
@@ -76,7 +88,8 @@ class FailedElectionTest implements Loop, Consensus.Machine {
     sent.add(message);
     if (message instanceof BootAsk ask) {
       var start = new Position(0, 0);
-      consensus.receive(peer, new BootAnswer(ask.boot(), 0, start, ask.known(), ask.known(), false));
+      consensus.receive(
+          peer, new BootAnswer(ask.boot(), 0, start, ask.known(), ask.known(), false));
     } else if (message instanceof RaftPreVoteAsk ask) {
       consensus.receive(peer, new RaftPreVote(ask.term(), true));
     }

@@ -37,7 +37,9 @@ class VoterPolicyTest {
           .forEach(id -> draft.nodes.add(FakeLeader.node(id, id.name(), "")));
       draft.voters = draft.voters.moved(OLD, List.of(), draft.cut);
     });
-    var policy = new VoterPolicy(context, leader.heartbeats, _ -> false, new Reach(context, leader.heartbeats), swapped);
+    var policy =
+        new VoterPolicy(
+            context, leader.heartbeats, _ -> false, new Reach(context, leader.heartbeats), swapped);
 
     leader.commit(policy::plan);
     leader.commit(policy::plan);

@@ -63,6 +63,17 @@ class AdminCommandsTest {
     assertEquals(UNTOUCHED, datasetsLater());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusedCreationDoesNotLandAfterACommandThatGot404(boolean deletes) {
+    delayCommands(7 * SECONDS);
+    assertTrue(await(slow, node -> node.create("ozone")).isCompletedExceptionally());
+    var later =
+        await(quick, node -> deletes ? node.delete("ozone") : node.setRetention("ozone", 0));
+    assertEquals(Refusal.Reason.NOT_FOUND, ((Refusal) later.exceptionNow()).reason());
+    assertEquals(UNTOUCHED, datasetsLater());
+  }
+
   @Test
   void aCommandThatWasOvertakenIsNotSentAgain() {
     delayCommands(SECONDS);

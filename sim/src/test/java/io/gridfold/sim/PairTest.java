@@ -1,13 +1,12 @@
 package io.gridfold.sim;
 
-import io.gridfold.control.ControlMessage.AskReach;
-import java.util.ArrayList;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.control.ControlMessage.AskReach;
 import io.gridfold.intake.IntakeMessage.FetchedChunks;
 import io.gridfold.intake.IntakeMessage.StoreChunk;
 import io.gridfold.sim.client.Rig;
@@ -16,6 +15,7 @@ import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.CopyOffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -175,7 +175,8 @@ final class RevivalTest {
   }
 
   private static boolean someoneSays(List<Member> some, String words) {
-    return some.stream().anyMatch(node -> node.service().orElseThrow().whyUnready().contains(words));
+    return some.stream()
+        .anyMatch(node -> node.service().orElseThrow().whyUnready().contains(words));
   }
 
   private void stop(Member node) {
