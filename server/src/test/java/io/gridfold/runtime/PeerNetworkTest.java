@@ -198,6 +198,26 @@ class PeerNetworkTest {
   }
 
   @Test
+  void messagesToASeedAndToItsNameDoNotCutIntoEachOther() throws Exception {
+    Peer joiner = new Peer("joiner");
+    Peer seed = new Peer("seed");
+    var address = new NodeId(seed.address);
+    joiner.network.send(address, new Load(new byte[1]));
+    seed.next();
+    byte[] bytes = new byte[2 << 20];
+    new Random(3).nextBytes(bytes);
+    joiner.bulk.execute(() -> {
+      joiner.network.send(seed.id, new Load(bytes));
+      joiner.network.send(address, new Load(bytes));
+    });
+    for (int i = 0; i < 2; i++) {
+      Arrival arrival = seed.arrivals.poll(20, SECONDS);
+      assertNotNull(arrival, "the connection broke");
+      assertArrayEquals(bytes, ((Load) arrival.message()).bytes());
+    }
+  }
+
+  @Test
   void aNodeTakesNothingMeantForAnotherNameOrCluster() throws Exception {
     Peer a = new Peer("a");
     Peer other = new Peer("other");

@@ -5,8 +5,10 @@ import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
 import io.gridfold.runtime.transport.OpenConnections.Open;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The way to one peer on one lane: what waits for it, and the connection to use or the attempt to
- * get one. Any thread may send; the lane's loop owns the rest.
+ * get one. A seed's link only finds out who is there, and passes its messages to that node's link, so
+ * that each socket has one writer. Any thread may send; the lane's loop owns the rest.
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
@@ -59,26 +62,27 @@ final class Link {
   }
 
   boolean send(long toProcess, Message message) {
-    if (toProcess == process || toProcess == Network.ANY_PROCESS) {
-      return queue(toProcess, message);
+    var entry = Outbox.Waiting.of(toProcess, message);
+    if (toProcess == process || toProcess == Network.ANY_PROCESS || AddressBook.isSeed(peer)) {
+      return queue(entry);
     }
-    lane.tasks().execute(() -> sendAside(toProcess, message));
+    lane.tasks().execute(() -> sendAside(entry));
     return true;
   }
 
-  private boolean queue(long toProcess, Message message) {
-    boolean queued = outbox.offer(toProcess, message);
+  private boolean queue(Outbox.Waiting entry) {
+    boolean queued = outbox.offer(entry);
     wake();
     return queued;
   }
 
   /** The outbox serves only the chosen connection. */
-  private void sendAside(long toProcess, Message message) {
-    Open other = connections.to(toProcess);
+  private void sendAside(Outbox.Waiting entry) {
+    Open other = connections.to(entry.process());
     if (other == null || other.channel().equals(channel)) {
-      queue(toProcess, message);
+      queue(entry);
     } else if (other.channel().isWritable()) {
-      PeerFrame.of(message).writeTo(other.channel());
+      var _ = other.channel().writeAndFlush(Unpooled.wrappedBuffer(entry.frame().get().toArray(ByteBuffer[]::new)));
     }
   }
 
@@ -112,6 +116,10 @@ final class Link {
     }
     if (open == null) {
       dial();
+    } else if (AddressBook.isSeed(peer) && connections.to(process) instanceof Open found) {
+      while (!outbox.isEmpty()) {
+        lane.link(found.node()).sendAside(outbox.next().orFor(process));
+      }
     } else if (!open.equals(writingTo)) {
       ByteBuf step = outbox.take(open.alloc(), lane.stepBytes(), process);
       int bytes = step.readableBytes();
@@ -195,7 +203,7 @@ final class Link {
   void connected(Channel fresh, Hello hello, boolean dialled) {
     failures = 0;
     connections.add(
-        new Open(fresh, hello.process(), hello.address()),
+        new Open(fresh, hello.from(), hello.process(), hello.address()),
         dialled,
         !dialled || lane.network().settings().self().compareTo(peer) < 0);
     choose();

@@ -1,6 +1,7 @@
 package io.gridfold.runtime.transport;
 
 import io.gridfold.env.Network;
+import io.gridfold.env.NodeId;
 import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenConnections {
   /** A connection, and what its other end said of itself. */
-  record Open(Channel channel, long process, String address) {}
+  record Open(Channel channel, NodeId node, long process, String address) {}
 
   private final Map<Long, Open> byProcess = new HashMap<>();
   private long preferred = Network.ANY_PROCESS;

@@ -24,7 +24,24 @@ final class Outbox {
   /** What a message costs beyond its payload. */
   private static final int OVERHEAD_BYTES = 128;
 
-  private record Waiting(long process, long bytes, Supplier<List<ByteBuffer>> frame) {}
+  /** A message for one process, or for any. */
+  record Waiting(long process, long bytes, Supplier<List<ByteBuffer>> frame) {
+    static Waiting of(long process, Message message) {
+      if (message.bulkBytes() > 0) {
+        return new Waiting(
+            process,
+            (long) message.bulkBytes() + OVERHEAD_BYTES,
+            () -> PeerFrame.piecesOf(message));
+      }
+      List<ByteBuffer> frame = PeerFrame.piecesOf(message);
+      return new Waiting(process, (long) PeerFrame.bytes(frame) + OVERHEAD_BYTES, () -> frame);
+    }
+
+    /** The same, for this process unless it names another. */
+    Waiting orFor(long other) {
+      return process == Network.ANY_PROCESS ? new Waiting(other, bytes, frame) : this;
+    }
+  }
 
   private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
@@ -43,21 +60,10 @@ final class Outbox {
    * Queues a message, unless too much waits already. One peer may hold a quarter of the lane's
    * limit, and peers that are stuck never shut out one that keeps up.
    */
-  boolean offer(long process, Message message) {
+  boolean offer(Waiting entry) {
     long queued = bytes.get();
     if (queued > (laneBytes.get() < laneLimitBytes ? laneLimitBytes / 4 : SHORT_QUEUE_BYTES)) {
       return false;
-    }
-    Waiting entry;
-    if (message.bulkBytes() > 0) {
-      entry =
-          new Waiting(
-              process,
-              (long) message.bulkBytes() + OVERHEAD_BYTES,
-              () -> PeerFrame.piecesOf(message));
-    } else {
-      List<ByteBuffer> frame = PeerFrame.piecesOf(message);
-      entry = new Waiting(process, (long) PeerFrame.bytes(frame) + OVERHEAD_BYTES, () -> frame);
     }
     count(entry.bytes());
     return waiting.add(entry);
@@ -108,7 +114,8 @@ final class Outbox {
     return dropped;
   }
 
-  private Waiting next() {
+  /** Takes out the first message that has yet to begin. */
+  Waiting next() {
     Waiting entry = waiting.remove();
     count(-entry.bytes());
     return entry;

@@ -25,7 +25,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
   private final @Nullable Link dialler;
   private final FrameDecoder decoder = new FrameDecoder();
 
-  /** The links that send here: the peer's, and a seed's if it was dialled as one. */
+  /** The links that use it: the peer's, and a seed's if it was dialled as one. */
   private final List<Link> links = new ArrayList<>(1);
 
   private @Nullable NodeId peer;
