@@ -23,6 +23,7 @@ import io.gridfold.cli.security.TokenCommand;
 import io.gridfold.sim.SimCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.security.Security;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -66,7 +67,17 @@ public final class Main {
     return commands;
   }
 
+  /**
+   * A node that restarts may keep its host name and get a new address. By default the JVM would go
+   * by the old one for 30 s, and by a failed look-up for 10. It reads these at its first look-up.
+   */
+  private static void keepLookUpsForASecond() {
+    System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+  }
+
   public static void main(String[] args) {
+    keepLookUpsForASecond();
     var line = new CommandLine(new Main());
     line.getCommandSpec().version("gridfold " + Main.class.getPackage().getImplementationVersion());
     var commands = commands();
