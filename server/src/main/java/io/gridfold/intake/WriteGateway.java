@@ -13,6 +13,7 @@ import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Refusals;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Rows;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.function.LongConsumer;
  */
 public final class WriteGateway {
   private final Context context;
+  private final InstantSource clock;
   private final AdminCommands commands;
   private final DatasetCreator creator;
   private final Dispatcher dispatcher;
@@ -48,7 +50,9 @@ public final class WriteGateway {
       AdminCommands commands,
       TrafficSampler sampler,
       WriteMemory memory,
-      BatchGap gap) {
+      BatchGap gap,
+      InstantSource clock) {
+    this.clock = clock;
     this.context = context;
     this.commands = commands;
     this.sampler = sampler;
@@ -79,7 +83,7 @@ public final class WriteGateway {
       String dataset, Rows rows, long seenAdminCut, CompletableFuture<Service.Written> done) {
     var write =
         new Write(
-            Flow.of(dataset, rows, context.env().wallClock().millis()),
+            Flow.of(dataset, rows, clock.millis()),
             rows,
             seenAdminCut,
             context.nowNanos() + Tuning.REQUEST_NANOS,

@@ -123,6 +123,7 @@ public final class AdminCommands {
   private void noteCommands() {
     long cut = context.map().header().commandCut();
     if (cut != lastCut) {
+      stalls.look();
       lastCut = cut;
       if (context.view().change() instanceof Change change) {
         reopenings.onCommands(change);

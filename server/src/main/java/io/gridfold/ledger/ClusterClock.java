@@ -23,12 +23,16 @@ public final class ClusterClock implements InstantSource {
   /** Well above what a reply's delay can add. */
   private static final long OFF_MILLIS = 2_000;
 
+  /** The start of 2025, which is before this program was written. */
+  private static final long LEAST_MILLIS = 1_735_689_600_000L;
+
   private static final long TICK_NANOS = 100 * Tuning.MILLIS;
   private static final long ASK_NANOS = Tuning.SECONDS;
   private static final int ASKS_IN_VAIN = 10;
 
   private final Context context;
   private final Relays relays;
+  private final ClockCorrection correction;
 
   /** The other voters' offsets. A silent one's is still good. */
   private final Map<NodeId, Long> heard = new HashMap<>();
@@ -42,10 +46,16 @@ public final class ClusterClock implements InstantSource {
   public ClusterClock(Context context, Relays relays) {
     this.context = context;
     this.relays = relays;
+    correction = new ClockCorrection(context.env());
+  }
+
+  /** Whether a clock has lost the time, as that of a machine without a battery has at its start. */
+  public static boolean isUnset(long millis) {
+    return millis < LEAST_MILLIS;
   }
 
   public void start() {
-    context.loop().every(TICK_NANOS, this::tick);
+    correction.load(() -> context.loop().every(TICK_NANOS, this::tick));
   }
 
   /**
@@ -100,6 +110,9 @@ public final class ClusterClock implements InstantSource {
     }
     askedAtNanos = context.nowNanos();
     ownOffsetWhenAsked = ownOffset();
+    if (agreedOffset instanceof Long agreed) {
+      correction.save(isNear(agreed, ownOffsetWhenAsked) ? 0 : agreed - ownOffsetWhenAsked);
+    }
     var ask = new AskClock(askedAtNanos);
     if (isVoter()) {
       voters().stream()
@@ -125,6 +138,7 @@ public final class ClusterClock implements InstantSource {
             .toArray();
     long middle = clocks[clocks.length / 2];
     Long before = agreedOffset == null ? othersOffset : agreedOffset;
+    before = before == null ? recalledOffset(clocks) : before;
     if (near(middle, clocks) >= Voters.majority(voters().size())) {
       agreedOffset = middle;
     } else {
@@ -134,8 +148,24 @@ public final class ClusterClock implements InstantSource {
     }
   }
 
+  /** The time on which most voters agree, once this node allows for what it knows of its clock. */
+  private @Nullable Long recalledOffset(long[] clocks) {
+    boolean unset = isUnset(context.env().wallClock().millis());
+    return Arrays.stream(clocks)
+        .filter(other -> !isNear(other, ownOffset()))
+        .filter(other -> unset || isNear(other, ownOffset() + correction.millis()))
+        .filter(other -> near(other, clocks) + 1 >= Voters.majority(voters().size()))
+        .boxed()
+        .findFirst()
+        .orElse(null);
+  }
+
   private static long near(long offset, long[] clocks) {
-    return Arrays.stream(clocks).filter(clock -> Math.abs(clock - offset) <= OFF_MILLIS).count();
+    return Arrays.stream(clocks).filter(clock -> isNear(clock, offset)).count();
+  }
+
+  private static boolean isNear(long offset, long otherOffset) {
+    return Math.abs(offset - otherOffset) <= OFF_MILLIS;
   }
 
   private List<NodeId> voters() {

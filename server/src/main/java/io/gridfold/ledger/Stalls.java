@@ -26,14 +26,15 @@ final class Stalls {
   private final LongSupplier adminCut;
   private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
   private long lookedAtNanos;
+  private long lookedAtMillis;
   private long runningNanos;
-  private long cutAtTick;
 
   Stalls(Context context, LongSupplier adminCut) {
     this.context = context;
     this.adminCut = adminCut;
     lookedAtNanos = context.nowNanos();
-    context.loop().every(TICK_NANOS, this::tick);
+    lookedAtMillis = context.env().wallClock().millis();
+    context.loop().every(TICK_NANOS, this::look);
   }
 
   /** The admin cut to judge a change by, given the one that its client has named. */
@@ -50,21 +51,37 @@ final class Stalls {
     return doubts.peek() instanceof Doubt oldest ? oldest.adminCut : Changes.ANY_ADMIN_CUT;
   }
 
-  private void tick() {
-    look();
-    cutAtTick = adminCut.getAsLong();
-  }
-
-  private void look() {
+  /** Call it before the admin cut changes. */
+  void look() {
     long passedNanos = context.nowNanos() - lookedAtNanos;
     lookedAtNanos += passedNanos;
+    long passedMillis = context.env().wallClock().millis() - lookedAtMillis;
+    lookedAtMillis += passedMillis;
     if (passedNanos > STALL_NANOS) {
-      doubts.add(new Doubt(cutAtTick, runningNanos + DOUBT_NANOS));
+      doubts.add(new Doubt(adminCut.getAsLong(), runningNanos + DOUBT_NANOS));
+    } else if (passedMillis > STALL_NANOS / Tuning.MILLIS) {
+      onWallClockJump();
     } else {
       runningNanos += passedNanos;
     }
     while (doubts.peek() instanceof Doubt oldest && oldest.untilRunningNanos <= runningNanos) {
       doubts.remove();
     }
+  }
+
+  /**
+   * The monotonic clock leaves out the time for which the machine was suspended. But the wall clock
+   * may only have been set, so the doubt ends as soon as it is clear that no command was missed.
+   */
+  private void onWallClockJump() {
+    var doubt = new Doubt(adminCut.getAsLong(), runningNanos + DOUBT_NANOS);
+    doubts.add(doubt);
+    context
+        .freshness()
+        .fresh(_ -> {
+          if (adminCut.getAsLong() == doubt.adminCut) {
+            doubts.remove(doubt);
+          }
+        });
   }
 }

@@ -91,7 +91,7 @@ final class Roles {
             context, Stores.of(context.env(), settings), worker, memory, reserve, this::export);
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, reads::isCrowded);
-    writes = new WriteGateway(context, commands, sampler, memory, tiles.batchGap());
+    writes = new WriteGateway(context, commands, sampler, memory, tiles.batchGap(), clock);
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
     fileCheck = new FileCheck(context, tiles);

@@ -223,6 +223,22 @@ class AdminCommandsTest {
   }
 
   @Test
+  void norDoesOneThatLayAtASuspendedMachine() {
+    world.runFor(SECONDS);
+    slow.host().pause();
+    long sinceNanos = world.nowNanos();
+    world.runFor(10 * SECONDS);
+    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> node.write("noise", oneRow())).join();
+    slow.host().hideFromMonotonicClock(world.nowNanos() - sinceNanos);
+    slow.host().resume();
+    // It reads its peers' sockets before the client's.
+    world.runFor(SECONDS);
+    wakeAndAssertRefused(slow.service().orElseThrow().delete("noise"));
+    assertEquals(1, count());
+  }
+
+  @Test
   void aRetentionThatLayAtAPausedNodeDoesNotUndoALaterOne() {
     var late = lieAtPausedNode(node -> node.setRetention("noise", 60_000));
     await(quick, node -> node.setRetention("noise", 0)).join();

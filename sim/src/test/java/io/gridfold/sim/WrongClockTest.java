@@ -10,7 +10,11 @@ import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
+import io.gridfold.intake.Flow;
+import io.gridfold.intake.IntakeMessage.Append;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +33,23 @@ class WrongClockTest {
     wrong.host().crash();
     assertTrue(rig.world().runUntil(() -> isReadyAndNeverWrong(rig, wrong), 20 * SECONDS));
     assertAllShow(rig, 0, 3);
+  }
+
+  @Test
+  void currentReadingsAreLiveAtAGatewayWhoseClockIsAhead() {
+    var scene = new Scene(1, Scene.oneTile(), 3);
+    Member wrong = scene.nodes().getFirst();
+    wrong.host().skewWallClock(YEAR);
+    scene.world.runFor(2 * SECONDS);
+    var urgencies = new HashSet<Flow.Urgency>();
+    scene.swallow((_, message) -> {
+      if (message instanceof Append append) {
+        urgencies.add(append.flow().urgency());
+      }
+      return false;
+    });
+    scene.write(wrong, scene.newReadings(1));
+    assertEquals(Set.of(Flow.Urgency.LIVE), urgencies);
   }
 
   /** A node that has yet to hear the cluster's time refuses to tell any. */
@@ -83,6 +104,36 @@ class WrongClockTest {
       wrong.host().skewWallClock(0);
       assertAllShow(rig, 0, 3);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600000, true", "-3600000, true", "-1798761600000, false"})
+  void alsoAfterBothHaveRestarted(long skewMillis, boolean knownBefore) {
+    Rig rig = start(Settings.tiny(), 3);
+    rig.cluster().remove(rig.health().inLedger("member").getFirst());
+    rig.health().awaitPair(rig.world().nowNanos());
+    List<Member> pair = List.copyOf(rig.cluster().members());
+    for (Member wrong : pair) {
+      wrong.host().skewWallClock(skewMillis);
+      rig.world().runFor(knownBefore ? 3 * SECONDS : 0);
+      pair.forEach(node -> node.host().losePower());
+      assertTrue(rig.world().runUntil(() -> isReadyAndNeverWrong(rig, wrong), 30 * SECONDS));
+      assertTrue(rig.world().runUntil(() -> pair.stream().allMatch(Member::isReady), 30 * SECONDS));
+      assertAllShow(rig, 0, 3);
+      wrong.host().skewWallClock(0);
+      assertAllShow(rig, 0, 3);
+    }
+  }
+
+  @Test
+  void theStatusOfAPairDoesNotBlameTheRightClock() {
+    Rig rig = start(Settings.tiny(), 3);
+    rig.cluster().remove(rig.health().inLedger("member").getFirst());
+    rig.health().awaitPair(rig.world().nowNanos());
+    rig.anyNode().host().skewWallClock(3_605_000);
+    rig.world().runFor(5 * SECONDS);
+    assertFalse(rig.health().warns("behind the cluster's"));
+    assertTrue(rig.health().warns("seconds apart"));
   }
 
   @ParameterizedTest

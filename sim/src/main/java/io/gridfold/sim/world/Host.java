@@ -170,6 +170,13 @@ public final class Host {
     }
   }
 
+  /** Turns so much of a pause into a machine's suspension, which the monotonic clock leaves out. */
+  public void hideFromMonotonicClock(long pausedNanos) {
+    if (process != null && process.isPaused()) {
+      process.setClockBack(pausedNanos);
+    }
+  }
+
   /** Makes the wall clock jump to this far ahead of the true time. */
   public void skewWallClock(long millis) {
     world.trace(() -> "SKEW " + label + " by " + millis + " ms");

@@ -40,7 +40,7 @@ final class SimProcess {
   final SimNetwork.Port port;
   int openFiles;
   private final List<Runnable> heldByPause = new ArrayList<>();
-  private final long clockStartNanos;
+  private long clockStartNanos;
   private final double clockRate;
   private boolean paused;
   private boolean inPoolTask;
@@ -194,6 +194,10 @@ final class SimProcess {
     if (!isAlive()) {
       throw new Killed();
     }
+  }
+
+  void setClockBack(long nanos) {
+    clockStartNanos -= (long) (nanos * clockRate);
   }
 
   long nanoTime() {
