@@ -22,12 +22,6 @@ class Links:
             one.options += ["--peer-address", f"{other}={address(number)}:{PEER_PORT}"]
         threading.Thread(target=loop.run_forever, daemon=True).start()
 
-    def slow_down(self, node: Node, seconds: float, within: float) -> None:
-        """Adds a delay to the node's links in both directions. It grows gradually, so that no heartbeat is missed."""
-        usual, began = self.delay, time.monotonic()
-        self.delay = lambda sender, receiver: usual(sender, receiver) + (
-            seconds * min(1, (time.monotonic() - began) / within) if node in (sender, receiver) else 0)
-
     async def _join(self, one: Node, other: Node, from_one: asyncio.StreamReader, to_one: asyncio.StreamWriter) -> None:
         with contextlib.closing(to_one), contextlib.suppress(OSError):
             from_other, to_other = await asyncio.open_connection(other.host, PEER_PORT)

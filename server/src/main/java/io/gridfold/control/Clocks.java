@@ -46,12 +46,18 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
         warnings.add(
             "The clocks of the ledger's members %s are %d seconds apart, and no third one is up to tell which is right. Set the wrong one right."
                 .formatted(
-                    map.header().voters().current().stream().filter(map::isUp).map(NodeId::name).sorted().collect(Collectors.joining(" and ")),
+                    map.header().voters().current().stream()
+                        .filter(map::isUp)
+                        .map(NodeId::name)
+                        .sorted()
+                        .collect(Collectors.joining(" and ")),
                     apartMillis / 1_000));
       }
       for (NodeInfo node : map.nodes()) {
         if (map.isUp(node.id()) && heartbeats.last(node.id()) instanceof Heartbeat beat) {
-          long aheadMillis = beat.wallMillis() - Math.clamp(beat.wallMillis(), clocks.earlyMiddleMillis, clocks.middleMillis);
+          long aheadMillis =
+              beat.wallMillis()
+                  - Math.clamp(beat.wallMillis(), clocks.earlyMiddleMillis, clocks.middleMillis);
           if (Math.abs(aheadMillis) > OFF_MILLIS) {
             warnings.add(
                 "The clock of node %s is %d seconds %s the cluster's, so it goes by the cluster's. Set it right."

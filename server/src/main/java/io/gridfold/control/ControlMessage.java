@@ -14,11 +14,11 @@ public sealed interface ControlMessage extends Message {
   /** The leader has missed some of a node's loads, and wants them all. */
   record AskLoads() implements ControlMessage {}
 
-  /** The leader asks a voter to ping these nodes. */
-  record AskReach(List<NodeId> nodes) implements ControlMessage {}
+  /** The leader asks a voter to ping these nodes, at this time on its own clock. */
+  record AskReach(List<NodeId> nodes, long askedAtNanos) implements ControlMessage {}
 
   /** Answers {@link AskReach} with those that have answered lately. */
-  record TellReach(List<NodeId> nodes) implements ControlMessage {}
+  record TellReach(List<NodeId> nodes, long askedAtNanos) implements ControlMessage {}
 
   /** The leader of a ledger that has stood still asks how far a node has seen it go. */
   record AskSeen() implements ControlMessage {}

@@ -214,7 +214,9 @@ final class LastHeartbeats {
     return known(node).activities.all();
   }
 
-  /** Whether a replica that keeps up has lately said that the tile has no rows, and none differs. */
+  /**
+   * Whether a replica that keeps up has lately said that the tile has no rows, and none differs.
+   */
   boolean isEmpty(Tile tile) {
     return activity(tile).load.rows() == 0
         && tile.replicas().stream()

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * fewer, so it never goes round in a circle. It lives for one term. Owned by the main loop.
  */
 final class Reach {
-  private record Account(Set<NodeId> reached, long atNanos) {}
+  private record Account(Set<NodeId> reached, long atNanos, long tookNanos) {}
 
   private final Context context;
   private final LastHeartbeats heartbeats;
@@ -60,7 +60,10 @@ final class Reach {
   }
 
   void onTell(NodeId voter, TellReach tell) {
-    accounts.put(voter, new Account(Set.copyOf(tell.nodes()), watchedNanos));
+    accounts.put(
+        voter,
+        new Account(
+            Set.copyOf(tell.nodes()), watchedNanos, context.nowNanos() - tell.askedAtNanos()));
   }
 
   /** Lets time pass, and gives the voter that should lead instead, if there is one. */
@@ -87,7 +90,7 @@ final class Reach {
         Stream.concat(silent.stream(), wantedSinceNanos.keySet().stream()).distinct().toList();
     for (NodeId voter : voters) {
       if ((!missed.isEmpty() || !wantedSinceNanos.isEmpty()) && !voter.equals(context.self())) {
-        context.send(voter, new AskReach(disputed ? all : inQuestion));
+        context.send(voter, new AskReach(disputed ? all : inQuestion, context.nowNanos()));
       }
     }
     return watchedNanos - agreedAtNanos > patienceNanos() ? heir(all.size() - missed.size()) : null;
@@ -123,12 +126,12 @@ final class Reach {
     return accounts.values().stream().anyMatch(account -> account.reached.contains(node));
   }
 
-  /** The voter that reaches the most nodes, if those are more than this one's. */
+  /** The voter that reaches the most nodes, if those are more than this one's, and is not slow. */
   private @Nullable NodeId heir(int ownCount) {
     NodeId best = null;
     int most = ownCount;
     for (var entry : accounts.entrySet()) {
-      if (entry.getValue().reached.size() > most) {
+      if (entry.getValue().reached.size() > most && !isSlow(entry.getValue())) {
         best = entry.getKey();
         most = entry.getValue().reached.size();
       }
@@ -136,6 +139,13 @@ final class Reach {
     // A hand-over that fails holds cuts up, so the next attempt waits as long again.
     agreedAtNanos = best == null ? agreedAtNanos : watchedNanos;
     return best;
+  }
+
+  /** As the leader, it would hold up every write, and soon hand the lead back. */
+  private boolean isSlow(Account voter) {
+    return accounts.values().stream()
+        .anyMatch(
+            other -> SlowLeader.isFarSlower(voter.tookNanos, other.tookNanos, context.tuning()));
   }
 
   /** A node that comes back is not heard by all in the same moment. */

@@ -80,7 +80,8 @@ final class Retention implements Policy {
         long aheadMillis = dataset.horizonMillis() - clocks.highestHorizon(retentionMillis);
         if (aheadMillis <= Math.min(retentionMillis, stepMillis(dataset))) {
           follow(dataset, clocks, moves);
-        } else if (draft.map.has(Feature.FALLING_HORIZONS) && !ClusterClock.isUnset(clocks.middleMillis())) {
+        } else if (draft.map.has(Feature.FALLING_HORIZONS)
+            && !ClusterClock.isUnset(clocks.middleMillis())) {
           moves.set(dataset, retentionMillis, clocks);
         }
       }
@@ -98,7 +99,8 @@ final class Retention implements Policy {
     long allowedMillis = Math.min(stoodMillis, stepMillis) + Math.min(stoodMillis, CATCH_UP_MILLIS);
     if (lagMillis >= stepMillis && allowedMillis >= Math.min(stepMillis, CATCH_UP_MILLIS)) {
       long freeMillis = emptyUntilMillis(dataset, moves.draft().map) - dataset.horizonMillis();
-      long horizonMillis = dataset.horizonMillis() + Math.min(lagMillis, Math.max(allowedMillis, freeMillis));
+      long horizonMillis =
+          dataset.horizonMillis() + Math.min(lagMillis, Math.max(allowedMillis, freeMillis));
       moves.raise(dataset, dataset.retentionMillis(), horizonMillis);
       unchanged.put(
           dataset.id(),
@@ -108,7 +110,8 @@ final class Retention implements Policy {
 
   /** The end of the times that the horizon has uncovered by falling, and that have no readings. */
   private long emptyUntilMillis(Dataset dataset, ClusterMap map) {
-    long untilMillis = dataset.drops().stream().mapToLong(Dataset.Drop::horizonMillis).max().orElse(0);
+    long untilMillis =
+        dataset.drops().stream().mapToLong(Dataset.Drop::horizonMillis).max().orElse(0);
     for (Shape shape : map.tiling(dataset.id()).shapes()) {
       if (shape.box().fromMillis() < untilMillis
           && !(map.tile(shape.tile()) instanceof Tile tile && heartbeats.isEmpty(tile))) {

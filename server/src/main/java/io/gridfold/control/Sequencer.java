@@ -83,7 +83,7 @@ public final class Sequencer {
     if (!report.chunks().isEmpty()
         && context.map().stream(report.chunks().getFirst().key().stream())
             instanceof StreamInfo stream
-        && !stream.writer().equals(context.self())) {
+        && context.map().failApart(stream.writer(), context.self())) {
       slowLeader.onChunkSynced(report.syncNanos());
     }
   }
@@ -95,7 +95,7 @@ public final class Sequencer {
   }
 
   public void onAskReach(NodeId from, AskReach ask) {
-    context.send(from, new TellReach(Reach.test(context, ask.nodes())));
+    context.send(from, new TellReach(Reach.test(context, ask.nodes()), ask.askedAtNanos()));
   }
 
   public void onTellReach(NodeId from, TellReach tell) {

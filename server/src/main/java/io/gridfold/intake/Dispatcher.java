@@ -74,6 +74,7 @@ final class Dispatcher {
     /** Null while it is with no writer. */
     @Nullable StreamInfo stream;
 
+    @Nullable StreamInfo lastStream;
     long sentAtNanos;
     long probedAtNanos;
     long lengthAtSend;
@@ -199,7 +200,8 @@ final class Dispatcher {
       listener.onOutdated(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
       return null;
     }
-    StreamInfo stream = prefixes(flight).choose();
+    StreamInfo stream = prefixes(flight).choose(flight.lastStream);
+    flight.lastStream = stream;
     flight.stream = stream;
     flight.sentAtNanos = context.nowNanos();
     flight.probedAtNanos = flight.sentAtNanos;
@@ -281,7 +283,7 @@ final class Dispatcher {
       prefixes(flight).onSlow(stream);
       reassign(flight);
     } else if (waitedNanos > flight.timeoutNanos + 2 * slownessNanos) {
-      if (isStuck(flight, stream)) {
+      if (isStuck(flight, stream, waitedNanos)) {
         prefixes(flight).onSlow(stream);
         reassign(flight);
       } else {
@@ -300,10 +302,27 @@ final class Dispatcher {
         && last.sentAtNanos - flight.sentAtNanos > LULL_NANOS + slownessNanos + 2 * last.tookNanos;
   }
 
-  /** Whether the stream has stood still for long, and not because of the tiles. */
-  private boolean isStuck(Flight flight, StreamInfo stream) {
-    return context.cuts().progress(stream.id()).length() == flight.lengthAtSend
-        && flight.timeoutNanos > TIMEOUT_NANOS
-        && !flight.held;
+  /**
+   * Whether the batch has waited long, not because of the tiles, and its stream has stood still or
+   * may be slow alone.
+   */
+  private boolean isStuck(Flight flight, StreamInfo stream, long waitedNanos) {
+    return flight.timeoutNanos > TIMEOUT_NANOS
+        && !flight.held
+        && (context.cuts().progress(stream.id()).length() == flight.lengthAtSend
+            || othersMayBeQuick(flight, stream, waitedNanos));
+  }
+
+  /**
+   * Nothing overtakes the batch of a client that waits for each reply. So an earlier one speaks for
+   * the other streams, and if there is none and none is on its way, only a try can tell.
+   */
+  private boolean othersMayBeQuick(Flight flight, StreamInfo stream, long waitedNanos) {
+    return lastCommits.get(flight.batch.flow()) instanceof Commit last && last.stream != stream.id()
+        ? 4 * last.tookNanos < waitedNanos
+        : flights.stream()
+            .allMatch(other ->
+                other.stream == null
+                    || !context.map().failApart(other.stream.writer(), stream.writer()));
   }
 }

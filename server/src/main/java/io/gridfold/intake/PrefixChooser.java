@@ -59,8 +59,11 @@ final class PrefixChooser {
     }
   }
 
-  /** Null if no stream is open. */
-  @Nullable StreamInfo choose() {
+  /**
+   * Null if no stream is open. A batch that has {@code left} a stream has no time for a second slow
+   * one, so it avoids that one's machine.
+   */
+  @Nullable StreamInfo choose(@Nullable StreamInfo left) {
     if (listedAtCut != context.map().changedAt()) {
       listedAtCut = context.map().changedAt();
       open = context.map().openStreams().toList();
@@ -70,10 +73,12 @@ final class PrefixChooser {
       return null;
     }
     StreamInfo drawn = draw(open);
-    if (rank(drawn) > 0) {
+    if (rank(drawn, left) > 0) {
       var byRank =
           open.stream()
-              .collect(Collectors.groupingBy(this::rank, TreeMap::new, Collectors.toList()));
+              .collect(
+                  Collectors.groupingBy(
+                      stream -> rank(stream, left), TreeMap::new, Collectors.toList()));
       drawn = draw(byRank.firstEntry().getValue());
     }
     if (slow.get(drawn.id()) instanceof Slow was) {
@@ -86,9 +91,10 @@ final class PrefixChooser {
     return streams.get(context.env().random().nextInt(streams.size()));
   }
 
-  private int rank(StreamInfo stream) {
-    boolean resting =
-        slow.get(stream.id()) instanceof Slow was && context.nowNanos() - was.restsUntilNanos < 0;
-    return context.peers().isSilent(stream.writer()) ? 2 : resting ? 1 : 0;
+  private int rank(StreamInfo stream, @Nullable StreamInfo left) {
+    boolean doubtful =
+        (slow.get(stream.id()) instanceof Slow was && context.nowNanos() - was.restsUntilNanos < 0)
+            || (left != null && !context.map().failApart(stream.writer(), left.writer()));
+    return context.peers().isSilent(stream.writer()) ? 2 : doubtful ? 1 : 0;
   }
 }

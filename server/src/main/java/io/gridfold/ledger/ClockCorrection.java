@@ -58,7 +58,9 @@ final class ClockCorrection {
   /** A damaged file is written again if the clock is still wrong. */
   private static long read(Disk disk) {
     try {
-      return CheckedFile.read(disk, PATH) instanceof byte[] body ? ByteBuffer.wrap(body).getLong() : 0;
+      return CheckedFile.read(disk, PATH) instanceof byte[] body
+          ? ByteBuffer.wrap(body).getLong()
+          : 0;
     } catch (DamagedFileException _) {
       return 0;
     }

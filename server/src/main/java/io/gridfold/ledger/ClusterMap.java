@@ -83,6 +83,11 @@ public final class ClusterMap {
     return !onThreeMachines || machinesOf(holders) > 1;
   }
 
+  /** Whether one of two nodes can be expected to be sound while the other is at fault. */
+  public boolean failApart(NodeId one, NodeId other) {
+    return !one.equals(other) && isSpread(List.of(one, other));
+  }
+
   /**
    * Those of a stream's or a tile's replicas on whose copies a promise may rest. A ledger of two
    * promises that either of its machines may lose its disks, so a copy on a third does not count

@@ -12,6 +12,7 @@ import io.gridfold.ledger.LedgerMessage.LedgerImage;
 import io.gridfold.peer.Peers;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,13 @@ public final class EntryFeed {
   private final Pacer fetcher;
   private @Nullable NodeId knowsMore;
   private long overdueCut;
+
+  /** The parent that this node subscribes to, and the last cut that it is known to have had. */
+  private @Nullable NodeId followed;
+
+  private long followedCut;
+  private long renewedAtCut;
+  private boolean hasLeader;
   private long fetchedAtNanos;
   private long advancedAtNanos;
 
@@ -82,15 +90,33 @@ public final class EntryFeed {
     subscribers.onFollow(from, follow);
   }
 
+  /** Takes whether this node's own Raft member has a leader, which may be itself. */
+  public void onGroup(boolean nowHasLeader) {
+    if (hasLeader && !nowHasLeader && hearsRaft()) {
+      subscribers.sendAway();
+    }
+    hasLeader = nowHasLeader;
+  }
+
+  /** The old lease lasts beyond the next renewal, so nothing is lost if the next parent is dead. */
+  public void onLeaderless(NodeId from) {
+    if (from.equals(followed)) {
+      relays.passOver(from);
+      follow();
+    }
+  }
+
   public void onEntries(NodeId from, Entries message) {
     long cut = message.firstCut();
     for (byte[] entry : message.entries()) {
       view.learn(cut++, entry);
     }
+    followedCut = from.equals(followed) ? Math.max(followedCut, cut - 1) : followedCut;
     await(cut - 1, from, () -> {});
   }
 
   public void onImage(LedgerImage message) {
+    followed = null;
     env.loop()
         .offload(
             env.foreground(),
@@ -119,13 +145,31 @@ public final class EntryFeed {
     long now = env.loop().nanoTime();
     subscribers.expire(now);
     waiters.removeIf(waiter -> now - waiter.deadlineNanos > 0);
+    if (hearsRaft() && !hasLeader) {
+      subscribers.sendAway();
+    }
+    if (followed != null && followedCut < renewedAtCut) {
+      // It answers pings, but is slow, and others have brought the cuts.
+      relays.passOver(followed);
+      followed = null;
+    }
+    renewedAtCut = view.cut();
+    follow();
+  }
+
+  private boolean hearsRaft() {
+    return view.isRegistered() && view.map().header().voters().contains(peers.self());
+  }
+
+  private void follow() {
     NodeId parent = relays.parent();
+    followedCut = Objects.equals(parent, followed) ? followedCut : view.cut();
+    followed = view.isRegistered() && !hearsRaft() ? parent : null;
     if (parent == null) {
       relays.parents().forEach(any -> peers.send(any, new Follow(view.cut(), false)));
       return;
     }
-    boolean hearsRaft = view.isRegistered() && view.map().header().voters().contains(peers.self());
-    peers.send(parent, new Follow(view.cut(), !hearsRaft));
+    peers.send(parent, new Follow(view.cut(), !hearsRaft()));
     peers.probe(parent);
     if (!view.isRegistered()) {
       // The parent may be starting too, or cut off from the rest.

@@ -9,6 +9,9 @@ public sealed interface LedgerMessage extends Message {
   /** Asks for the entries after a cut, and if subscribing, for new ones over the next seconds. */
   record Follow(long afterCut, boolean subscribe) implements LedgerMessage {}
 
+  /** A voter tells its subscribers that it has no leader, so another may have cuts sooner. */
+  record Leaderless() implements LedgerMessage {}
+
   /** Committed entries, from {@code firstCut} on. */
   record Entries(long clusterId, long firstCut, List<byte[]> entries) implements LedgerMessage {
     @Override

@@ -3,6 +3,7 @@ package io.gridfold.ledger;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.peer.Peers;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +57,16 @@ public final class Relays {
     return null;
   }
 
+  /** Puts a parent that is behind last among the first few, so that leaves keep to the relays. */
+  void passOver(NodeId parent) {
+    var order = new ArrayList<>(parents());
+    int place = Math.min(FALLBACKS, order.size()) - 1;
+    if (order.subList(0, place + 1).remove(parent)) {
+      order.add(place, parent);
+      parents = List.copyOf(order);
+    }
+  }
+
   private void plan() {
     ClusterMap map = view.map();
     if (plannedAt == map.nodesChangedAt()) {
@@ -82,7 +93,10 @@ public final class Relays {
     if (leaf) {
       relays.stream().sorted(mine).limit(FALLBACKS).forEach(chosen::add);
     }
-    voters.groups().forEach(group -> group.stream().sorted(mine).forEach(chosen::add));
+    Comparator<NodeId> upFirst = Comparator.comparing(voter -> !map.isUp(voter));
+    voters
+        .groups()
+        .forEach(group -> group.stream().sorted(upFirst.thenComparing(mine)).forEach(chosen::add));
     contacts.stream().sorted(mine).forEach(chosen::add);
     chosen.remove(self);
     parents = List.copyOf(chosen);

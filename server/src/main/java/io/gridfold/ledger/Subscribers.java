@@ -5,6 +5,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.Follow;
+import io.gridfold.ledger.LedgerMessage.Leaderless;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
 import io.gridfold.peer.Peers;
 import java.util.LinkedHashMap;
@@ -50,6 +51,10 @@ final class Subscribers {
     if (!leases.isEmpty()) {
       pusher.soon();
     }
+  }
+
+  void sendAway() {
+    leases.keySet().forEach(node -> peers.send(node, new Leaderless()));
   }
 
   void expire(long nowNanos) {

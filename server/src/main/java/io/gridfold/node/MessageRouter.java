@@ -45,6 +45,7 @@ record MessageRouter(
         context.feed().onFollow(from, follow);
         revival.onFollow(from, follow.afterCut());
       }
+      case LedgerMessage.Leaderless _ -> context.feed().onLeaderless(from);
       case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
       case LedgerMessage.AskClock ask -> roles.clock.onAsk(from, ask);
       case LedgerMessage.TellClock tell -> roles.clock.onTell(from, tell);

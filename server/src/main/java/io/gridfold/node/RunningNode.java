@@ -143,6 +143,7 @@ final class RunningNode {
 
   private void onGroup(@Nullable NodeId leader, List<NodeId> voters) {
     context.freshness().leaderWatch().onGroup(leader != null);
+    context.feed().onGroup(leader != null);
     revival.onGroup(leader, voters);
   }
 

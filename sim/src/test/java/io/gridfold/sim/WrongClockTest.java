@@ -6,12 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
+import io.gridfold.intake.Flow;
+import io.gridfold.intake.IntakeMessage.Append;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.World;
-import io.gridfold.intake.Flow;
-import io.gridfold.intake.IntakeMessage.Append;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

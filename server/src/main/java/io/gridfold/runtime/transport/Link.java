@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The way to one peer on one lane: what waits for it, and the connection to use or the attempt to
- * get one. A seed's link only finds out who is there, and passes its messages to that node's link, so
- * that each socket has one writer. Any thread may send; the lane's loop owns the rest.
+ * get one. A seed's link only finds out who is there, and passes its messages to that node's link,
+ * so that each socket has one writer. Any thread may send; the lane's loop owns the rest.
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
@@ -82,7 +82,11 @@ final class Link {
     if (other == null || other.channel().equals(channel)) {
       queue(entry);
     } else if (other.channel().isWritable()) {
-      var _ = other.channel().writeAndFlush(Unpooled.wrappedBuffer(entry.frame().get().toArray(ByteBuffer[]::new)));
+      var _ =
+          other
+              .channel()
+              .writeAndFlush(
+                  Unpooled.wrappedBuffer(entry.frame().get().toArray(ByteBuffer[]::new)));
     }
   }
 

@@ -1,0 +1,14 @@
+# A slow member cost single writes
+
+**Found by** an independent test with delaying proxies between the nodes.
+
+**How it showed.** One member's links had a second of delay each way. Clients that waited for each reply got a 503 now and then, from the sound nodes.
+
+**Cause.** A gateway left a slow stream when a later batch overtook, or when the stream had committed nothing for 1.4 s. A lone client sends no later batch, and other gateways kept the stream moving.
+
+**Fix.** After 1.4 s the batch also leaves if the gateway's last commit on another stream was four times as quick, or if it knows of none and has no batch elsewhere.
+A batch that moves avoids the machine that it has left, also after a refusal of credit. It had often drawn the same stream again.
+
+**Cost.** Such a write takes 1.4 s, and has an `earliest_cut`. Where every commit takes over 1.4 s, a lone client's batch is sometimes stored twice, and still counts once.
+
+**Test.** `DistantMachineTest.clientsThatWaitForEachReplyAreNotRefused`.
