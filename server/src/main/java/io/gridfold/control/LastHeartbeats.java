@@ -214,15 +214,6 @@ final class LastHeartbeats {
     return known(node).activities.all();
   }
 
-  /**
-   * Whether a replica that keeps up has lately said that the tile has no rows, and none differs.
-   */
-  boolean isEmpty(Tile tile) {
-    return activity(tile).load.rows() == 0
-        && tile.replicas().stream()
-            .anyMatch(node -> serves(node, tile) && known(node).activities.of(tile.id()) != null);
-  }
-
   /** The tile's size and write rate, and the query time of all its replicas together. */
   Activity activity(Tile tile) {
     var load = new Holdings.Load(tile.id(), 0, 0, 0, 0, false);

@@ -7,8 +7,6 @@ import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
 import io.gridfold.ledger.Feature;
-import io.gridfold.ledger.Shape;
-import io.gridfold.ledger.Tile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +16,8 @@ import java.util.function.LongSupplier;
 /**
  * Makes the datasets' horizons follow the clocks, in steps. A horizon rises at most twice as fast
  * as this leader has been running, so clocks that all jump ahead drop next to nothing. It falls
- * when it is ahead of its retention, as after the clocks have come back. If they had only been
- * behind, it returns at once to where it stood, as far as that drops nothing.
+ * when it is ahead of its retention, as after the clocks have come back, unless they have lost the
+ * time: it would need years to rise again.
  */
 final class Retention implements Policy {
   /** While it catches up, a horizon moves as soon as it may go this far, or a whole step. */
@@ -98,26 +96,11 @@ final class Retention implements Policy {
     long stoodMillis = (now - sinceNanos) / Tuning.MILLIS;
     long allowedMillis = Math.min(stoodMillis, stepMillis) + Math.min(stoodMillis, CATCH_UP_MILLIS);
     if (lagMillis >= stepMillis && allowedMillis >= Math.min(stepMillis, CATCH_UP_MILLIS)) {
-      long freeMillis = emptyUntilMillis(dataset, moves.draft().map) - dataset.horizonMillis();
-      long horizonMillis =
-          dataset.horizonMillis() + Math.min(lagMillis, Math.max(allowedMillis, freeMillis));
+      long horizonMillis = dataset.horizonMillis() + Math.min(lagMillis, allowedMillis);
       moves.raise(dataset, dataset.retentionMillis(), horizonMillis);
       unchanged.put(
           dataset.id(),
           new Unchanged(dataset.raised(dataset.retentionMillis(), horizonMillis), now));
     }
-  }
-
-  /** The end of the times that the horizon has uncovered by falling, and that have no readings. */
-  private long emptyUntilMillis(Dataset dataset, ClusterMap map) {
-    long untilMillis =
-        dataset.drops().stream().mapToLong(Dataset.Drop::horizonMillis).max().orElse(0);
-    for (Shape shape : map.tiling(dataset.id()).shapes()) {
-      if (shape.box().fromMillis() < untilMillis
-          && !(map.tile(shape.tile()) instanceof Tile tile && heartbeats.isEmpty(tile))) {
-        untilMillis = shape.box().fromMillis();
-      }
-    }
-    return untilMillis;
   }
 }

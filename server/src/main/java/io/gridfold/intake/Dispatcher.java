@@ -318,7 +318,8 @@ final class Dispatcher {
    * the other streams, and if there is none and none is on its way, only a try can tell.
    */
   private boolean othersMayBeQuick(Flight flight, StreamInfo stream, long waitedNanos) {
-    return lastCommits.get(flight.batch.flow()) instanceof Commit last && last.stream != stream.id()
+    return (lastCommits.get(flight.batch.flow()) instanceof Commit last
+            && last.stream != stream.id())
         ? 4 * last.tookNanos < waitedNanos
         : flights.stream()
             .allMatch(other ->

@@ -139,35 +139,18 @@ class RetentionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {90 * DAY, World.EPOCH_MILLIS})
-  void aStartWithAllClocksFarBehindLeavesNoLag(long behindMillis) {
+  @ValueSource(longs = {3_000 * DAY, World.EPOCH_MILLIS})
+  void aStartWithAllClocksUnsetLeavesNoLag(long behindMillis) {
     write(20, 1);
     retain(30 * DAY);
     skewAllClocks(-behindMillis);
     outage(SECONDS);
     world.runFor(5 * SECONDS);
-    if (behindMillis == World.EPOCH_MILLIS) {
-      // From a sensor on the same machine.
-      write((int) (behindMillis / DAY));
-    }
     skewAllClocks(0);
     world.runFor(10 * SECONDS);
     assertFalse(lags());
     assertEquals(1, write(31, 29).expired());
     assertEquals(3, count());
-  }
-
-  @Test
-  void aJumpOfAllClocksDropsNothingThatALongerRetentionHasLetIn() {
-    retain(5 * DAY);
-    retain(30 * DAY);
-    write(20);
-    world.runFor(2 * SECONDS);
-    skewAllClocks(365 * DAY);
-    world.runFor(20 * SECONDS);
-    outage(SECONDS);
-    world.runFor(20 * SECONDS);
-    assertEquals(1, count());
   }
 
   @Test
