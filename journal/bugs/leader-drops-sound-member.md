@@ -26,4 +26,4 @@ Pings are compared with pings, and not with heartbeats. A process that answers t
 before it drops a voter. There are two new messages, `AskReach` and `TellReach`, which 0.4.0 ignores.
 
 **Tests.** `DeafLeaderTest`. `NamesakeTest.twoProcessesOfOneNameAreNeverBothInAMajority` stages a leader that cannot reach a voter, which now handed over before the namesake was registered.
-It now also loses `TellReach`, so that the same sequence is staged.
+It now runs both with `TellReach` lost, where it asserts that the same sequence is staged, and with the hand-over.

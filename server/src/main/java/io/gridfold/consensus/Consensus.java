@@ -78,6 +78,12 @@ public interface Consensus {
    */
   boolean hasLog();
 
+  /**
+   * Whether this node's member is awake and has heard from all the others, so that its vote and its
+   * copy count. A full disk puts it to sleep, and it then asks them again.
+   */
+  boolean isSettled();
+
   /** The newest committed members that this node has stored, whether or not it is one of them. */
   Group known();
 

@@ -346,6 +346,7 @@ final class Member implements RaftLoop.Listener, Transport {
     fifthVoter.catchUp();
     rollCall.review();
     owner.onStored(log.standing());
+    owner.onSettled(guard.settled());
     NodeId leader = leader();
     electionTimeout.onLeader(leader);
     if (leader != null) {
@@ -406,6 +407,7 @@ final class Member implements RaftLoop.Listener, Transport {
   void stop() {
     loop.stop();
     log.close();
+    owner.onSettled(false);
     applier.showNoLeader();
     proposals.forEach(result -> result.complete(false));
   }

@@ -39,6 +39,7 @@ final class Participant implements Consensus {
   private boolean waitingForRoom;
   private long failedWakes;
   private volatile boolean hasLog;
+  private volatile boolean settled;
   private volatile Group known = Group.founding(List.of());
 
   Participant(
@@ -121,8 +122,17 @@ final class Participant implements Consensus {
   }
 
   @Override
+  public boolean isSettled() {
+    return settled;
+  }
+
+  @Override
   public Group known() {
     return known;
+  }
+
+  void onSettled(boolean isSettled) {
+    settled = isSettled;
   }
 
   void onStored(RaftLogFile.Standing standing) {

@@ -46,7 +46,7 @@ final class Addresses {
     return displaced;
   }
 
-  /** Takes news that a registered peer of this cluster has sent entries. */
+  /** Takes news that the map is as new as one that a registered peer of this cluster has sent. */
   void onEntries() {
     vouchedFor = true;
     if (displaced) {

@@ -74,6 +74,7 @@ public final class Admission {
     context.view().onAdvance(name::onAdvance);
     context.view().onAdvance(cluster::onAdvance);
     context.view().onAdvance(addresses::onAdvance);
+    context.feed().onLevel(addresses::onEntries);
   }
 
   public Consensus consensus() {
@@ -121,19 +122,11 @@ public final class Admission {
   /** Other messages count only from a process that this cluster's map has registered. */
   private boolean passes(NodeId from, Message message) {
     return switch (message) {
-      case Entries entries -> takes(from, entries.clusterId(), !entries.entries().isEmpty());
-      case LedgerImage image -> takes(from, image.clusterId(), true);
+      case Entries entries -> cluster.accepts(from, entries.clusterId());
+      case LedgerImage image -> cluster.accepts(from, image.clusterId());
       case Join join -> cluster.accepts(from, join.clusterId()) && !addresses.isDisplaced();
       default -> true;
     };
-  }
-
-  private boolean takes(NodeId from, long clusterId, boolean hasEntries) {
-    boolean ours = cluster.accepts(from, clusterId);
-    if (ours && hasEntries) {
-      addresses.onEntries();
-    }
-    return ours;
   }
 
   /** Founds a cluster, and gives its id. */

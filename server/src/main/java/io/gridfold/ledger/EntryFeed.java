@@ -34,6 +34,7 @@ public final class EntryFeed {
       new PriorityQueue<>(Comparator.comparingLong(Waiter::cut).thenComparingLong(Waiter::order));
   private final Subscribers subscribers;
   private final Pacer fetcher;
+  private Runnable onLevel = () -> {};
   private @Nullable NodeId knowsMore;
   private long overdueCut;
 
@@ -86,6 +87,11 @@ public final class EntryFeed {
     peers.send(node, new Entries(clusterId(), view.cut() + 1, List.of()));
   }
 
+  /** The one listener runs whenever the view has all that a peer has just sent it. */
+  public void onLevel(Runnable listener) {
+    onLevel = listener;
+  }
+
   public void onFollow(NodeId from, Follow follow) {
     subscribers.onFollow(from, follow);
   }
@@ -112,6 +118,9 @@ public final class EntryFeed {
       view.learn(cut++, entry);
     }
     followedCut = from.equals(followed) ? Math.max(followedCut, cut - 1) : followedCut;
+    if (!message.entries().isEmpty() && view.cut() >= cut - 1) {
+      onLevel.run();
+    }
     await(cut - 1, from, () -> {});
   }
 
@@ -121,7 +130,10 @@ public final class EntryFeed {
         .offload(
             env.foreground(),
             () -> new LedgerState(Stored.decode(message.image(), LedgerState.Image.class)),
-            view::learn);
+            state -> {
+              view.learn(state);
+              onLevel.run();
+            });
   }
 
   private long clusterId() {

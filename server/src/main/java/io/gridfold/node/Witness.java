@@ -41,7 +41,7 @@ final class Witness {
 
   /**
    * Whether a registered node's disk holds all that it could have lost of the ledger: who the
-   * members are, and if it is one, their log. A voter must also count in rounds.
+   * members are, and if it is one, their log. A voter must also count, in Raft and in rounds.
    */
   boolean hasCaughtUp() {
     Voters voters = context.map().header().voters();
@@ -51,8 +51,13 @@ final class Witness {
     return unstored() == null
         && context.freshness().counts()
         && !isTheMissingVoter(voters)
+        && (consensus.isSettled() || !isRaftVoter(voters))
         && (!member
             || (consensus.hasLog() && machine.appliedCut() >= context.view().incarnation()));
+  }
+
+  private boolean isRaftVoter(Voters voters) {
+    return voters.raft() != null && voters.raft().voters().contains(context.self());
   }
 
   /** Until it votes again, stopping another node would stop the cluster. */

@@ -1,5 +1,7 @@
 package io.gridfold.sim.identity;
 
+import io.gridfold.identity.IdentityMessage.Whereabouts;
+import io.gridfold.consensus.ConsensusMessage;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -54,6 +56,44 @@ class CopiedFolderTest {
     }
     assertEquals(List.of(), crossings.stream().limit(3).toList());
     scene.assertServe(scene.nodes);
+  }
+
+  /** A peer vouches for the map that it sends, and not for the one that the folder has. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 2_100})
+  void aCopyThatFetchesTheLedgerDialsNothingByItsOldMap(int missedCuts) {
+    Scene scene = withSnapshots(4);
+    List<Host> live = List.copyOf(scene.world.hosts());
+    SimDisk.Image image = scene.founders.getLast().host().disk().snapshot();
+    var trial = scene.founders.stream().map(node -> scene.copy(node, "t", scene.contacts("t"))).toList();
+    trial.forEach(scene.rig.cluster()::unwatch);
+    Member late = trial.getLast();
+    assertTrue(scene.world.runUntil(() -> trial.stream().allMatch(Member::isReady), 15 * SECONDS));
+    scene.world.runFor(SECONDS);
+    scene.stop(late);
+    scene.world.runFor(SECONDS);
+    for (int i = 0; i < missedCuts; i++) {
+      scene.call(trial.getFirst(), service -> service.create("same")).join();
+    }
+
+    var crossings = new ArrayList<String>();
+    scene
+        .world
+        .network()
+        .setFilter((from, to, message) -> {
+          if (live.contains(from) != live.contains(to)) {
+            crossings.add(from + " to " + to + ": " + message);
+          }
+          // Otherwise it would learn the members' addresses from those themselves.
+          return !(to.id().equals(late.host().id())
+              && (message instanceof ConsensusMessage || message instanceof Whereabouts));
+        });
+    var seedOnly = new Contacts(Map.of(), List.of(trial.getFirst().host().address()));
+    Member again = scene.twin(late, "u", image, seedOnly);
+    scene.rig.cluster().unwatch(again);
+    again.host().setStalls(0.5, SECONDS);
+    scene.world.runFor(10 * SECONDS);
+    assertEquals(List.of(), crossings.stream().limit(3).toList());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.gridfold.sim.identity;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -96,12 +97,12 @@ class NamesakeTest {
 
   /**
    * One voter stores the leader's entries but hears of no commit, so it still makes a majority with
-   * the original. The leader, which is not told that the original is heard and so keeps the lead,
-   * must not make another with the replacement.
+   * the original. The leader must not make another with the replacement. If it is told that the
+   * original is heard, it may hand the lead over before the replacement has the name.
    */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void twoProcessesOfOneNameAreNeverBothInAMajority(int seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void twoProcessesOfOneNameAreNeverBothInAMajority(int seed, boolean told) {
     var scene = new Scene(seed, 3);
     scene.rig.health().await();
     Member leader = scene.rig.health().inLedger("leader").getFirst();
@@ -114,7 +115,8 @@ class NamesakeTest {
     network.setFilter((from, to, message) ->
         oldSide.contains(from) == oldSide.contains(to)
             || (link.containsAll(List.of(from, to))
-                && !(message instanceof LedgerMessage || message instanceof TellReach)));
+                && !(message instanceof LedgerMessage)
+                && (told || !(message instanceof TellReach))));
     network.setWrapper((to, message) ->
         to.equals(unaware.host()) && message instanceof RaftAppend append
             ? new RaftAppend(append.term(), append.previous(), append.entries(), 0, append.ticket())
@@ -127,8 +129,16 @@ class NamesakeTest {
 
     scene.call(unaware, Service::datasets).join();
     scene.rig.history().check();
+    boolean registered = Scene.service(replacement).clusterId() != null;
+    assertTrue(registered || told, "the two processes never both had the name");
+
     network.setFilter((_, _, _) -> true);
     network.setWrapper((_, message) -> message);
+    if (!registered) {
+      scene.assertServe(List.of(original, unaware));
+      scene.assertRefuse(List.of(replacement), 3);
+      scene.stop(original);
+    }
     scene.assertServe(List.of(replacement, unaware));
   }
 
