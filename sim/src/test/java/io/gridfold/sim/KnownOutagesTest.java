@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -31,6 +32,26 @@ final class KnownOutagesTest {
     scene.world.runFor(100 * MILLIS);
     other.host().crash();
     assertServes(leader);
+  }
+
+  /** The leader and the restarted member have the same disks and messages as in the test above. */
+  @Test
+  void butNotIfItsDiskMayLackWhatItWroteWithTheAbsentOne() {
+    scene.write(leader, scene.newReadings(20));
+    scene.world.runFor(100 * MILLIS);
+    var old = other.host().disk().snapshot();
+    scene.world.network().isolate(List.of(leader.host()));
+    scene.write(other, scene.newReadings(5));
+    stop(third);
+    other.host().crash();
+    other.host().disk().rollBack(old);
+    scene.world.network().heal();
+    scene.world.runFor(60 * SECONDS);
+    var outcomes = new ArrayList<Boolean>();
+    scene.rig.client().exportAll(leader, outcomes::add);
+    scene.world.runFor(6 * SECONDS);
+    assertEquals(List.of(false), outcomes);
+    scene.finish();
   }
 
   @Test

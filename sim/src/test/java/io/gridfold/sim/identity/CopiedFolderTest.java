@@ -1,12 +1,12 @@
 package io.gridfold.sim.identity;
 
-import io.gridfold.identity.IdentityMessage.Whereabouts;
-import io.gridfold.consensus.ConsensusMessage;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.identity.Contacts;
+import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
@@ -65,7 +65,8 @@ class CopiedFolderTest {
     Scene scene = withSnapshots(4);
     List<Host> live = List.copyOf(scene.world.hosts());
     SimDisk.Image image = scene.founders.getLast().host().disk().snapshot();
-    var trial = scene.founders.stream().map(node -> scene.copy(node, "t", scene.contacts("t"))).toList();
+    var trial =
+        scene.founders.stream().map(node -> scene.copy(node, "t", scene.contacts("t"))).toList();
     trial.forEach(scene.rig.cluster()::unwatch);
     Member late = trial.getLast();
     assertTrue(scene.world.runUntil(() -> trial.stream().allMatch(Member::isReady), 15 * SECONDS));
