@@ -81,7 +81,9 @@ final class Features {
                               ? unzip(bytes, length, exchange.lease)
                               : Arrays.copyOf(bytes, length);
                       exchange.lease.resize((long) length + text.length);
-                      return new Features(text, windows, exchange.lease);
+                      var features = new Features(text, windows, exchange.lease);
+                      exchange.lease.grow(-length);
+                      return features;
                     },
                     next)));
   }

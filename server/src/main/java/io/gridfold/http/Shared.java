@@ -41,7 +41,7 @@ final class Shared {
     memory = new MemoryBudget(memoryBytes);
     buffers = new HeldBuffers(Math.min(memoryBytes / 3, PlatformDependent.maxDirectMemory() / 3));
     connectionLimit = new ConnectionLimit(limits.connections());
-    watches = new WatchLimit(limits.watches(), memoryBytes / 2);
+    watches = new WatchLimit(limits.watches(), memoryBytes);
     meters = new HttpMeters(recorder);
     audit = new Audit(recorder, settings.log());
     stranger = new Account(Set.of(), Grant.UNLIMITED, null, audit.of(Audit.UNKNOWN));

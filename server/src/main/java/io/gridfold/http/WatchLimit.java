@@ -9,16 +9,28 @@ import java.util.List;
 final class WatchLimit {
   private final int limit;
   private final long limitBytes;
+
+  /** What one watch may keep while no other keeps any. Writes and exports still have room. */
+  private final long loneBytes;
+
   private final FairShares<Exchange> streams = new FairShares<>();
   private final FairShares<Exchange> leases = new FairShares<>();
 
-  WatchLimit(int limit, long limitBytes) {
+  WatchLimit(int limit, long memoryBytes) {
     this.limit = limit;
-    this.limitBytes = limitBytes;
+    limitBytes = memoryBytes / 2;
+    loneBytes = memoryBytes / 4 * 3;
   }
 
-  /** Counts a watch and its lease until it leaves, or throws a 429. */
+  /** Counts a watch and its lease until it leaves, or throws a 429 or 413. */
   void admit(Exchange watch) {
+    if (watch.lease.bytes() > loneBytes) {
+      throw new HttpError(
+          HttpError.Code.TOO_LARGE,
+          "this watch would keep more than the "
+              + (loneBytes >> 20)
+              + " MiB that this node allows one; ask with aggregate, or raise --memory");
+    }
     String full = "this node has its limit of " + limit + " watches";
     take(streams, watch, 1, limit, full);
     full = "this node's memory for the regions of watches is full";

@@ -10,7 +10,6 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -58,7 +57,7 @@ final class ClientLoops implements QueryLoops {
   ClientLoops(int count, int nice) {
     var threads = new DefaultThreadFactory("http", true);
     group =
-        new MultiThreadIoEventLoopGroup(count, threads, EpollIoHandler.newFactory()) {
+        new MultiThreadIoEventLoopGroup(count, threads, HalfOpenEpoll.newFactory()) {
           @Override
           protected IoEventLoop newChild(Executor starter, IoHandlerFactory io, Object... unused) {
             return new ClientLoop(this, starter, io);

@@ -143,6 +143,28 @@ class ConnectionTest {
   }
 
   @Test
+  void sendsSuchAClientMoreThanItsSocketHolds() throws Exception {
+    node.write("a,1799136000000,1,2,3\n").ok();
+    node.service.exportRepeats = 200_000;
+    node.service.gate = new CompletableFuture<>();
+    try (RawClient client = node.connect()) {
+      // A change goes on however late the end of input is noticed.
+      client.post(LENGTH).send(BODY).get(SPEED + "/readings").endInput();
+      eventually("the write arrives", () -> !node.service.held.isEmpty());
+      Thread.sleep(Connection.HALF_CLOSE);
+      node.service.gate.complete(null);
+      client.reply().ok();
+      assertEquals(200, client.reply().status());
+      Thread.sleep(1000);
+      long bytes = 0;
+      for (String chunk = client.chunk(); !chunk.isEmpty(); chunk = client.chunk()) {
+        bytes += chunk.length();
+      }
+      assertTrue(bytes > 6 << 20, bytes + " bytes");
+    }
+  }
+
+  @Test
   void refusesABodyWhoseEndIsMissingOrUnknown() throws IOException {
     try (RawClient cut = node.connect();
         RawClient unsized = node.connect()) {

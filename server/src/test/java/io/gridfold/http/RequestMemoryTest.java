@@ -130,6 +130,27 @@ class RequestMemoryTest {
   }
 
   @Test
+  void theLargestWatchLeavesRoomForWritesAndExports() throws Exception {
+    for (int features = 40_000; ; features -= 2_000) {
+      String all = String.join(",", Collections.nCopies(features, point("a")));
+      String body = ("{'type':'FeatureCollection','features':[" + all + "]}").replace('\'', '"');
+      try (RawClient watcher = node.connect()) {
+        watcher.send("POST " + SPEED + "/watch?step=1h HTTP/1.1\r\n");
+        watcher.send("Content-Type: application/json\r\nContent-Length: " + body.length());
+        TestNode.Reply reply = watcher.send("\r\n\r\n" + body).reply();
+        if (reply.status() == 200) {
+          assertTrue(node.server.memoryInUseBytes() > 32 << 20);
+          node.write("tug,1799136000000,1,1,2\n".repeat(40_000)).ok();
+          assertEquals(200, node.get(SPEED + "/readings?to=0").status());
+          return;
+        }
+        reply.refused(413, "--memory");
+      }
+      eventually("all is given back", () -> node.server.memoryInUseBytes() == 0);
+    }
+  }
+
+  @Test
   void aPolygonInAUrlIsLeasedForEachTurnOfTheWorld() throws Exception {
     String zigzag =
         IntStream.range(0, 500)

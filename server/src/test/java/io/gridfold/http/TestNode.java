@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Meters;
+import io.gridfold.runtime.HalfOpenEpoll;
 import io.gridfold.store.Counters;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -92,7 +92,7 @@ final class TestNode implements AutoCloseable {
   final Counters counters = new Counters();
   final HttpServer server;
   private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+      new MultiThreadIoEventLoopGroup(1, HalfOpenEpoll.newFactory());
 
   TestNode() {
     this(Tokens.NONE, LIMITS, 256 << 20, InstantSource.fixed(NOW));
@@ -133,7 +133,7 @@ final class TestNode implements AutoCloseable {
         "127.0.0.1",
         0,
         loops,
-        NioServerSocketChannel.class,
+        EpollServerSocketChannel.class,
         WORKERS,
         WORKERS,
         null,

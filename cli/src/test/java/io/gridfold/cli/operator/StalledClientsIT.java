@@ -1,9 +1,11 @@
 package io.gridfold.cli.operator;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.TestCluster;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +18,19 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledClientsIT {
   /** At 64 KiB each, they would hold more than twice a small node's direct memory. */
   private static final int CLIENTS = 2000;
+
+  @Test
+  void aClientThatShutsItsSendingSideGetsEveryReply(@TempDir Path dir) throws Exception {
+    try (var cluster = TestCluster.start(dir, 1);
+        var socket =
+            new Socket(InetAddress.getLoopbackAddress(), URI.create(cluster.url(0)).getPort())) {
+      String request = "PUT /v1/datasets/speed HTTP/1.1\r\n\r\n";
+      socket.getOutputStream().write(request.repeat(3).getBytes(StandardCharsets.US_ASCII));
+      socket.shutdownOutput();
+      String replies = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertEquals(3, replies.lines().filter(line -> line.startsWith("HTTP/")).count(), replies);
+    }
+  }
 
   @Test
   void stalledClientsLeaveASmallNodeItsPeersAndItsOtherClients(@TempDir Path dir) throws Exception {
