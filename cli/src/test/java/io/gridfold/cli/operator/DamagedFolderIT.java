@@ -1,5 +1,7 @@
 package io.gridfold.cli.operator;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -55,6 +57,7 @@ class DamagedFolderIT {
     spoil(segment, 100);
     assertStops(node, Path.of(node.dir()).relativize(segment) + " is damaged");
     Path log = Path.of(node.dir(), "ledger", "log");
+    dropUncountedRecords(log);
     spoil(log, Files.size(log) - 1);
     assertStops(node, "ledger/log is damaged");
 
@@ -88,6 +91,25 @@ class DamagedFolderIT {
     assertEquals(1, nameless.status(), nameless.err());
     assertEquals(ROWS, number("unnamed-1: (\\d+) readings", nameless.out()));
     assertFalse(Files.exists(Path.of(node.dir(), "lock")));
+  }
+
+  /**
+   * A node that stops may leave a last record that {@code reach} does not count yet. That one was
+   * never acknowledged, so it may lawfully be torn. The two files have a record for each sync.
+   */
+  private static void dropUncountedRecords(Path log) throws IOException {
+    var records = ByteBuffer.wrap(Files.readAllBytes(log));
+    var reaches = ByteBuffer.wrap(Files.readAllBytes(log.resolveSibling("reach")));
+    long reached = -1;
+    int counted = 0;
+    for (int end = 0, at = 0; end < records.limit() && at + 16 <= reaches.limit(); at += 16) {
+      end += 8 + records.getInt(end);
+      if (reaches.getLong(at + 8) > reached) {
+        reached = reaches.getLong(at + 8);
+        counted = end;
+      }
+    }
+    Files.write(log, Arrays.copyOf(records.array(), counted));
   }
 
   private static List<Path> segments(TestCluster.Node node) throws IOException {
