@@ -1,5 +1,6 @@
 package io.gridfold.cli.kafka;
 
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import java.io.IOException;
@@ -12,6 +13,9 @@ import org.apache.kafka.common.security.plain.PlainLoginModule;
 
 /** A real Kafka broker on loopback, in a process of its own so that a test can kill it. */
 final class KafkaBroker implements AutoCloseable {
+  static final String UNSIGNED_TOKEN =
+      OAuthBearerLoginModule.class.getName() + " required unsecuredLoginStringClaim_sub=\"ann\";";
+
   private final int port = Gridfold.freePorts(4);
   private final Path dir;
   private final Path config;
@@ -21,7 +25,7 @@ final class KafkaBroker implements AutoCloseable {
     this(dir, false, "");
   }
 
-  /** Also listens for mutual TLS, and for SASL over TLS with the user ann and the password pw. */
+  /** Also listens for mutual TLS, and for SASL over TLS with the user ann and the password pw, or an unsigned token. */
   static KafkaBroker secured(Path dir, Path keyAndCertificate, Path authority) throws Exception {
     return new KafkaBroker(
         dir,
@@ -32,10 +36,11 @@ final class KafkaBroker implements AutoCloseable {
         ssl.truststore.type=PEM
         ssl.truststore.location=%s
         ssl.client.auth=required
-        sasl.enabled.mechanisms=PLAIN
+        sasl.enabled.mechanisms=PLAIN,OAUTHBEARER
+        listener.name.sasl_ssl.oauthbearer.sasl.jaas.config=%s
         listener.name.sasl_ssl.plain.sasl.jaas.config=%s required user_ann="pw";
         """
-            .formatted(keyAndCertificate, authority, PlainLoginModule.class.getName()));
+            .formatted(keyAndCertificate, authority, UNSIGNED_TOKEN, PlainLoginModule.class.getName()));
   }
 
   private KafkaBroker(Path dir, boolean secured, String settings) throws Exception {

@@ -1,5 +1,11 @@
 package io.gridfold.cli.kafka;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Base64;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -80,6 +86,48 @@ class KafkaTlsIT {
     Gridfold.run(ingest(broker.saslAddress(), "cars", "sasl", sasl("pw"), "--exit-at-end"), "")
         .succeeded();
     Samples.assertHolds(1000, cluster, 0, "sasl");
+  }
+
+  @Test
+  void readsWithAnOauthToken() throws Exception {
+    String oauth =
+        "security.protocol=SASL_SSL\nsasl.mechanism=OAUTHBEARER\nsasl.jaas.config=%s\n%s"
+            .formatted(KafkaBroker.UNSIGNED_TOKEN, trust);
+    Gridfold.run(ingest(broker.saslAddress(), "cars", "oauth", oauth, "--exit-at-end"), "")
+        .succeeded();
+    Samples.assertHolds(1000, cluster, 0, "oauth");
+  }
+
+  /** This broker takes no signed token, so its refusal shows that the login got so far. */
+  @Test
+  void showsTheBrokerATokenFromAProvider() throws Exception {
+    var base64 = Base64.getUrlEncoder().withoutPadding();
+    String token =
+        Stream.of("{\"alg\":\"RS256\"}", "{\"sub\":\"ann\",\"exp\":4000000000,\"iat\":1}", "signed")
+            .map(part -> base64.encodeToString(part.getBytes(StandardCharsets.UTF_8)))
+            .collect(Collectors.joining("."));
+    String url = "file:" + Files.writeString(dir.resolve("token.jwt"), token);
+    String oidc =
+        """
+        security.protocol=SASL_SSL
+        sasl.mechanism=OAUTHBEARER
+        sasl.login.callback.handler.class=%s
+        sasl.oauthbearer.token.endpoint.url=%s
+        sasl.jaas.config=%s required;
+        %s\
+        """
+            .formatted(
+                OAuthBearerLoginCallbackHandler.class.getName(),
+                url,
+                OAuthBearerLoginModule.class.getName(),
+                trust);
+    var ingest = ingest(broker.saslAddress(), "cars", "never", oidc, "--exit-at-end");
+    ingest
+        .environment()
+        .put("GRIDFOLD_JAVA_OPTS", "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + url);
+    var result = Gridfold.run(ingest, "");
+    assertEquals(1, result.status(), result.err());
+    assertTrue(result.err().contains("invalid_token"), result.err());
   }
 
   @Test
