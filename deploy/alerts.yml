@@ -32,7 +32,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "Over 1% of requests get 503. Run 'gridfold status'."
+          summary: "Over 1% of requests get 503 or 500. Run 'gridfold status'."
       - alert: GridfoldOverloaded
         expr: rate(gridfold_http_overloaded_total[5m]) > 0
         for: 10m

@@ -1,6 +1,5 @@
 package io.gridfold.cli.kafka;
 
-import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 
 /** A real Kafka broker on loopback, in a process of its own so that a test can kill it. */
@@ -25,7 +25,10 @@ final class KafkaBroker implements AutoCloseable {
     this(dir, false, "");
   }
 
-  /** Also listens for mutual TLS, and for SASL over TLS with the user ann and the password pw, or an unsigned token. */
+  /**
+   * Also listens for mutual TLS, and for SASL over TLS with the user ann and the password pw, or an
+   * unsigned token.
+   */
   static KafkaBroker secured(Path dir, Path keyAndCertificate, Path authority) throws Exception {
     return new KafkaBroker(
         dir,
@@ -40,7 +43,8 @@ final class KafkaBroker implements AutoCloseable {
         listener.name.sasl_ssl.oauthbearer.sasl.jaas.config=%s
         listener.name.sasl_ssl.plain.sasl.jaas.config=%s required user_ann="pw";
         """
-            .formatted(keyAndCertificate, authority, UNSIGNED_TOKEN, PlainLoginModule.class.getName()));
+            .formatted(
+                keyAndCertificate, authority, UNSIGNED_TOKEN, PlainLoginModule.class.getName()));
   }
 
   private KafkaBroker(Path dir, boolean secured, String settings) throws Exception {

@@ -1,7 +1,5 @@
 package io.gridfold.cli.operator;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,8 +8,10 @@ import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
 import io.gridfold.runtime.Fatal;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
