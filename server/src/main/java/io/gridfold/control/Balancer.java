@@ -93,7 +93,10 @@ final class Balancer {
             .toList();
     for (Tile tile : choices) {
       List<NodeId> rest = NodeLists.without(tile.replicas(), node);
-      NodeId to = plan.draft.changes(tile) ? null : plan.candidate(tile, rest);
+      NodeId to =
+          plan.draft.changes(tile)
+              ? null
+              : plan.candidate(tile, rest, Placement.RESERVES_AFTER_MOVE);
       if (to != null
           && placement.load(node, measure) > ratio() * placement.load(to, measure)
           && placement.load(node, measure) - placement.load(to, measure)

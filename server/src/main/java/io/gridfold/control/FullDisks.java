@@ -8,9 +8,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Voters;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -25,9 +23,6 @@ final class FullDisks {
   private final LastHeartbeats heartbeats;
   private final Draft draft;
   private final Set<NodeId> full;
-
-  /** The size of the tiles that are on their way to each node. */
-  private final Map<NodeId, Long> comingBytes = new HashMap<>();
 
   FullDisks(Context context, LastHeartbeats heartbeats, Draft draft) {
     this.context = context;
@@ -47,9 +42,6 @@ final class FullDisks {
       return "";
     }
     var placement = Placement.withTiles(context, heartbeats);
-    for (Tile tile : draft.map.tiles()) {
-      tile.incoming().forEach(node -> comingBytes.merge(node, bytes(tile, placement), Long::sum));
-    }
     var needed = new TreeSet<>(neededForStreams(placement));
     for (Tile tile : written) {
       List<NodeId> stuck = tile.replicas().stream().filter(full::contains).toList();
@@ -99,23 +91,15 @@ final class FullDisks {
       }
       return;
     }
-    long bytes = bytes(tile, placement);
     NodeId to =
         placement.next(
             rest,
-            node ->
-                heartbeats.freeBytes(node) - comingBytes.getOrDefault(node, 0L) - bytes
-                    > 2 * context.tuning().reserveBytes(),
+            node -> placement.hasRoomFor(node, tile, Placement.RESERVES_AFTER_MOVE),
             Placement.Measure.HEAT);
     if (to == null || placement.spread(with(rest, to)) < spread) {
       return;
     }
     draft.place(tile, tile.replicas(), List.of(to));
-    placement.addTile(to, placement.heat(tile), placement.rows(tile));
-    comingBytes.merge(to, bytes, Long::sum);
-  }
-
-  private static long bytes(Tile tile, Placement placement) {
-    return placement.activity(tile).load().sealedBytes();
+    placement.addIncoming(to, tile);
   }
 }

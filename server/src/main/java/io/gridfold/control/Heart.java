@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's heartbeats, and as a relay, those of its leaves. Owned by the main loop. */
@@ -90,7 +91,7 @@ public final class Heart {
   }
 
   public List<String> warnings() {
-    return warnings;
+    return Stream.concat(warnings.stream(), tiles.warnings().stream()).toList();
   }
 
   public void onAskLoads() {
@@ -133,7 +134,7 @@ public final class Heart {
             loads,
             sampler.take(),
             Feature.LEVEL,
-            warnings,
+            warnings(),
             tokensDigest);
     // A relay would hide from the leader that the two cannot reach each other.
     boolean relayed = relays.isLeaf() && !context.missesLeader();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over the tiles: the copies that it starts, and the load that they will bring. */
@@ -57,14 +58,17 @@ final class MovePlan {
   /**
    * The best node to stand beside these replicas of the tile, if it can take a copy now. A node
    * that is busy with other copies is waited for, if no other would spread the tile as well.
+   *
+   * @param reserves see {@link Placement#hasRoomFor}
    */
-  @Nullable NodeId candidate(Tile tile, List<NodeId> beside) {
-    Predicate<NodeId> lacksIt = other -> !tile.replicas().contains(other);
+  @Nullable NodeId candidate(Tile tile, List<NodeId> beside, int reserves) {
+    Predicate<NodeId> lacksIt =
+        other -> !tile.isHeldBy(other) && placement.hasRoomFor(other, tile, reserves);
     NodeId best = placement.next(beside, lacksIt, measure(tile));
     NodeId node =
-        best == null || hasRoom(best)
+        best == null || hasTurn(best)
             ? best
-            : placement.next(beside, lacksIt.and(this::hasRoom), measure(tile));
+            : placement.next(beside, lacksIt.and(this::hasTurn), measure(tile));
     return best == null
             || node == null
             || placement.spread(with(beside, node)) < placement.spread(with(beside, best))
@@ -74,15 +78,16 @@ final class MovePlan {
         : node;
   }
 
-  private boolean hasRoom(NodeId node) {
+  private boolean hasTurn(NodeId node) {
     return incoming.getOrDefault(node, 0) < INCOMING_PER_NODE;
   }
 
   void addIncoming(Tile tile, List<NodeId> nodes) {
-    draft.place(tile, tile.replicas(), nodes);
+    draft.place(
+        tile, tile.replicas(), Stream.concat(tile.incoming().stream(), nodes.stream()).toList());
     for (NodeId node : nodes) {
       incoming.merge(node, 1, Integer::sum);
-      placement.addTile(node, placement.heat(tile), placement.rows(tile));
+      placement.addIncoming(node, tile);
     }
   }
 }

@@ -29,6 +29,13 @@ final class Placement {
   /** What a replica of a new layer is expected to take, with its queries. */
   static final double CORES_PER_NEW_TILE = 8 * CORES_PER_TILE;
 
+  /**
+   * A copy that a tile needs must leave its node's reserve. One that it can do without, twice that.
+   */
+  static final int RESERVES_AFTER_REPAIR = 1;
+
+  static final int RESERVES_AFTER_MOVE = 2;
+
   /** What a node's load is measured in. */
   enum Measure {
     /** Shares of the node's cores. */
@@ -41,6 +48,9 @@ final class Placement {
     double heat;
     double rows;
     double streams;
+
+    /** The size of the tiles that are on their way to it. */
+    long comingBytes;
   }
 
   private final Context context;
@@ -77,6 +87,7 @@ final class Placement {
     for (Tile tile : context.map().tiles()) {
       tile.holders()
           .forEach(node -> placement.addTile(node, placement.heat(tile), placement.rows(tile)));
+      tile.incoming().forEach(node -> placement.loadOf(node).comingBytes += placement.bytes(tile));
     }
     return placement;
   }
@@ -125,6 +136,22 @@ final class Placement {
     Load load = loadOf(node);
     load.heat += cores / Math.max(1, info(node).cores());
     load.rows += (double) rows;
+  }
+
+  void addIncoming(NodeId node, Tile tile) {
+    addTile(node, heat(tile), rows(tile));
+    loadOf(node).comingBytes += bytes(tile);
+  }
+
+  /** Whether the node's disk would still have so many times its reserve, with one more tile. */
+  boolean hasRoomFor(NodeId node, Tile tile, int reserves) {
+    long comingBytes = loads.get(node) instanceof Load load ? load.comingBytes : 0;
+    return heartbeats.freeBytes(node) - comingBytes - bytes(tile)
+        > reserves * context.tuning().reserveBytes();
+  }
+
+  private long bytes(Tile tile) {
+    return activity(tile).load().sealedBytes();
   }
 
   void cool(Tile tile) {

@@ -32,6 +32,8 @@ final class Replicas implements Policy {
   private static final int PATIENT_RETILES = 12;
   private static final double USUAL_ROWS_PER_SECOND = Tuning.standard(0).tileRowsPerSecond();
 
+  private static final int LATE_GIVE_UPS = 5;
+
   /** A node has far more than its share. */
   private record Excess(NodeId node, Measure measure) {}
 
@@ -43,6 +45,9 @@ final class Replicas implements Policy {
 
   /** When each tile first called for a reader. */
   private final Map<Integer, Long> wantedReaders = new HashMap<>();
+
+  /** Since when each tile has had incoming replicas. */
+  private final Map<Integer, Long> incomingSinceNanos = new HashMap<>();
 
   private Map<Excess, Long> excessSinceNanos = Map.of();
 
@@ -64,6 +69,9 @@ final class Replicas implements Policy {
   public void plan(Draft draft) {
     var plan = new MovePlan(draft, Placement.withTiles(context, heartbeats));
     var reboots = new Reboots(context, heartbeats, absences, plan);
+    incomingSinceNanos
+        .keySet()
+        .removeIf(id -> !(draft.map.tile(id) instanceof Tile tile) || tile.incoming().isEmpty());
     // The buffer is not trimmed past a node that is copying a live tile. So moves that can wait
     // pause while it fills, or one after another they would hold it until writes stop.
     boolean roomy = context.bufferFill() < MOVE_BELOW_FILL;
@@ -94,18 +102,19 @@ final class Replicas implements Policy {
   }
 
   private void tend(MovePlan plan, Reboots reboots, Tile tile, boolean roomy) {
-    if (!tile.incoming().isEmpty()) {
-      admit(plan, tile);
-      return;
-    }
     var staying =
         tile.replicas().stream().filter(node -> !plan.placement.info(node).isLeaving()).toList();
+    if (!tile.incoming().isEmpty()) {
+      admit(plan, tile);
+      helpIfLate(plan, tile, staying);
+      return;
+    }
     if (staying.size() < plan.copies && reboots.mayWait(tile, staying)) {
       return;
     }
     int wanted = wanted(plan, tile, staying.size());
     if (staying.size() < wanted || plan.placement.spread(staying) < plan.bestSpread) {
-      NodeId node = plan.candidate(tile, staying);
+      NodeId node = plan.candidate(tile, staying, Placement.RESERVES_AFTER_REPAIR);
       if (node != null
           && (staying.size() < wanted
               || plan.placement.spread(with(staying, node)) > plan.placement.spread(staying))) {
@@ -113,10 +122,46 @@ final class Replicas implements Policy {
         return;
       }
     }
-    if (tile.replicas().size() > Math.min(wanted, Math.max(plan.copies, staying.size()))) {
+    List<NodeId> able = staying.stream().filter(node -> !isStranded(plan, node, tile)).toList();
+    int spread = plan.placement.spread(staying);
+    if (able.size() < staying.size()
+        && (able.size() < plan.copies || plan.placement.spread(able) < spread)
+        && plan.candidate(tile, able, Placement.RESERVES_AFTER_REPAIR) instanceof NodeId node
+        && plan.placement.spread(with(able, node))
+            >= Math.min(spread, plan.placement.spread(able) + 1)) {
+      plan.addIncoming(tile, List.of(node));
+    } else if (tile.replicas().size() > Math.min(wanted, Math.max(plan.copies, staying.size()))) {
       dropWorst(plan, tile);
     } else if (staying.size() >= plan.copies && roomy && !isOutgrown(plan, tile)) {
       addReaders(plan, tile);
+    }
+  }
+
+  /** Whether a replica needs a copy, and has no room for it. */
+  private boolean isStranded(MovePlan plan, NodeId node, Tile tile) {
+    return heartbeats.lacks(node, tile)
+        && !plan.placement.hasRoomFor(node, tile, Placement.RESERVES_AFTER_REPAIR);
+  }
+
+  /**
+   * Nothing else happens to a tile while it has incoming replicas. Those that are late may only be
+   * slow, so they go on, but another node tries beside them. Once one is through, the rest go.
+   */
+  private void helpIfLate(MovePlan plan, Tile tile, List<NodeId> staying) {
+    long now = context.nowNanos();
+    long waitedNanos = now - incomingSinceNanos.computeIfAbsent(tile.id(), _ -> now);
+    long lateNanos = LATE_GIVE_UPS * context.tuning().giveUpNanos();
+    if (waitedNanos < lateNanos
+        || plan.draft.changes(tile)
+        || !tile.incoming().stream().allMatch(node -> heartbeats.lacks(node, tile))) {
+      return;
+    }
+    if (tile.replicas().size() > plan.copies && staying.size() >= plan.copies) {
+      plan.draft.place(tile, tile.replicas(), List.of());
+    } else if (waitedNanos > lateNanos * tile.incoming().size()
+        && tile.incoming().size() < Placement.COPIES
+        && plan.candidate(tile, staying, Placement.RESERVES_AFTER_REPAIR) instanceof NodeId other) {
+      plan.addIncoming(tile, List.of(other));
     }
   }
 
@@ -150,7 +195,10 @@ final class Replicas implements Policy {
     while (readers.size() < (open ? replicas : 2 * replicas)
         && cores > scaled(ADD_READER_CORES) * (replicas + readers.size())) {
       NodeId node =
-          plan.candidate(tile, Stream.concat(tile.replicas().stream(), readers.stream()).toList());
+          plan.candidate(
+              tile,
+              Stream.concat(tile.replicas().stream(), readers.stream()).toList(),
+              Placement.RESERVES_AFTER_MOVE);
       if (node == null) {
         break;
       }
@@ -217,6 +265,7 @@ final class Replicas implements Policy {
             tile.replicas(),
             Comparator.comparing((NodeId node) -> plan.placement.info(node).isLeaving())
                 .thenComparingInt(node -> plan.placement.spread(without(tile.replicas(), node)))
+                .thenComparing(node -> isStranded(plan, node, tile))
                 .thenComparing(node -> !plan.placement.isFit(plan.placement.info(node)))
                 .thenComparingDouble(node -> plan.placement.load(node, measure)));
     List<NodeId> rest = without(tile.replicas(), worst);

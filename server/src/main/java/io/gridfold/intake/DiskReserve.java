@@ -37,9 +37,13 @@ public final class DiskReserve {
     return freeBytes;
   }
 
-  /** Whether so many more bytes of readings may be stored. */
-  public boolean allows(long bytes) {
-    return freeBytes - bytes >= context.tuning().reserveBytes()
-        || !context.map().header().pressure().isEmpty();
+  /** Whether more readings may be stored. */
+  public boolean allowsMore() {
+    return freeBytes >= keptBytes();
+  }
+
+  /** How much of the free room readings may not take just now. */
+  public long keptBytes() {
+    return context.map().header().pressure().isEmpty() ? context.tuning().reserveBytes() : 0;
   }
 }

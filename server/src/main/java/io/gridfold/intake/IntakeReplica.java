@@ -71,7 +71,7 @@ public final class IntakeReplica {
   }
 
   public void onStore(NodeId writer, StoreChunk store) {
-    if (isNeeded(store.key()) && reserve.allows(0)) {
+    if (isNeeded(store.key()) && reserve.allowsMore()) {
       if (!log.has(store.key())) {
         onArrival.accept(store.key(), store.chunk());
       }
@@ -143,7 +143,7 @@ public final class IntakeReplica {
             .limit(FETCH_CHUNKS)
             .toList();
     var others = stream.replicas().stream().filter(node -> !node.equals(context.self())).toList();
-    if (!lacking.isEmpty() && !check.fetching && !others.isEmpty() && reserve.allows(0)) {
+    if (!lacking.isEmpty() && !check.fetching && !others.isEmpty() && reserve.allowsMore()) {
       check.fetching = true;
       NodeId source = context.bestFirst(others, check.attempts).getFirst();
       long askedAtNanos = context.nowNanos();

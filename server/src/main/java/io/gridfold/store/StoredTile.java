@@ -8,7 +8,9 @@ import io.gridfold.reading.Rows;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads a tile's folder that no store has open, and changes nothing. It blocks on the disk. */
+/**
+ * A tile's folder that no store has open. Only {@link #delete} changes it. It blocks on the disk.
+ */
 public final class StoredTile {
   private final Disk disk;
   private final Folder folder;
@@ -34,6 +36,17 @@ public final class StoredTile {
     if (folder.readManifest() instanceof Manifest manifest) {
       folder.verify(manifest);
     }
+  }
+
+  /** The size of its segments, whether or not a manifest names them. */
+  public long bytes() {
+    return folder.segmentNumbers().stream()
+        .mapToLong(number -> disk.size(folder.pathOf(Manifest.Entry.name(number))))
+        .sum();
+  }
+
+  public void delete() {
+    folder.clear();
   }
 
   public boolean hasSegments() {

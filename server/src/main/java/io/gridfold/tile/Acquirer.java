@@ -41,6 +41,8 @@ final class Acquirer {
   private static final int OPENING_AT_ONCE = 16;
   private static final long RETRY_NANOS = 200 * Tuning.MILLIS;
 
+  final CopyRoom room;
+
   private final Context context;
   private final Tiles tiles;
   private final Stores stores;
@@ -77,6 +79,7 @@ final class Acquirer {
     this.stores = stores;
     this.rowSource = rowSource;
     pace = new CopyPace(context);
+    room = new CopyRoom(context, tiles.reserve);
     steps = new BulkCalls(context.loop(), context.peers());
     pacer = new Pacer(context.loop(), () -> Tuning.MILLIS, this::startSome);
     retrier = new Pacer(context.loop(), () -> RETRY_NANOS, this::startSome);
@@ -185,14 +188,16 @@ final class Acquirer {
             });
       } else if (kindOf(tile) == Kind.EMPTY) {
         create(empty -> succeed(empty, tile.bornAt()));
-      } else if (!tiles.reserve.allows(replica.copyBytes)) {
+      } else if ((tile.isPlanned() || replica.hasNoPeer())
+          ? !tiles.reserve.allowsMore()
+          : !room.isWorthAsking(replica)) {
         fail("the disk is nearly full");
       } else if (tile.isPlanned()) {
         new HandOver(context, this).start(rowSource);
       } else if (replica.hasNoPeer()) {
         new OnlyCopy(context, this).start();
       } else {
-        new TileCopy(context, this, pace, steps).start();
+        new TileCopy(context, this, pace, room, steps).start();
       }
     }
 
@@ -320,6 +325,7 @@ final class Acquirer {
     private void end() {
       running.remove(replica);
       sources.remove(replica);
+      room.end(replica);
       if (opening.remove(replica)) {
         openSome();
       } else {

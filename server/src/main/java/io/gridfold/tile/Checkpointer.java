@@ -170,7 +170,7 @@ final class Checkpointer {
   }
 
   private boolean mayWrite() {
-    return context.nowNanos() - retryAtNanos >= 0 && tiles.reserve.allows(0);
+    return context.nowNanos() - retryAtNanos >= 0 && tiles.reserve.allowsMore();
   }
 
   private void start(Replica replica) {

@@ -46,9 +46,6 @@ final class Replica {
 
   long verifiedAtNanos;
 
-  /** The size of the last copy that a peer offered. */
-  long copyBytes;
-
   /** The peers that it has asked for a copy, since it last had asked them all. */
   final List<NodeId> askedSources = new ArrayList<>(0);
 

@@ -9,16 +9,18 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.peer.Peers;
+import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileMessage.AskBytes;
 import io.gridfold.tile.TileMessage.AskCopy;
 import io.gridfold.tile.TileMessage.CopyOffer;
 import io.gridfold.tile.TileMessage.FileBytes;
+import io.gridfold.tile.TileMessage.FileSize;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
- * beside it is verified. Owned by the main loop.
+ * beside it is verified, unless the disk has no room for both. Owned by the main loop.
  */
 final class TileCopy {
   private static final int TRIES = 4;
@@ -31,9 +33,11 @@ final class TileCopy {
   private final Context context;
   private final Acquirer.Attempt attempt;
   private final CopyPace pace;
+  private final CopyRoom room;
   private final BulkCalls steps;
   private final Disk disk;
   private final String folder;
+  private final StoredTile old;
 
   /** At the standard tuning, a {@link Disk#HUGE_PAGE_BYTES huge page}. */
   private final int stepBytes;
@@ -48,13 +52,18 @@ final class TileCopy {
 
   private record Source(NodeId node, CopyOffer offer) {}
 
-  TileCopy(Context context, Acquirer.Attempt attempt, CopyPace pace, BulkCalls steps) {
+  private record DiskUse(long oldBytes, long freeBytes) {}
+
+  TileCopy(
+      Context context, Acquirer.Attempt attempt, CopyPace pace, CopyRoom room, BulkCalls steps) {
     this.context = context;
     this.attempt = attempt;
     this.pace = pace;
+    this.room = room;
     this.steps = steps;
     disk = context.env().disk();
     folder = TileFolders.incoming(attempt.replica.tile.shape());
+    old = new StoredTile(disk, attempt.replica.folder());
     stepBytes = 2 * context.tuning().pageBytes();
     renewer = new Pacer(context.loop(), () -> CopyServer.OFFER_NANOS / 3, this::renew);
   }
@@ -75,15 +84,30 @@ final class TileCopy {
                 attempt.fail(node + " has offered no copy");
                 return;
               }
-              attempt.replica.copyBytes =
-                  offer.files().stream().mapToLong(file -> file.bytes()).sum();
-              attempt.onDisk(
-                  () -> {
-                    disk.delete(folder);
-                    return new Source(node, offer);
-                  },
-                  source -> copy(source, 0, 0, 1));
+              attempt.onDisk(this::measure, use -> begin(new Source(node, offer), use));
             });
+  }
+
+  private DiskUse measure() {
+    disk.delete(folder);
+    return new DiskUse(old.bytes(), disk.freeBytes());
+  }
+
+  private void begin(Source source, DiskUse use) {
+    long bytes = source.offer.files().stream().mapToLong(FileSize::bytes).sum();
+    switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
+      case BESIDE_THE_OLD -> copy(source, 0, 0, 1);
+      // The old files are outdated or damaged, and a peer has just offered the tile. Their room
+      // may come back only after some seconds.
+      case IN_PLACE_OF_THE_OLD ->
+          attempt.onDisk(
+              () -> {
+                old.delete();
+                return true;
+              },
+              _ -> attempt.fail("its old files were deleted, to make room for a copy"));
+      case NOT -> attempt.fail("the disk has no room for its " + bytes + " bytes");
+    }
   }
 
   private void copy(Source source, int file, long offset, int tries) {
@@ -119,7 +143,10 @@ final class TileCopy {
                         () ->
                             write(
                                 source.offer.files().get(file).name(), offset, reply.bytes(), last),
-                        _ -> copy(source, last ? file + 1 : file, last ? 0 : offset + length, 1));
+                        _ -> {
+                          room.onWritten(attempt.replica, length);
+                          copy(source, last ? file + 1 : file, last ? 0 : offset + length, 1);
+                        });
                   }
                 }));
   }

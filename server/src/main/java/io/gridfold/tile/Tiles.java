@@ -103,6 +103,11 @@ public final class Tiles {
             lagTimer);
   }
 
+  /** What the status should say of this node's tiles. */
+  public List<String> warnings() {
+    return acquirer.room.warnings();
+  }
+
   public SliceInbox inbox() {
     return inbox;
   }
