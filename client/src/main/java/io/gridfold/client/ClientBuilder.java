@@ -71,7 +71,7 @@ public final class ClientBuilder {
     }
     return new Gridfold(
         new Caller(
-            new Transport(http.build(), token, new ClusterId(), new AdminCut()),
+            new Transport(http.build(), token, new ClusterId(), new AdminCut(), new Uplink()),
             new Nodes(urls),
             hedgeAfter,
             retryWritesFor,

@@ -1,5 +1,6 @@
 package io.gridfold.client;
 
+import java.util.Collection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,7 +22,7 @@ final class HedgeDelay implements Hedge {
   }
 
   @Override
-  public boolean isDue(URI slow) {
+  public boolean isDue(URI slow, Collection<URI> others) {
     return budget.spend();
   }
 

@@ -1,5 +1,8 @@
 package io.gridfold.client;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import io.gridfold.client.Transport.Body;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -20,15 +23,22 @@ import org.jspecify.annotations.Nullable;
  * refusal that takes from the budget. The calling thread owns it.
  */
 final class Round {
-  /** A node that works answers within 5 seconds, if only to refuse. */
+  /** How long an attempt may get no further. */
   static final long ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** A node that works answers so soon after it has a request, if only to refuse. */
+  private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MAX_OPEN = 3;
 
   /** Each time takes another admin command while the request is on its way. */
   private static final int MAX_OUTDATED = 100;
 
-  private record Attempt(URI node, long startNanos, CompletableFuture<HttpResponse<Body>> reply) {}
+  private record Attempt(URI node, long startNanos, Traffic traffic, CompletableFuture<HttpResponse<Body>> reply) {
+    long patienceNanos(long now) {
+      return traffic.lastNanos() + ATTEMPT_NANOS - now;
+    }
+  }
 
   private final Transport transport;
   private final Nodes nodes;
@@ -78,14 +88,13 @@ final class Round {
           startOrPutOff();
           continue;
         }
-        long patience = open.get(0).startNanos() + ATTEMPT_NANOS - now;
+        Attempt stillest = Collections.min(open, Comparator.comparingLong(one -> one.patienceNanos(now)));
+        long patience = stillest.patienceNanos(now);
         long wait = mayStart ? Math.min(patience, nextStartNanos - now) : patience;
         Attempt attempt = ended.poll(wait, TimeUnit.NANOSECONDS);
-        if (attempt == null && wait == patience) {
-          Attempt silent = open.remove(0);
-          abandon(silent);
-          failed(silent.node(), new HttpTimeoutException("no answer in time"));
-        } else if (attempt != null && open.remove(attempt)) {
+        if (attempt == null) {
+          giveUpIfStuck(stillest);
+        } else if (open.remove(attempt)) {
           Body body = outcome(attempt);
           if (body != null) {
             won(attempt);
@@ -99,11 +108,43 @@ final class Round {
     }
   }
 
+  private void giveUpIfStuck(Attempt attempt) throws InterruptedException {
+    if (attempt.patienceNanos(System.nanoTime()) > 0) {
+      return;
+    }
+    if (mayBeUnderWay(attempt) || open.stream().anyMatch(one -> one.reply().isDone())) {
+      attempt.traffic().touch();
+      return;
+    }
+    open.remove(attempt);
+    abandon(attempt);
+    transport.uplink().forget();
+    failed(attempt.node(), new HttpTimeoutException("no answer in time"));
+  }
+
+  /** Whether its body may still be draining from some buffer, towards a node that lives. */
+  private boolean mayBeUnderWay(Attempt attempt) throws InterruptedException {
+    long mostNanos = transport.uplink().mostNanos(request.body().length) + ANSWER_NANOS;
+    if (System.nanoTime() - attempt.startNanos() > mostNanos) {
+      return false;
+    }
+    var probe = transport.send(attempt.node(), Transport.Request.HEALTH);
+    // The end of any attempt cuts the wait short, since it may be the answer.
+    CompletableFuture<?>[] signs =
+        Stream.concat(Stream.of(probe), open.stream().map(Attempt::reply))
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      return Transport.succeeds(CompletableFuture.anyOf(signs), ATTEMPT_NANOS);
+    } finally {
+      probe.cancel(true);
+    }
+  }
+
   private void startOrPutOff() throws InterruptedException {
     if (hedge == null
         || open.isEmpty()
         || replacing
-        || (hedge.isDue(open.get(open.size() - 1).node()) && ended.isEmpty())) {
+        || (hedge.isDue(open.get(open.size() - 1).node(), untried) && ended.isEmpty())) {
       replacing = false;
       start(untried.remove(), System.nanoTime());
     } else {
@@ -113,7 +154,8 @@ final class Round {
 
   @SuppressWarnings("FutureReturnValueIgnored") // the queue has room for every node
   private void start(URI node, long now) {
-    var attempt = new Attempt(node, now, transport.send(node, request));
+    var traffic = new Traffic();
+    var attempt = new Attempt(node, now, traffic, transport.send(node, request, traffic));
     open.add(attempt);
     attempts.started();
     attempt.reply().whenComplete((reply, cause) -> ended.add(attempt));
@@ -171,8 +213,10 @@ final class Round {
   }
 
   private void won(Attempt winner) {
+    long nanos = System.nanoTime() - winner.startNanos();
+    transport.uplink().carried(request.body().length, nanos);
     if (hedge != null) {
-      hedge.observe(System.nanoTime() - winner.startNanos());
+      hedge.observe(nanos);
     }
     open.stream()
         .filter(other -> other.startNanos() - winner.startNanos() < 0)

@@ -2,17 +2,19 @@ package io.gridfold.client;
 
 import io.gridfold.client.Transport.Request;
 import java.net.URI;
-import java.util.concurrent.ExecutionException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
- * Sends a second copy of a write or a download only if its node gives no sign of life. A node that
- * lives answers within 5 seconds, and the copy would add to the very load that makes it slow.
- * Thread-safe.
+ * Sends a second copy of a write or a download only if its node gives no sign of life, and another
+ * does. A node that lives answers within 5 seconds, and the copy would add to the very load that
+ * makes it slow. If all are silent, the client's own link may be full. Thread-safe.
  */
 record SilenceHedge(Transport transport) implements Hedge {
-  private static final Request PROBE = Request.get("/healthz", false);
+  private static final int MOST_ASKED = 3;
 
   @Override
   public long nanos() {
@@ -20,15 +22,24 @@ record SilenceHedge(Transport transport) implements Hedge {
   }
 
   @Override
-  public boolean isDue(URI slow) throws InterruptedException {
-    var reply = transport.send(slow, PROBE);
+  @SuppressWarnings("FutureReturnValueIgnored") // completing does not fail
+  public boolean isDue(URI slow, Collection<URI> others) throws InterruptedException {
+    var due = new CompletableFuture<Boolean>();
+    var probes = new ArrayList<Future<?>>();
     try {
-      reply.get(nanos(), TimeUnit.NANOSECONDS);
-      return false;
-    } catch (ExecutionException | TimeoutException e) {
-      return true;
+      var own = transport.send(slow, Request.HEALTH);
+      probes.add(own);
+      own.whenComplete((reply, cause) -> due.complete(cause != null));
+      if (!Transport.succeeds(due, nanos())) {
+        for (URI other : others.stream().limit(MOST_ASKED).toList()) {
+          var probe = transport.send(other, Request.READINESS);
+          probes.add(probe);
+          probe.thenRun(() -> due.complete(true));
+        }
+      }
+      return Transport.succeeds(due, nanos()) && due.join();
     } finally {
-      reply.cancel(true);
+      probes.forEach(probe -> probe.cancel(true));
     }
   }
 }

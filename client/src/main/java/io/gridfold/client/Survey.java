@@ -27,9 +27,6 @@ final class Survey {
   /** How long the other nodes may take once one has answered. */
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** It needs no token, and tells a node that serves with no id from one that has yet to join. */
-  private static final Request PROBE = Request.get("/readyz", false);
-
   private final Transport transport;
   private final Nodes nodes;
   private final Map<URI, CompletableFuture<HttpResponse<Body>>> open = new LinkedHashMap<>();
@@ -72,7 +69,8 @@ final class Survey {
   private void ask() throws InterruptedException {
     BlockingQueue<URI> ended = new LinkedBlockingQueue<>();
     for (URI node : nodes.all()) {
-      var reply = transport.send(node, PROBE);
+      // Readiness tells a node that serves with no id from one that has yet to join.
+      var reply = transport.send(node, Request.READINESS);
       open.put(node, reply);
       reply.whenComplete((response, cause) -> ended.add(node));
     }

@@ -1,5 +1,8 @@
 package io.gridfold.client;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,7 +17,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one request to one node. Thread-safe. */
-record Transport(HttpClient http, @Nullable String token, ClusterId cluster, AdminCut adminCut) {
+record Transport(HttpClient http, @Nullable String token, ClusterId cluster, AdminCut adminCut, Uplink uplink) {
   /**
    * What to send.
    *
@@ -30,6 +33,11 @@ record Transport(HttpClient http, @Nullable String token, ClusterId cluster, Adm
       boolean streamed,
       Homes.@Nullable Place place,
       boolean asksHomes) {
+    /** Neither of these needs a token. */
+    static final Request HEALTH = get("/healthz", false);
+
+    static final Request READINESS = get("/readyz", false);
+
     Request(String method, String path, String contentType, byte[] body, boolean streamed) {
       this(method, path, contentType, body, streamed, null, false);
     }
@@ -59,15 +67,29 @@ record Transport(HttpClient http, @Nullable String token, ClusterId cluster, Adm
    */
   private static final ExecutorService THREADS = Executors.newCachedThreadPool(Transport::daemon);
 
+  /** Waits for something to end well, and says whether it did in time. */
+  static boolean succeeds(Future<?> outcome, long nanos) throws InterruptedException {
+    try {
+      outcome.get(nanos, TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException | TimeoutException e) {
+      return false;
+    }
+  }
+
+  CompletableFuture<HttpResponse<Body>> send(URI node, Request request) {
+    return send(node, request, new Traffic());
+  }
+
   /** Cancelling the future ends the attempt. */
   @SuppressWarnings("FutureReturnValueIgnored") // cancelling does not fail
-  CompletableFuture<HttpResponse<Body>> send(URI node, Request request) {
-    HttpRequest built = build(node, request);
+  CompletableFuture<HttpResponse<Body>> send(URI node, Request request, Traffic traffic) {
+    HttpRequest built = build(node, request, traffic);
     var reply = new CompletableFuture<HttpResponse<Body>>();
     Future<?> running =
         THREADS.submit(() -> {
           try {
-            HttpResponse<Body> response = http.send(built, head -> subscriber(request, head));
+            HttpResponse<Body> response = http.send(built, head -> traffic.watch(subscriber(request, head)));
             if (!reply.complete(response)) {
               response.body().discard();
             }
@@ -79,12 +101,12 @@ record Transport(HttpClient http, @Nullable String token, ClusterId cluster, Adm
     return reply;
   }
 
-  private HttpRequest build(URI node, Request request) {
+  private HttpRequest build(URI node, Request request, Traffic traffic) {
     var built = HttpRequest.newBuilder(URI.create(node + request.path()));
     if (request.contentType().isEmpty()) {
       built.method(request.method(), HttpRequest.BodyPublishers.noBody());
     } else {
-      built.method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
+      built.method(request.method(), traffic.watch(request.body()));
       built.header("Content-Type", request.contentType());
     }
     if (token != null) {
