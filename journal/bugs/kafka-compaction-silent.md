@@ -9,9 +9,7 @@
 **Fix.** `Compaction` is told of each offset that had no record. In a compacted topic those are a gap, unless they are older than
 the group's first start in this run.
 
-**Cost.** Transactions leave the same holes, and a consumer is shown neither their markers nor whether a batch had one. In a
-partition with transactions, or without the right to describe the topic's configuration, the run prints one line and its status
-stays 0.
+**Cost.** Transactions leave the same holes. [Telling them apart](kafka-compaction-with-transactions.md) takes a second fetch.
 
 **Tests.** `KafkaGapsIT.whatCompactionDeletedUnreadIsAGap`.
 

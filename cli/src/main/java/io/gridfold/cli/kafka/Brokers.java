@@ -1,5 +1,8 @@
 package io.gridfold.cli.kafka;
 
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.clients.admin.TopicDescription;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -63,19 +66,33 @@ final class Brokers implements AutoCloseable {
   /** Each partition, with the id of its topic. A topic that is deleted just now has none. */
   Map<TopicPartition, String> topicIds() {
     var ids = new HashMap<TopicPartition, String>();
+    describe((partition, topic) -> ids.put(partition, String.valueOf(topic.topicId())));
+    return ids;
+  }
+
+  /** The partitions that have a leader just now. */
+  Map<TopicPartition, Node> leaders() {
+    var leaders = new HashMap<TopicPartition, Node>();
+    describe((partition, topic) -> {
+      Node leader = topic.partitions().get(partition.partition()).leader();
+      if (leader != null && !leader.isEmpty()) {
+        leaders.put(partition, leader);
+      }
+    });
+    return leaders;
+  }
+
+  private void describe(BiConsumer<TopicPartition, TopicDescription> each) {
     for (var described : admin.describeTopics(topics).topicNameValues().values()) {
       try {
         var topic = await(described);
         for (var partition : topic.partitions()) {
-          ids.put(
-              new TopicPartition(topic.name(), partition.partition()),
-              String.valueOf(topic.topicId()));
+          each.accept(new TopicPartition(topic.name(), partition.partition()), topic);
         }
       } catch (UnknownTopicOrPartitionException deleted) {
         // The other topics go on.
       }
     }
-    return ids;
   }
 
   Map<TopicPartition, OffsetAndMetadata> committed(String group) {
@@ -113,14 +130,6 @@ final class Brokers implements AutoCloseable {
         .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
         .anyMatch(policy ->
             policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT));
-  }
-
-  /** Whether a producer that the partition still remembers has ended a transaction there. */
-  boolean hasTransactions(TopicPartition partition) {
-    return await(admin.describeProducers(List.of(partition)).partitionResult(partition))
-        .activeProducers()
-        .stream()
-        .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
   }
 
   @Override

@@ -1,58 +1,106 @@
 package io.gridfold.cli.kafka;
 
-import io.gridfold.cli.data.Progress;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.kafka.common.KafkaException;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Explains the offsets that a consumer is given no record for. Compaction leaves such holes, and
- * they are gaps. Transactions leave them too, and a consumer cannot tell the two apart. One thread
- * uses it.
+ * Explains the offsets that a consumer is given no record for. Transactions leave such holes, but
+ * their markers and aborted records are still in the log. What is not was taken by compaction, and
+ * is a gap. One thread uses it.
  */
 final class Compaction {
-  private final Brokers brokers;
+  /** A topic's policy may be changed at any time. */
+  private static final long POLICY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private record Policy(boolean mayCompact, long askedNanos) {}
+
+  /**
+   * What one fetch showed of a log.
+   *
+   * @param transactional the first offset of each whole batch of a transaction, and the one past it
+   */
+  private record Stretch(
+      TopicPartition partition,
+      String topicId,
+      long from,
+      long until,
+      NavigableMap<Long, Long> transactional) {
+    boolean covers(TopicPartition other, String id, long offset) {
+      return partition.equals(other) && topicId.equals(id) && from <= offset && offset < until;
+    }
+  }
+
+  private final Logs logs;
   private final Gaps gaps;
   private final GroupOffsets group;
-  private final Map<TopicPartition, Boolean> holesAreGaps = new HashMap<>();
+  private final Map<String, Policy> policies = new HashMap<>();
+  private @Nullable Stretch last;
 
   /** What was compacted before a group's first start was never its to read. */
-  Compaction(Brokers brokers, Gaps gaps, GroupOffsets group) {
-    this.brokers = brokers;
+  Compaction(Logs logs, Gaps gaps, GroupOffsets group) {
+    this.logs = logs;
     this.gaps = gaps;
     this.group = group;
   }
 
-  /** Takes a range of offsets that had no record, which is nearly always empty. */
+  /**
+   * Takes a range of offsets that had no record, which is nearly always empty. It may ask the
+   * brokers, and throw Kafka's exceptions.
+   */
   void passedOver(TopicPartition partition, String topicId, long from, long until) {
-    if (from < until) {
-      long first = Math.max(from, group.owedFrom(partition, topicId));
-      if (first < until && holesAreGaps.computeIfAbsent(partition, this::explain)) {
-        gaps.deleted(partition, topicId, first, until);
+    long at = from < until ? Math.max(from, group.owedFrom(partition, topicId)) : until;
+    while (at < until && mayCompact(partition.topic())) {
+      Stretch stretch = last;
+      if (stretch == null || !stretch.covers(partition, topicId, at)) {
+        stretch = fetch(partition, topicId, at, until);
+        last = stretch;
+      }
+      Map.Entry<Long, Long> batch = stretch.transactional.floorEntry(at);
+      if (batch != null && at < batch.getValue()) {
+        at = batch.getValue();
+      } else {
+        Long next = stretch.transactional.higherKey(at);
+        long end = Math.min(until, next == null ? stretch.until : next);
+        gaps.deleted(partition, topicId, at, end);
+        at = end;
       }
     }
   }
 
-  private boolean explain(TopicPartition partition) {
-    String holes = "partition " + partition + " has offsets with no record";
-    try {
-      if (!brokers.isCompacted(partition.topic())) {
-        return false;
+  private Stretch fetch(TopicPartition partition, String topicId, long from, long holeUntil) {
+    var transactional = new TreeMap<Long, Long>();
+    long until = holeUntil;
+    for (RecordBatch batch : logs.batches(partition, from)) {
+      until = batch.nextOffset();
+      Integer records = batch.countOrNull();
+      boolean whole = records != null && records == until - batch.baseOffset();
+      if (batch.isControlBatch() || (batch.isTransactional() && whole)) {
+        transactional.put(batch.baseOffset(), until);
       }
-      boolean transactions = brokers.hasTransactions(partition);
-      Progress.say(
-          holes
-              + (transactions
-                  ? ", from transactions or from compaction, which deletes unread records too"
-                  : ": compaction deleted them before they were read"));
-      return !transactions;
-    } catch (KafkaException e) {
-      Progress.say(
-          holes
-              + ", from transactions or from compaction. Kafka does not say whether it is compacted: "
-              + e.getMessage());
-      return false;
     }
+    return new Stretch(partition, topicId, from, until, transactional);
+  }
+
+  /** This only spares other topics a second fetch. */
+  private boolean mayCompact(String topic) {
+    Policy policy = policies.get(topic);
+    if (policy == null || System.nanoTime() - policy.askedNanos > POLICY_NANOS) {
+      boolean compacted;
+      try {
+        compacted = logs.brokers().isCompacted(topic);
+      } catch (ApiException notTold) {
+        compacted = true;
+      }
+      policy = new Policy(compacted, System.nanoTime());
+      policies.put(topic, policy);
+    }
+    return policy.mayCompact;
   }
 }

@@ -1,5 +1,7 @@
 package io.gridfold.cli.kafka;
 
+import org.apache.kafka.common.errors.RetriableException;
+import java.util.HashMap;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
@@ -11,13 +13,15 @@ import org.apache.kafka.common.TopicPartition;
 
 /** When {@code --exit-at-end} is done. One thread uses it. */
 final class End {
+  private final Logs logs;
   private final Brokers brokers;
   private final GroupOffsets group;
   private final Map<TopicPartition, Long> endsAtStart;
   private final Set<TopicPartition> heldUp = new HashSet<>();
 
-  End(Brokers brokers, GroupOffsets group) {
-    this.brokers = brokers;
+  End(Logs logs, GroupOffsets group) {
+    this.logs = logs;
+    brokers = logs.brokers();
     this.group = group;
     endsAtStart = brokers.ends(group.topicIds().keySet());
   }
@@ -25,7 +29,7 @@ final class End {
   /**
    * Whether the consumer has read its partitions to their ends, and the others' are committed as
    * far as they went at its start. A killed member keeps its partitions for a while, so having none
-   * proves nothing. Nor does an offset past the end, which means that the log was cut back.
+   * proves nothing. Nor does an offset in a log that has since been cut back or replaced.
    */
   boolean isReached(Consumer<?, ?> consumer) throws IOException, TopicMadeAgain {
     group.refresh();
@@ -63,6 +67,12 @@ final class End {
         return false;
       }
     }
-    return true;
+    var others = new HashMap<>(group.committed());
+    others.keySet().removeIf(partition -> own.contains(partition) || !ids.containsKey(partition));
+    try {
+      return logs.parted(others).isEmpty();
+    } catch (RetriableException leaderIsAway) {
+      return false;
+    }
   }
 }

@@ -55,16 +55,18 @@ final class KafkaIngest {
 
   private void ingest(List<String> topics, boolean exitAtEnd, Path notesFolder) throws IOException {
     try (var first = consumer();
-        var brokers = connect(first, topics)) {
+        var brokers = connect(first, topics);
+        var calls = new LeaderCalls(properties)) {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
       var committed = new GroupOffsets(brokers, group, notes);
       committed.open(firstStart);
-      var compaction = new Compaction(brokers, gaps, committed);
+      var logs = new Logs(brokers, calls);
+      var compaction = new Compaction(logs, gaps, committed);
       for (var consumer = first; ; consumer = consumer()) {
         try (var open = consumer) {
-          End end = exitAtEnd ? new End(brokers, committed) : null;
-          var offsets = new Offsets(open, brokers, committed, new Starts(notes, gaps), compaction);
+          End end = exitAtEnd ? new End(logs, committed) : null;
+          var offsets = new Offsets(open, logs, committed, new Starts(notes, gaps), compaction);
           open.subscribe(topics, offsets);
           new Subscription(committed, notes, sink, badRatio, end, () -> stopping)
               .follow(open, offsets);

@@ -1,5 +1,6 @@
 package io.gridfold.cli.kafka;
 
+import org.apache.kafka.common.errors.RetriableException;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
@@ -26,7 +27,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class Offsets implements ConsumerRebalanceListener {
   private final Consumer<?, ?> consumer;
-  private final Brokers brokers;
+  private final Logs logs;
   private final GroupOffsets group;
   private final Starts starts;
   private final Compaction compaction;
@@ -39,12 +40,12 @@ final class Offsets implements ConsumerRebalanceListener {
 
   Offsets(
       Consumer<?, ?> consumer,
-      Brokers brokers,
+      Logs logs,
       GroupOffsets group,
       Starts starts,
       Compaction compaction) {
     this.consumer = consumer;
-    this.brokers = brokers;
+    this.logs = logs;
     this.group = group;
     this.starts = starts;
     this.compaction = compaction;
@@ -115,7 +116,7 @@ final class Offsets implements ConsumerRebalanceListener {
     lost.retainAll(group.topicIds().keySet());
     Map<TopicPartition, OffsetAndMetadata> divergent =
         cause instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
-    brokers
+    logs.brokers()
         .oldest(lost)
         .forEach((partition, oldest) -> {
           Position from = Objects.requireNonNull(positions.get(partition));
@@ -127,28 +128,73 @@ final class Offsets implements ConsumerRebalanceListener {
 
   /**
    * Moves past what will be stored before the next commit. The markers of transactions move it on
-   * too, with no record.
+   * too, with no record. A partition stays where it was unless the records follow on from there.
+   *
+   * @throws LogTruncationException if they come from another log, as after unclean elections
    */
   void advance(ConsumerRecords<?, ?> polled) {
+    var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
     polled
         .nextOffsets()
         .forEach((partition, next) -> {
           Position from = positions.get(partition);
           // An empty fetch gives the same offset again, without its epoch.
-          if (from != null && next.offset() > from.offset()) {
-            long expected = from.offset();
-            for (ConsumerRecord<?, ?> record : polled.records(partition)) {
-              compaction.passedOver(partition, from.topicId(), expected, record.offset());
-              expected = record.offset() + 1;
+          if (from == null || next.offset() <= from.offset()) {
+            return;
+          }
+          var to =
+              new Position(next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
+          try {
+            // One leader wrote all records of an epoch, so within it they always follow on.
+            if (!to.epoch().equals(from.epoch())) {
+              parted.putAll(logs.parted(Map.of(partition, from)));
             }
-            compaction.passedOver(partition, from.topicId(), expected, next.offset());
-            var position =
-                new Position(
-                    next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
-            positions.put(partition, position);
-            uncommitted.put(partition, position);
+            if (parted.containsKey(partition)) {
+              seek(partition, from);
+            } else {
+              explainHoles(partition, from, polled.records(partition), to);
+              positions.put(partition, to);
+              uncommitted.put(partition, to);
+            }
+          } catch (RetriableException e) {
+            Progress.say(
+                "cannot check partition %s just now, so it is read again from offset %d: %s"
+                    .formatted(partition, from.offset(), e.getMessage()));
+            seek(partition, from);
           }
         });
+    requireNone(parted);
+  }
+
+  /**
+   * Finds a log that was replaced by one of the same length, which gives no record to notice it by.
+   *
+   * @throws LogTruncationException if there is one
+   */
+  void requireSameLogs() {
+    requireNone(logs.parted(positions));
+  }
+
+  private void requireNone(Map<TopicPartition, OffsetAndMetadata> parted) {
+    if (!parted.isEmpty()) {
+      var lost = new HashMap<TopicPartition, Long>();
+      parted.forEach((partition, _) ->
+          lost.put(partition, Objects.requireNonNull(positions.get(partition)).offset()));
+      throw new LogTruncationException(lost, parted);
+    }
+  }
+
+  private void explainHoles(
+      TopicPartition partition,
+      Position from,
+      List<? extends ConsumerRecord<?, ?>> records,
+      Position to) {
+    long expected = from.offset();
+    for (ConsumerRecord<?, ?> record : records) {
+      compaction.passedOver(partition, from.topicId(), expected, record.offset());
+      expected = record.offset() + 1;
+    }
+    compaction.passedOver(partition, from.topicId(), expected, to.offset());
   }
 
   void commit() {
@@ -163,7 +209,7 @@ final class Offsets implements ConsumerRebalanceListener {
   }
 
   private long oldest(TopicPartition partition) {
-    return Objects.requireNonNull(brokers.oldest(List.of(partition)).get(partition));
+    return Objects.requireNonNull(logs.brokers().oldest(List.of(partition)).get(partition));
   }
 
   private void seek(TopicPartition partition, Position position) {

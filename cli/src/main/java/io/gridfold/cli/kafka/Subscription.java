@@ -37,12 +37,17 @@ record Subscription(
   void follow(Consumer<byte[], byte[]> consumer, Offsets offsets)
       throws IOException, TopicMadeAgain {
     long reportNanos = System.nanoTime();
+    long checkNanos = reportNanos;
     for (boolean last = false; !last; ) {
       boolean idle = false;
       try {
         idle = !gather(consumer, offsets) && offsets.isPlaced();
         patiently(offsets::place);
-        last = idle && end != null && !stopping.getAsBoolean() && end.isReached(consumer);
+        boolean atEnd = idle && end != null && !stopping.getAsBoolean() && end.isReached(consumer);
+        if (atEnd || System.nanoTime() - checkNanos >= REPORT_NANOS) {
+          checkNanos = System.nanoTime();
+          last = patiently(offsets::requireSameLogs) && atEnd;
+        }
       } catch (OffsetOutOfRangeException e) {
         idle = false;
         patiently(() -> offsets.recover(e));
@@ -88,12 +93,14 @@ record Subscription(
         .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
   }
 
-  /** For a step that comes up again if the brokers are away. */
-  private static void patiently(Step step) throws IOException, TopicMadeAgain {
+  /** For a step that comes up again if the brokers are away. Says whether it was done. */
+  private static boolean patiently(Step step) throws IOException, TopicMadeAgain {
     try {
       step.run();
+      return true;
     } catch (RetriableException e) {
       Progress.say("cannot read the offsets just now: " + e.getMessage());
+      return false;
     }
   }
 }

@@ -17,6 +17,7 @@ final class KafkaBroker implements AutoCloseable {
       OAuthBearerLoginModule.class.getName() + " required unsecuredLoginStringClaim_sub=\"ann\";";
 
   private final int port = Gridfold.freePorts(4);
+  private final String clusterId;
   private final Path dir;
   private final Path config;
   private Process process;
@@ -79,7 +80,29 @@ final class KafkaBroker implements AutoCloseable {
             """
                     .formatted(port, port + 1, dir, more)
                 + settings);
-    String id = "--cluster-id=" + Uuid.randomUuid();
+    clusterId = Uuid.randomUuid().toString();
+    formatAndStart();
+  }
+
+  /** A further broker of the first one's cluster, which stays its only controller. */
+  KafkaBroker(Path dir, KafkaBroker first, int id) throws Exception {
+    this.dir = Files.createDirectories(dir);
+    String own =
+        """
+        node.id=%d
+        process.roles=broker
+        listeners=PLAINTEXT://%s
+        log.dirs=%s/data
+        """
+            .formatted(id, address(), dir);
+    config =
+        Files.writeString(dir.resolve("server.properties"), Files.readString(first.config) + own);
+    clusterId = first.clusterId;
+    formatAndStart();
+  }
+
+  private void formatAndStart() throws Exception {
+    String id = "--cluster-id=" + clusterId;
     Gridfold.run(java("kafka.tools.StorageTool", "format", id, "-c", config.toString()), "")
         .succeeded();
     start();

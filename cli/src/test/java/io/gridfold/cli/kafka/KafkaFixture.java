@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,6 +117,17 @@ abstract class KafkaFixture {
     try (var producer = new KafkaProducer<>(settings, bytes, bytes)) {
       for (int i = 0; i < values.size(); i++) {
         var _ = producer.send(new ProducerRecord<>(topic, i % 2, null, values.get(i)));
+      }
+    }
+  }
+
+  void sendTo(String topic, int partition, int from, int until) {
+    var text = new StringSerializer();
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.address()), text, text)) {
+      for (int n = from; n < until; n++) {
+        var _ = producer.send(new ProducerRecord<>(topic, partition, null, Samples.json(n)));
       }
     }
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -217,15 +218,53 @@ class KafkaGapsIT extends KafkaFixture {
     toEnd(live, "keyed", "--group=new").succeeded();
   }
 
-  private void sendTo(String topic, int partition, int from, int until) {
+  @Test
+  void compactionIsToldFromTheHolesThatTransactionsLeave() throws Exception {
+    var settings =
+        Map.of("cleanup.policy", "compact", "segment.ms", "600000", "min.cleanable.dirty.ratio", "0");
+    admin.createTopics(List.of(new NewTopic("both", 1, (short) 1).configs(settings))).all().get();
+    toEnd(live, "both").succeeded();
     var text = new StringSerializer();
-    try (var producer =
-        new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", broker.address()), text, text)) {
-      for (int n = from; n < until; n++) {
-        var _ = producer.send(new ProducerRecord<>(topic, partition, null, Samples.json(n)));
+    Map<String, Object> transactional =
+        Map.of("bootstrap.servers", broker.address(), "transactional.id", "both");
+    try (var producer = new KafkaProducer<>(transactional, text, text)) {
+      producer.initTransactions();
+      for (int n : new int[] {0, 100, 1}) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("both", "key" + n, Samples.json(n))).get();
+        if (n == 100) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
       }
+      Gridfold.await("the last marker", () -> end("both") == 6);
+      toEnd(live, "both").succeeded();
+
+      producer.beginTransaction();
+      for (int n : new int[] {101, 102, 103, 2}) {
+        var _ = producer.send(new ProducerRecord<>("both", "same", Samples.json(n)));
+      }
+      producer.commitTransaction();
+      // A record of a later time begins a segment, and the cleaner then takes the one before.
+      long later = System.currentTimeMillis() + 1_200_000;
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("both", 0, later, "last", Samples.json(3))).get();
+      producer.commitTransaction();
     }
+    Gridfold.await(
+        "the compaction",
+        () ->
+            Files.readString(dir.resolve("kafka/data/cleaner-offset-checkpoint"))
+                .contains("both 0 11"));
+    Result result = toEnd(live, "both");
+    Samples.assertHolds(4, live, 0, "both");
+    assertFails("deleted up to 3 records", result);
+  }
+
+  private long end(String topic) throws Exception {
+    var partition = new TopicPartition(topic, 0);
+    return admin.listOffsets(Map.of(partition, OffsetSpec.latest())).all().get().get(partition).offset();
   }
 
   private void makeAgain(String topic) throws Exception {

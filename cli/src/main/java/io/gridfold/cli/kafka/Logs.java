@@ -1,0 +1,138 @@
+package io.gridfold.cli.kafka;
+
+import java.util.List;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+
+/**
+ * What the partitions' leaders have in their logs, and a consumer is not shown. Each call blocks,
+ * and throws Kafka's own exceptions. One thread uses it.
+ */
+record Logs(Brokers brokers, LeaderCalls calls) {
+  /** The last that names a topic, and needs no id. */
+  private static final short FETCH_VERSION = 12;
+
+  private static final int FETCH_BYTES = 1 << 20;
+
+  /**
+   * The positions that were read from another log than the leader's, each with the offset at which
+   * the logs have parted at the latest.
+   *
+   * <p>Asked for the end of an epoch that it never had, a leader gives the end of an earlier one.
+   * Kafka's consumer looks only at that offset, so it reads on in a log that is long enough.
+   */
+  Map<TopicPartition, OffsetAndMetadata> parted(Map<TopicPartition, Position> positions) {
+    var read = new HashMap<>(positions);
+    // A start's epoch may be that of a leader which never wrote, and so be in no log.
+    read.values().removeIf(position -> position.isStart() || position.epoch().isEmpty());
+    if (read.isEmpty()) {
+      return Map.of();
+    }
+    var questions = new HashMap<Node, OffsetForLeaderTopicCollection>();
+    leaders(read.keySet())
+        .forEach((partition, leader) -> {
+          var topics = questions.computeIfAbsent(leader, _ -> new OffsetForLeaderTopicCollection());
+          if (topics.find(partition.topic()) == null) {
+            topics.add(new OffsetForLeaderTopic().setTopic(partition.topic()));
+          }
+          int epoch = Objects.requireNonNull(read.get(partition)).epoch().orElseThrow();
+          topics
+              .find(partition.topic())
+              .partitions()
+              .add(
+                  new OffsetForLeaderPartition()
+                      .setPartition(partition.partition())
+                      .setLeaderEpoch(epoch));
+        });
+    var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
+    questions.forEach((leader, topics) -> parted.putAll(ask(leader, topics, read)));
+    return parted;
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> ask(
+      Node leader, OffsetForLeaderTopicCollection topics, Map<TopicPartition, Position> read) {
+    OffsetsForLeaderEpochResponse reply;
+    try {
+      reply =
+          (OffsetsForLeaderEpochResponse)
+              calls.call(leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+    } catch (UnsupportedVersionException hasNoEpochs) {
+      return Map.of();
+    }
+    var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
+    for (var topic : reply.data().topics()) {
+      for (var end : topic.partitions()) {
+        Errors.forCode(end.errorCode()).maybeThrow();
+        var partition = new TopicPartition(topic.topic(), end.partition());
+        Position position = Objects.requireNonNull(read.get(partition));
+        // A leader that knows no such epoch yet is outdated, or the consumer notices it too.
+        if (end.endOffset() >= 0
+            && (end.leaderEpoch() < position.epoch().orElseThrow()
+                || end.endOffset() < position.offset())) {
+          parted.put(
+              partition, new OffsetAndMetadata(Math.min(end.endOffset(), position.offset())));
+        }
+      }
+    }
+    return parted;
+  }
+
+  /** Some batches, from the one at an offset or the next after it. None if that is out of range. */
+  Iterable<? extends RecordBatch> batches(TopicPartition partition, long offset) {
+    var wanted =
+        new FetchRequest.PartitionData(
+            Uuid.ZERO_UUID,
+            offset,
+            FetchRequest.INVALID_LOG_START_OFFSET,
+            FETCH_BYTES,
+            Optional.empty());
+    var request =
+        FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 0, Map.of(partition, wanted))
+            .isolationLevel(IsolationLevel.READ_UNCOMMITTED);
+    Node leader = Objects.requireNonNull(leaders(Set.of(partition)).get(partition));
+    var reply = (FetchResponse) calls.call(leader, request);
+    reply.error().maybeThrow();
+    var found = reply.responseData(Map.of(), FETCH_VERSION).get(partition);
+    if (found != null && found.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      return List.of();
+    }
+    if (found != null) {
+      Errors.forCode(found.errorCode()).maybeThrow();
+    }
+    if (found == null || !FetchResponse.recordsOrFail(found).batchIterator().hasNext()) {
+      throw new LeaderNotAvailableException("the leader of " + partition + " gives no records yet");
+    }
+    return FetchResponse.recordsOrFail(found).batches();
+  }
+
+  private Map<TopicPartition, Node> leaders(Set<TopicPartition> partitions) {
+    var leaders = new HashMap<>(brokers.leaders());
+    leaders.keySet().retainAll(partitions);
+    var others = new HashSet<>(partitions);
+    others.removeAll(leaders.keySet());
+    if (!others.isEmpty()) {
+      throw new LeaderNotAvailableException("there is no leader for " + others);
+    }
+    return leaders;
+  }
+}

@@ -1,0 +1,98 @@
+package io.gridfold.cli.kafka;
+
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.cli.data.Samples;
+import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.Gridfold.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two replicas lead in turn, each while the other is dead, so they hold different records at the
+ * same offsets. The ingest reads only the second one's, and then the first returns.
+ */
+class KafkaElectionsIT extends KafkaFixture {
+  /** The first replica has 10 records in each topic, and the second has so many. */
+  private static final Map<String, Integer> SECOND_HAS =
+      Map.of("shorter", 4, "equal", 10, "grown", 10, "followed", 10, "untouched", 0);
+
+  @Test
+  void recordsOfAnEarlierLeaderThatReturnsAreRead() throws Exception {
+    // The group's own topic must lie on the broker that stays.
+    createTopic("first");
+    toEnd(live, "first").succeeded();
+    try (var one = new KafkaBroker(dir.resolve("one"), broker, 2);
+        var two = new KafkaBroker(dir.resolve("two"), broker, 3)) {
+      Gridfold.await("three brokers", () -> admin.describeCluster().nodes().get().size() == 3);
+      var topics = new ArrayList<NewTopic>();
+      for (String name : SECOND_HAS.keySet()) {
+        topics.add(
+            new NewTopic(name, Map.of(0, List.of(2, 3)))
+                .configs(Map.of("unclean.leader.election.enable", "true")));
+      }
+      admin.createTopics(topics).all().get();
+      two.kill();
+      awaitOnlyReplica(2);
+      SECOND_HAS.keySet().forEach(name -> sendTo(name, 0, 0, 10));
+
+      one.kill();
+      two.start();
+      awaitOnlyReplica(3);
+      SECOND_HAS.forEach((name, count) -> sendTo(name, 0, 10, 10 + count));
+      Process following = follow("followed");
+      for (String name : List.of("shorter", "equal", "grown", "untouched")) {
+        toEnd(live, name).succeeded();
+      }
+      Gridfold.await("the commit", () -> committed(group("followed")) == 10);
+
+      two.kill();
+      one.start();
+      awaitOnlyReplica(2);
+      sendTo("grown", 0, 20, 25);
+      assertAll(
+          () -> assertReadsAgain("shorter", 14),
+          () -> assertReadsAgain("equal", 20),
+          () -> assertReadsAgain("grown", 25),
+          () -> {
+            toEnd(live, "untouched").succeeded();
+            Samples.assertHolds(10, live, 0, "untouched");
+          },
+          () -> {
+            Gridfold.await(
+                "all readings", () -> live.totals(0, "followed").get("count").asInt() == 20);
+            following.destroy();
+            assertEquals(1, following.waitFor(), log("followed"));
+            assertTrue(log("followed").contains("lost the end"), log("followed"));
+          });
+    }
+  }
+
+  private void assertReadsAgain(String name, int readings) throws Exception {
+    Result result = toEnd(live, name);
+    Samples.assertHolds(readings, live, 0, name);
+    assertFails("lost the end of partition " + name, result);
+    toEnd(live, name).succeeded();
+  }
+
+  private void awaitOnlyReplica(int id) throws Exception {
+    Gridfold.await("broker " + id + " to lead alone", () -> {
+      try {
+        return admin.describeTopics(SECOND_HAS.keySet()).allTopicNames().get().values().stream()
+            .map(topic -> topic.partitions().getFirst())
+            .allMatch(partition ->
+                partition.leader() != null
+                    && partition.isr().stream().map(Node::id).toList().equals(List.of(id)));
+      } catch (ExecutionException notKnownYet) {
+        return false;
+      }
+    });
+  }
+}
