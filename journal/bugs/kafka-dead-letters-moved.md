@@ -7,9 +7,9 @@ it were lost, and their offsets committed.
 
 **Cause.** Nothing checked that the path still named the file.
 
-**Fix.** After the sync the path must still name the same file, or the lines are written again. Lines written between the end of
-the copy and the deletion cannot be saved by any writer, since `mv` takes no lock. So the manual says to rename the file first.
+**Fix.** After the sync the path must still name the same file, or the lines are written again. `mv` takes no lock, so lines may also come between the end of
+its copy and the deletion. The ingest therefore remembers the lines of the last 5 seconds, and writes them again when the file has left its folder.
 
-**Cost.** A rename during a write may put those lines in both files.
+**Cost.** Those lines may be in both files, and come back after a deletion. They are not written again if the ingest ends between the copy and the deletion.
 
-**Tests.** `KafkaRecordsIT.deadLettersThatAreMovedJustBeforeAWriteLoseNothing`.
+**Tests.** `KafkaRecordsIT.deadLettersThatAreMovedJustBeforeAWriteLoseNothing`, and `DeadLettersTest`.

@@ -1,5 +1,8 @@
 package io.gridfold.cli.kafka;
 
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,8 +25,24 @@ import tools.jackson.databind.json.JsonMapper;
  * processes may share the file. One thread uses it.
  */
 final class DeadLetters {
+  /** Far longer than from the end of a copy to the deletion of its original. */
+  private static final long MOVE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int MOST_RECENT_BYTES = 8 << 20;
+
+  private record Written(long nanos, byte[] lines) {}
+
   private final Path file;
   private final ByteArrayOutputStream waiting = new ByteArrayOutputStream();
+
+  /** What a copy that is being made just now may lack, and the file that has it. */
+  private final ArrayDeque<Written> recent = new ArrayDeque<>();
+
+  private long recentBytes;
+  private @Nullable Object recentFile;
+
+  /** While it is open, no new file can get the identity of that one. */
+  private @Nullable FileChannel pinned;
 
   /** Fails now if it would fail at the first bad record. */
   DeadLetters(Path file) throws IOException {
@@ -60,22 +79,73 @@ final class DeadLetters {
 
   /** Returns once the records added so far are on disk. */
   void keep() throws IOException {
-    if (waiting.size() == 0) {
-      return;
-    }
     try {
-      // A move to another file system deletes the file, and its copy may lack what was written.
-      Object written;
-      do {
-        open().close();
-        written = identity();
-        append();
-      } while (written == null || !written.equals(identity()));
+      repeatIfMoved();
+      if (waiting.size() > 0) {
+        byte[] lines = waiting.toByteArray();
+        write(lines);
+        recent.add(new Written(System.nanoTime(), lines));
+        recentBytes += lines.length;
+      }
     } catch (IOException e) {
       throw new IOException(
           "cannot keep bad records in " + file + ", so they stay unread: " + e, e);
     }
     waiting.reset();
+  }
+
+  /**
+   * A move to another file system is a copy and then a deletion, and takes no lock. So the latest
+   * lines are written again when the file has left its folder.
+   */
+  private void repeatIfMoved() throws IOException {
+    if (recent.isEmpty()) {
+      pin(null);
+      return;
+    }
+    long lookedNanos = System.nanoTime();
+    if (Objects.equals(recentFile, identity(file))) {
+      while (!recent.isEmpty()
+          && (lookedNanos - recent.element().nanos > MOVE_NANOS
+              || (recent.size() > 1 && recentBytes > MOST_RECENT_BYTES))) {
+        recentBytes -= recent.remove().lines.length;
+      }
+    } else if (isInFolder(recentFile)) {
+      recent.clear();
+      recentBytes = 0;
+    } else {
+      var lines = new ByteArrayOutputStream();
+      recent.forEach(written -> lines.writeBytes(written.lines));
+      write(lines.toByteArray());
+    }
+  }
+
+  private boolean isInFolder(@Nullable Object wanted) throws IOException {
+    try (var files = Files.newDirectoryStream(folder())) {
+      for (Path other : files) {
+        if (Objects.equals(wanted, identity(other))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void write(byte[] lines) throws IOException {
+    // The file may be moved between its opening and the write, too.
+    Object written;
+    do {
+      pin(open());
+      written = identity(file);
+      append(lines);
+    } while (written == null || !written.equals(identity(file)));
+    recentFile = written;
+  }
+
+  private void pin(@Nullable FileChannel channel) throws IOException {
+    try (var _ = pinned) {
+      pinned = channel;
+    }
   }
 
   private FileChannel open() throws IOException {
@@ -85,7 +155,7 @@ final class DeadLetters {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
-  private @Nullable Object identity() throws IOException {
+  private static @Nullable Object identity(Path file) throws IOException {
     try {
       return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
     } catch (NoSuchFileException moved) {
@@ -93,12 +163,12 @@ final class DeadLetters {
     }
   }
 
-  private void append() throws IOException {
+  private void append(byte[] lines) throws IOException {
     try (var channel = open();
         var _ = channel.lock();
         var folder = FileChannel.open(folder())) {
       endLastLine(channel.position(channel.size()));
-      for (var bytes = ByteBuffer.wrap(waiting.toByteArray()); bytes.hasRemaining(); ) {
+      for (var bytes = ByteBuffer.wrap(lines); bytes.hasRemaining(); ) {
         channel.write(bytes);
       }
       channel.force(true);

@@ -41,6 +41,8 @@ final class KafkaIngest {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(stopped)));
     try {
       ingest(topics, exitAtEnd, notesFolder);
+      // Their file may have been moved since the last batch.
+      sink.keepBadRecords();
       sink.summarize();
       gaps.requireNone();
     } catch (IOException | RuntimeException e) {
