@@ -1,4 +1,5 @@
 // Reads a GeoJSON file of districts or roads, and keeps it for as long as the tab lasts.
+import { ask } from "./api.js";
 import { state } from "./state.js";
 
 /**
@@ -9,8 +10,7 @@ import { state } from "./state.js";
 const KEY = "gridfold-districts";
 const MOST_BYTES = 64 * 2 ** 20;
 const USUAL_RADIUS_METRES = 25;
-/** WGS 84, and the European and American datums that lie within two metres of it. */
-const IN_DEGREES = /CRS:?84|WGS ?84$|\b(4326|4979|4258|4269)$/i;
+const WGS_84 = /CRS:?8[34]|WGS ?84$/i;
 
 /** @type {DistrictFile | null} */
 let kept = JSON.parse(sessionStorage.getItem(KEY) ?? "null");
@@ -48,7 +48,7 @@ export async function readDistricts(file) {
     top.type === "FeatureCollection"
       ? [top.features].flat()
       : [top.type === "Feature" ? top : { type: "Feature", properties: {}, geometry: top }];
-  [top, ...all].forEach(requireDegrees);
+  await requireDegrees([top, ...all]);
   const features = all.filter((feature) => feature !== null).filter((feature) => feature?.geometry);
   if (features.length === 0) throw new Error("it has no feature with a geometry");
 
@@ -73,15 +73,20 @@ export async function readDistricts(file) {
 
 /**
  * The node judges a geometry's own system, but is not sent a feature's or the file's.
- * @param {unknown} object
+ * @param {unknown[]} objects
  */
-function requireDegrees(object) {
+async function requireDegrees(objects) {
   /** @typedef {{properties?: {name?: unknown, code?: unknown}}} Crs */
-  const crs = /** @type {{crs?: Crs} | null} */ (object)?.crs;
-  const name = nameOf(crs?.properties?.name ?? crs?.properties?.code ?? crs);
-  if (name && !IN_DEGREES.test(name)) {
-    throw new Error(`it is in ${name}; save it in WGS 84 (EPSG:4326)`);
-  }
+  const names = objects
+    .map((object) => /** @type {{crs?: Crs} | null} */ (object)?.crs)
+    .map((crs) => nameOf(crs?.properties?.name ?? crs?.properties?.code ?? crs))
+    .filter((name) => name && !WGS_84.test(name));
+  if (names.length === 0) return;
+  const { codes } = /** @type {{codes: number[]}} */ (
+    await ask("page/reference-systems.json", {}, new AbortController().signal)
+  );
+  const other = names.find((name) => !codes.includes(Number(/\d+$/.exec(name)?.[0])));
+  if (other) throw new Error(`it is in ${other}; save it in WGS 84 (EPSG:4326)`);
 }
 
 /** @param {unknown} value */

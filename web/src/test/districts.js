@@ -121,6 +121,8 @@ export function testDistricts() {
         '{"type": "FeatureCollection", "features": [{"crs": "EPSG:4803", "geometry": {"type": "Point", "coordinates": [0, 38]}}]}',
         "EPSG:4803",
       ],
+      ['{"type": "FeatureCollection", "crs": "EPSG:4674", "features": [null, 7]}', "no feature"],
+      ['{"type": "Polygon", "crs": "EPSG:4230"}', "in EPSG:4230"],
       ['{"type": "FeatureCollection", "features": [null, 7]}', "no feature"],
       ['{"type": "Polygon", "coordinates": [[[13, 52], [13, 5820000], [14, 52]]]}', "latitude"],
     ])) {

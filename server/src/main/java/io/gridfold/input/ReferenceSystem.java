@@ -1,5 +1,9 @@
 package io.gridfold.input;
 
+import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import static io.gridfold.input.BadInputException.quote;
 
 import java.util.Set;
@@ -12,9 +16,11 @@ import tools.jackson.core.JsonToken;
  * this day. Another system's coordinates may well lie within the ranges, and mean a wrong place.
  */
 public final class ReferenceSystem {
-  /** WGS 84, and the European and American datums that lie within two metres of it. */
-  private static final Pattern WGS_84 =
-      Pattern.compile("(?i).*(CRS:?84h?|WGS ?84)|(.*EPSG.*[:/#])?(4326|4979|4258|4269)");
+  private static final Pattern WGS_84 = Pattern.compile("(?i).*(CRS:?8[34]h?|WGS ?84)");
+  private static final Pattern EPSG = Pattern.compile("(?i)(?:.*EPSG.*[:/#])?(\\d+)");
+
+  /** Today's national datums lie within metres of WGS 84. The map page reads the same list. */
+  private static final Set<String> NEAR_CODES = codes("/io/gridfold/http/reference-systems.json");
 
   private static final Set<String> NAMING_KEYS = Set.of("crs", "name", "code", "href");
 
@@ -38,11 +44,21 @@ public final class ReferenceSystem {
         break;
       }
     }
-    if (!WGS_84.matcher(named).matches()) {
+    Matcher code = EPSG.matcher(named);
+    if (!WGS_84.matcher(named).matches() && !(code.matches() && NEAR_CODES.contains(code.group(1)))) {
       throw new BadInputException(
           "the GeoJSON's crs "
               + quote(named)
               + " is not WGS 84; convert it first, as with ogr2ogr -t_srs EPSG:4326");
     }
+  }
+
+  private static Set<String> codes(String resource) {
+    return JsonMapper.shared()
+        .readTree(ReferenceSystem.class.getResourceAsStream(resource))
+        .path("codes")
+        .valueStream()
+        .map(JsonNode::asString)
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

@@ -302,9 +302,13 @@ class RegionQueryTest {
             .replace("CRS", "'crs':%s");
     String named = "{'type':'name','properties':{'name':'%s'}}";
     post("", body.formatted(named.formatted("EPSG:4803"))).refused(400, "not WGS 84");
+    post("", body.formatted(named.formatted("EPSG:4230"))).refused(400, "not WGS 84");
     for (String crs :
         List.of(
             named.formatted("urn:ogc:def:crs:EPSG::4258"),
+            named.formatted("urn:ogc:def:crs:EPSG::4674"),
+            named.formatted("EPSG:4283"),
+            named.formatted("http://www.opengis.net/def/crs/EPSG/0/6668"),
             "{'type':'EPSG','properties':{'code':4326}}",
             "'EPSG:4326'",
             "null")) {
