@@ -24,7 +24,7 @@ An independent test of this fix found that a whole export of 12 to 32 readings w
 
 Besides, `export` takes a write back that a file took only in part (`WholeWrites`), and `import` exits with 1 for a file with no row, as the manual said.
 
-**What is left.** A part of under 12 rows, or of an export of under 33, has no seal, nor have exports of earlier releases. The earlier checks still apply to them. A node sends at least that much in one piece, and `export` itself never leaves
+**What is left.** [Short exports](short-export-imports-cut.md) have a seal of their own. A part of under 12 rows has none, nor have exports of earlier releases. The earlier checks still apply to them. A node sends at least that much in one piece, and `export` itself never leaves
 such a part, so it takes another tool to cut there. No mark can cover every cut: the first few bytes of an export are those of an ordinary file.
 
 **Cost.** One hash for each imported row of an export. An ordinary file passes for an export once in 479 million, and is then refused with its cause.

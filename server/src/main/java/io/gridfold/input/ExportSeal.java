@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.util.OptionalInt;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import java.util.stream.IntStream;
  *       says where it ends.
  * </ul>
  *
- * An export with too few rows for that has no seal. Files keep theirs, so the hash and the counts
+ * An export with too few rows to name its last seeds the opening rows' hashes with its number of
+ * rows. One with fewer than the opening rows has no seal. Files keep theirs, so the hash and the counts
  * must never change.
  */
 public final class ExportSeal {
@@ -61,21 +63,17 @@ public final class ExportSeal {
 
     /** The rows that end the export. */
     Rows end() {
-      return last.size() > 0 ? last : unsealed(Rows.join(waiting));
+      return last.size() > 0 ? last : counted(Rows.join(waiting));
     }
 
-    /** Rows that were imported from an export may come back in its order, and so open like one. */
-    private static Rows unsealed(Rows rows) {
-      var reader = new Reader();
-      reader.add(rows);
-      if (!reader.isOpen()) {
+    private static Rows counted(Rows rows) {
+      if (rows.size() < OPENING_ROWS) {
         return rows;
       }
-      var turned = new RowsBuilder(rows.size());
-      turned.add(rows, 1);
-      turned.add(rows, 0);
-      turned.add(rows, 2, rows.size());
-      return turned.build();
+      var ordered = new RowsBuilder(rows.size());
+      addRising(ordered, rows, 0, OPENING_ROWS, rows.size());
+      ordered.add(rows, OPENING_ROWS, rows.size());
+      return ordered.build();
     }
 
     private static void addRising(RowsBuilder into, Rows rows, int from, int until, long seed) {
@@ -92,13 +90,23 @@ public final class ExportSeal {
     private int size;
     private boolean open;
 
+    /** How many rows the open export has, or 0 if it names its last. */
+    private int count;
+
+    private boolean endsByCount;
+
     public void add(Rows rows) {
       for (int row = 0; row < rows.size() && (open || size < OPENING_ROWS); row++) {
         long hash = hash(rows, row);
+        boolean named = count == 0 && size == hashes.length;
         if (size < hashes.length) {
-          hashes[size++] = hash;
-          open |= size == OPENING_ROWS && opens();
-        } else if (rise(OPENING_ROWS, hashes.length, hash)) {
+          hashes[size] = hash;
+        }
+        if (!named && ++size == OPENING_ROWS) {
+          tryToOpen();
+        }
+        endsByCount = open && size == count;
+        if (endsByCount || (named && rise(OPENING_ROWS, hashes.length, hash))) {
           size = 0;
           open = false;
         }
@@ -110,10 +118,21 @@ public final class ExportSeal {
       return open;
     }
 
-    /** Other files may repeat a row. */
-    private boolean opens() {
-      return rise(0, OPENING_ROWS, 0)
-          && Arrays.stream(hashes, 0, OPENING_ROWS).distinct().count() == OPENING_ROWS;
+    /** Whether the latest row ended an export that does not name it, and so may have lost digits. */
+    public boolean endsByCount() {
+      return endsByCount;
+    }
+
+    private void tryToOpen() {
+      // Other files may repeat a row.
+      if (Arrays.stream(hashes, 0, OPENING_ROWS).distinct().count() == OPENING_ROWS) {
+        OptionalInt seed =
+            IntStream.concat(IntStream.of(0), IntStream.rangeClosed(OPENING_ROWS, SEALING_ROWS))
+                .filter(candidate -> rise(0, OPENING_ROWS, candidate))
+                .findFirst();
+        open = seed.isPresent();
+        count = seed.orElse(0);
+      }
     }
 
     private boolean rise(int from, int until, long seed) {

@@ -81,10 +81,11 @@ final class ImportReader {
   void read(Consumer<Parsed> listener, Consumer<Rows> sink) throws IOException {
     var seal = new ExportSeal.Reader();
     boolean needsEnd = sealed && !settings.partial;
+    var whole = new WholeInput(in, piped || (sealed && settings.partial));
     Input.stream(
         format,
         settings.options,
-        new WholeInput(in, piped || (sealed && settings.partial)),
+        whole,
         stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
         Uploader.BATCH_ROWS,
         batch -> {
@@ -98,7 +99,8 @@ final class ImportReader {
             held = batch.rows();
           }
         });
-    if (seal.isOpen()) {
+    // The other formats close each row themselves.
+    if (seal.isOpen() || (seal.endsByCount() && format == InputFormat.CSV && whole.endsInLine())) {
       throw new IOException(
           "this is an export whose last row is missing or changed, as when it broke off. Export it"
               + " again, or give --partial if it was edited on purpose");

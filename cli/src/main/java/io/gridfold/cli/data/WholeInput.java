@@ -52,12 +52,16 @@ final class WholeInput extends FilterInputStream {
     return read;
   }
 
+  /** Whether what has been read so far has no last line end. */
+  boolean endsInLine() {
+    return last != '\n' && last != '\r';
+  }
+
   private void checkEnd() throws IOException {
     if (last < 0 && piped) {
       throw new IOException("it is empty, so the command that feeds it may have failed");
     }
-    boolean inLine = last != '\n' && last != '\r';
-    if ((csv && ((piped && isLong) ? inLine : last == ','))
+    if ((csv && ((piped && isLong) ? endsInLine() : last == ','))
         || (ndjson && last > ' ' && last != '}')) {
       throw new IOException(
           "it ends in the middle of a line, as an export does that broke off. Export it again, or"

@@ -47,6 +47,31 @@ class CutExportTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void noPartOfAShortExportPassesForTheWhole(ExportFormat format) throws IOException {
+    for (int size = 13; size <= 33; size++) {
+      String whole = export(format, 0, size);
+      assertEquals(size, load(whole, false, false));
+      int opening = whole.lines().limit(13).mapToInt(line -> line.length() + 1).sum();
+      // Every byte is tried for the first, the last and one between.
+      for (int length = whole.length() - 2; length >= opening; length -= size % 10 == 3 ? 1 : 37) {
+        assertRefused(whole.substring(0, length), false);
+      }
+    }
+  }
+
+  @Test
+  void shortExportsMayBeJoinedAndAddedTo() throws IOException {
+    String small = export(ExportFormat.CSV, 100, 30);
+    String large = export(ExportFormat.CSV, 0, ROWS);
+    assertEquals(60 + ROWS, load(small + large + small, true, false));
+    assertEquals(33, load(small + plain(3).strip(), false, false));
+    assertRefused(large + firstLines(small, 21), false);
+    assertRefused(small + firstLines(large, 21), false);
+    assertEquals(20, load(firstLines(small, 21), false, true));
+  }
+
   @Test
   void anExportOfAnySizeKeepsItsLines() throws IOException {
     for (int size = 0; size < 150; size++) {
@@ -58,7 +83,7 @@ class CutExportTest {
 
   /** A store gives rows back in the order in which an import of an export brought them. */
   @Test
-  void anExportTooShortForASealNeverOpensLikeOne() throws IOException {
+  void aShortExportNeverOpensLikeALongOne() throws IOException {
     for (int size = 12; size <= 32; size++) {
       byte[] head = firstLines(export(ExportFormat.CSV, 0, ROWS), 1 + size).getBytes(UTF_8);
       var stream = new CsvStream();
