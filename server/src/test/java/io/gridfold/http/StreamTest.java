@@ -201,8 +201,10 @@ class StreamTest {
       }
     }
     assertEquals(201, String.join("", pieces).lines().count());
+    // The row that the seal names is held back too, and nothing else.
+    String end = "\n" + String.join("", pieces).lines().toList().getLast() + "\n";
     assertEquals(
-        List.of(pieces.getLast()), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
+        List.of(end), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
   }
 
   @Test

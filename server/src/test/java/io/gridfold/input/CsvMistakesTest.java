@@ -150,6 +150,16 @@ class CsvMistakesTest {
     assertEquals(BOTH, read(CSV, "id,time,lat,lon,speed\n" + ONE + TWO, COLUMNS, SKIP));
   }
 
+  /** Distinct words between rows cannot be told from a header, unless no header is expected. */
+  @Test
+  void aJunkRowOfDistinctWordsIsSkippedWhereItCannotMisleadAndNamedWhereItCan() {
+    String bad = "not,a,row,at,all\nLON," + TIME + ",51.5,0,n/a\nvalue\n";
+    assertSkips(3, ONE + bad + TWO, COLUMNS, SKIP);
+    assertSkips(3, HEAD + bad + ONE + TWO, SKIP);
+    assertSkips(1, HEAD + ONE + TWO + "not,a,row,at,all\n", SKIP);
+    assertRefused(3, "second header", CSV, HEAD + ONE + bad + TWO, SKIP);
+  }
+
   @Test
   void otherBadRowsAreStillSkipped() {
     String bad = "not,a,row,not,one\nLON," + TIME + ",51.5,0,n/a\nvalue\n";

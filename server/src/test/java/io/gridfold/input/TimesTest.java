@@ -1,5 +1,9 @@
 package io.gridfold.input;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.util.Set;
+import net.jqwik.api.GenerationMode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Instant;
@@ -23,10 +27,7 @@ class TimesTest {
       @ForAll @IntRange(min = -1080, max = 1080) int offsetMinutes) {
     Instant time = Instant.ofEpochSecond(seconds, nanos);
     var local = time.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes));
-    // With no seconds before it, a negative offset that no place has is an interval's end.
-    boolean usual = offsetMinutes >= 0 || (offsetMinutes % 60 == 0 && offsetMinutes >= -720);
-    String text = usual ? local.toString() : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(local);
-    assertEquals(time.toEpochMilli(), Times.parse(text, null));
+    assertReads(local);
     assertEquals(
         DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX")
             .format(time.atOffset(ZoneOffset.UTC)),
@@ -53,5 +54,24 @@ class TimesTest {
     if (!offsetPast18Hours) {
       assertEquals(expected, Times.scan(text, 0, text.length, null), new String(text));
     }
+  }
+
+  @Property(generation = GenerationMode.EXHAUSTIVE)
+  void readsEveryOffsetAfterTheMinutes(@ForAll @IntRange(min = -1080, max = 1080) int minutes) {
+    assertReads(OffsetDateTime.of(2027, 1, 5, 7, 0, 0, 0, ZoneOffset.ofTotalSeconds(60 * minutes)));
+  }
+
+  /** With no seconds before it, a negative offset that no place has is an interval's end. */
+  private static void assertReads(OffsetDateTime time) {
+    int west = -time.getOffset().getTotalSeconds() / 60;
+    boolean real = west <= 0 || (west % 60 == 0 && west <= 720) || Set.of(150, 210, 270, 570).contains(west);
+    long millis = time.toInstant().toEpochMilli();
+    if (real || time.getSecond() > 0 || time.getNano() > 0) {
+      assertEquals(millis, Times.parse(time.toString(), null));
+    } else {
+      var refusal = assertThrows(BadInputException.class, () -> Times.parse(time.toString(), null));
+      assertTrue(refusal.getMessage().contains("interval"), refusal.getMessage());
+    }
+    assertEquals(millis, Times.parse(DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time), null));
   }
 }
