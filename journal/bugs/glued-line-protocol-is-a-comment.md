@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `MisreadsTest.linesThatWereGluedToACommentAreRefused`.
+
+**Follow-up.** An independent test found that `echo $(cat file)` adds a line end, and so passed. The only filled line is now refused with one too, unless it is exactly one reading behind a `#`.
+`MisreadsTest.gluedLinesAreRefusedThoughTheyEndInALineEnd` shows it.

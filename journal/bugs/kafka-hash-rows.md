@@ -18,3 +18,6 @@ A note that a spreadsheet padded, such as `# Saved,2027-02-03,,,`, is still a co
 **Follow-up.** An independent test of this fix found that such a comment, `# logger v2 | Berlin | 2026-01-05 | km/h`, also chose the separator, and so made every row below it bad.
 With `columns=`, a `#` line now only suggests a separator, and the first line with a position in its place settles it, unless that starts with `# `.
 `#` lines above it with another separator are comments. `CsvMistakesTest.aCommentDoesNotChooseTheSeparator` shows it.
+
+A record that was cut short, `#17,TIME,52.5`, still passed as a comment, with no dead letter. A `#` word with a time and a number behind it is now a row. An input with no row at all is bad if one of its comments has a number
+or a time as a cell. `MisreadsTest.aShortRowThatStartsWithAHashIsNoComment` shows it.

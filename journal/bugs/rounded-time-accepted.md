@@ -16,7 +16,7 @@ taken in that spelling too, on a whole minute.
 
 **Cost.** An exact time of six or seven digits is refused if it is alone in its request or record: at most one in 1,000 whole seconds, but
 about one in twelve of a feed of quarter hours in R's or Go's shortest spelling, which cannot be told from awk's. Still
-not seen: times rounded to eight digits (50 s off at most), a file whose times all round in seven digits to a full hour, and rounded rows
+not seen: [some times rounded to eight digits](doubtful-times-accepted.md), a file whose times all round in seven digits to a full hour, and rounded rows
 joined to whole ones.
 
 **Test.** `MisreadsTest.aRoundedTimeIsRefusedInAnySpelling` and `anExactTimeWithAnExponentLoads`.

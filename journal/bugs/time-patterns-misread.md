@@ -13,3 +13,6 @@ taken as 00:00.
 **Cost.** Whoever meant American weeks by `'W'ww` gets other days now.
 
 **Test.** Rows in `TimeReaderTest`.
+
+**Follow-up.** An independent test found `HH MM` and `YYYY-'w'ww` misread in the same ways. `MM` after the hour is now a slip behind any text, if something else in the pattern gives the month, so `HH MM/dd/yyyy` still loads.
+The `W` may be in either case.

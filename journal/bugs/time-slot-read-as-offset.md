@@ -11,7 +11,7 @@ real one is an offset, as `java.time` writes it. After a space it must be the of
 With no `tz` it is refused if it came from two columns, or could be the end of an interval on that day. Limiting the range alone would have
 left the hourly intervals of a morning.
 
-**Cost.** `2027-01-05 03:00-05:00` needs seconds, `tz` or a `time_format` now. The round trip in `TimesTest` writes seconds before negative
-offsets that no place has.
+**Cost.** `2027-01-05 03:00-05:00` needs seconds, `tz`, a `time_format` or [another row](doubtful-times-accepted.md) now. `TimesTest` expects a refusal of negative
+offsets that no place has, straight after the minutes.
 
 **Test.** `MisreadsTest.aCountingIntervalIsNoOffset`, and rows in `TimeReaderTest`.

@@ -1,7 +1,7 @@
 package io.gridfold.client;
 
-import java.util.Collection;
 import java.net.URI;
+import java.util.Collection;
 
 /** When one kind of call asks another node while an attempt is still open. Thread-safe. */
 interface Hedge {

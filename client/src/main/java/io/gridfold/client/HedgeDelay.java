@@ -1,8 +1,8 @@
 package io.gridfold.client;
 
-import java.util.Collection;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

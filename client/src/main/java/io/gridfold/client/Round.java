@@ -1,13 +1,12 @@
 package io.gridfold.client;
 
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import io.gridfold.client.Transport.Body;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -15,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ final class Round {
   /** Each time takes another admin command while the request is on its way. */
   private static final int MAX_OUTDATED = 100;
 
-  private record Attempt(URI node, long startNanos, Traffic traffic, CompletableFuture<HttpResponse<Body>> reply) {
+  private record Attempt(
+      URI node, long startNanos, Traffic traffic, CompletableFuture<HttpResponse<Body>> reply) {
     long patienceNanos(long now) {
       return traffic.lastNanos() + ATTEMPT_NANOS - now;
     }
@@ -88,7 +89,8 @@ final class Round {
           startOrPutOff();
           continue;
         }
-        Attempt stillest = Collections.min(open, Comparator.comparingLong(one -> one.patienceNanos(now)));
+        Attempt stillest =
+            Collections.min(open, Comparator.comparingLong(one -> one.patienceNanos(now)));
         long patience = stillest.patienceNanos(now);
         long wait = mayStart ? Math.min(patience, nextStartNanos - now) : patience;
         Attempt attempt = ended.poll(wait, TimeUnit.NANOSECONDS);

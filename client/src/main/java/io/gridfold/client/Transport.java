@@ -1,8 +1,5 @@
 package io.gridfold.client;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -11,13 +8,17 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one request to one node. Thread-safe. */
-record Transport(HttpClient http, @Nullable String token, ClusterId cluster, AdminCut adminCut, Uplink uplink) {
+record Transport(
+    HttpClient http, @Nullable String token, ClusterId cluster, AdminCut adminCut, Uplink uplink) {
   /**
    * What to send.
    *
@@ -89,7 +90,8 @@ record Transport(HttpClient http, @Nullable String token, ClusterId cluster, Adm
     Future<?> running =
         THREADS.submit(() -> {
           try {
-            HttpResponse<Body> response = http.send(built, head -> traffic.watch(subscriber(request, head)));
+            HttpResponse<Body> response =
+                http.send(built, head -> traffic.watch(subscriber(request, head)));
             if (!reply.complete(response)) {
               response.body().discard();
             }

@@ -73,7 +73,9 @@ class SlowLinkTest {
             exchange.getResponseBody().flush();
             Thread.sleep(500);
           }
-          exchange.getResponseBody().write("{\"cut\":9,\"stats\":{},\"windows\":[]}".getBytes(UTF_8));
+          exchange
+              .getResponseBody()
+              .write("{\"cut\":9,\"stats\":{},\"windows\":[]}".getBytes(UTF_8));
           exchange.close();
         };
     try (var node = new StubNode(trickle)) {

@@ -22,6 +22,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private boolean afterWholeNumber;
   private boolean maybeSplitNumber;
   private boolean hidesRows;
+  private final WideLines wideLines;
 
   CsvRows(
       CsvLayout layout,
@@ -32,6 +33,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     this.linesLeftOut = linesLeftOut;
     this.layout = layout;
     this.draft = draft;
+    wideLines = new WideLines(layout);
     hasHeader = options.columns == null;
     joinsTime = layout.column(Field.DATE) >= 0;
     laterHeader = new LaterHeader(layout, options, linesAboveRows);
@@ -52,6 +54,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     afterWholeNumber = false;
     maybeSplitNumber = false;
     hidesRows = false;
+    wideLines.beginRecord();
   }
 
   @Override
@@ -86,6 +89,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
       // Had a stray quote opened the row, the quotes of the hidden row's time would have closed it.
       hidesRows &= cells != 2 || fields != Field.TIME.bit();
       hidesRows |= StrayQuotes.hideRows(layout, cells - 1, text, from, until);
+      wideLines.addQuoted(cells, text, from, until);
     }
     int first = RowDraft.skipBlanks(text, from, until);
     if (first < until) {
@@ -123,13 +127,13 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
 
   /** Ends the record that FastCSV has just given. */
   void endRow() {
-    if (hidesRows) {
-      throw new BadInputException(InputFormat.CSV, line, StrayQuotes.FAULT);
-    }
     boolean wrongWidth =
         cells < layout.named() || (cells > layout.fields().length && !extraIsHarmless());
     if (joinsTime && !wrongWidth) {
       draft.joinTime();
+    }
+    if (hidesRows || wideLines.mayBeRows(cells, wrongWidth || draft.isFaulty())) {
+      throw new BadInputException(InputFormat.CSV, line, StrayQuotes.FAULT);
     }
     if (filledCells == 0) {
       laterHeader.passNote(line);

@@ -114,6 +114,12 @@ final class CsvTop {
       boolean comment = nearestComment != null && nearestComment.missing < nearestMiss.missing;
       throw (nearestComment != null && comment ? nearestComment : nearestMiss).fault;
     }
+    for (int i = 0; found == null && i < passed.size(); i++) {
+      // With no row below them, such lines are no notes on rows.
+      if (CsvLines.isLikeRow(passed.get(i), 2)) {
+        throw fatal(i, "this is a row with too few cells, or a comment with no row below it");
+      }
+    }
     return found;
   }
 
@@ -253,7 +259,14 @@ final class CsvTop {
   }
 
   private boolean isLikeRow(String line) {
-    return CsvLines.isLikeRow(line, Math.min(4, Integer.bitCount(options.neededFields())));
+    // A time and a number behind a word such as #17 are the start of a row that was cut short.
+    boolean cutShort =
+        !line.startsWith("# ")
+            && CsvLines.holdsTime(line)
+            && CsvLines.pieces(line).stream()
+                .anyMatch(cell -> CsvLines.isNumber(cell) && !CsvLines.holdsTime(cell));
+    return cutShort
+        || CsvLines.isLikeRow(line, Math.min(4, Integer.bitCount(options.neededFields())));
   }
 
   private void miss(int missing, String fault, String line) {

@@ -2,14 +2,15 @@ package io.gridfold.input;
 
 import static io.gridfold.input.NumberReader.NO_MARK;
 
+import io.gridfold.input.TimeDoubts.Spelling;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an input's rows have shown of how it was written, and the rows whose meaning hangs on that.
- * A value such as 1,234 needs a position with a decimal mark, and a time such as 1.70963e+12 needs
- * one with more digits. Such a row waits for that, with those behind it, and is bad if nothing
- * settles it in time. One thread uses it.
+ * A value such as 1,234 needs a position with a decimal mark, and some times need others to compare
+ * with. Such a row waits for that, with those behind it, and is bad if nothing settles it in time.
+ * One thread uses it.
  */
 final class Doubts {
   /** The most rows that wait. */
@@ -19,7 +20,7 @@ final class Doubts {
    * A row that is good but for its doubts.
    *
    * @param mark the one in its value that may group thousands, or {@link NumberReader#NO_MARK}
-   * @param coarseTime its time as written, if that may have been rounded
+   * @param time as written, if its meaning hangs on other rows or tells of theirs
    */
   record Row(
       long line,
@@ -29,13 +30,14 @@ final class Doubts {
       int lonE7,
       long valueE6,
       char mark,
-      @Nullable String coarseTime) {}
+      @Nullable Spelling time) {}
+
+  final TimeDoubts times = new TimeDoubts();
 
   private final Batches batches;
   private final ArrayDeque<Row> waiting = new ArrayDeque<>(0);
   private char shownMark = NO_MARK;
   private char presumedMark = NO_MARK;
-  private boolean hasFineTimes;
 
   Doubts(Batches batches) {
     this.batches = batches;
@@ -55,16 +57,15 @@ final class Doubts {
     presumedMark = '.';
   }
 
-  void showFineTime() {
-    hasFineTimes = true;
-  }
-
   boolean holdsRows() {
     return !waiting.isEmpty();
   }
 
   /** Takes a row that has a doubt, or follows one that waits. */
   void add(Row row) {
+    if (row.time != null) {
+      times.show(row.time, row.sensor, row.timeMillis);
+    }
     waiting.add(row);
     while (holdsRows() && (waiting.size() > MOST_ROWS || isSettled(waiting.element()))) {
       judge(waiting.remove());
@@ -86,7 +87,7 @@ final class Doubts {
 
   private boolean isSettled(Row row) {
     return (row.mark == NO_MARK || shownMark != NO_MARK)
-        && (row.coarseTime == null || hasFineTimes);
+        && (row.time == null || times.isSettled(row.time));
   }
 
   private void judge(Row row) {
@@ -101,8 +102,8 @@ final class Doubts {
   }
 
   private @Nullable String fault(Row row) {
-    if (row.coarseTime != null && !hasFineTimes) {
-      return TimeDigits.lost(row.coarseTime);
+    if (row.time != null && times.fault(row.time) instanceof String fault) {
+      return fault;
     }
     char decimalMark = shownMark == NO_MARK ? presumedMark : shownMark;
     return row.mark == NO_MARK || row.mark == decimalMark ? null : ambiguity(row);

@@ -1,12 +1,12 @@
 package io.gridfold.input;
 
-import java.util.OptionalInt;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  * </ul>
  *
  * An export with too few rows to name its last seeds the opening rows' hashes with its number of
- * rows. One with fewer than the opening rows has no seal. Files keep theirs, so the hash and the counts
- * must never change.
+ * rows. One with fewer than the opening rows has no seal. Files keep theirs, so the hash and the
+ * counts must never change.
  */
 public final class ExportSeal {
   /** So many rows show that an input is an export. */
@@ -118,7 +118,9 @@ public final class ExportSeal {
       return open;
     }
 
-    /** Whether the latest row ended an export that does not name it, and so may have lost digits. */
+    /**
+     * Whether the latest row ended an export that does not name it, and so may have lost digits.
+     */
     public boolean endsByCount() {
       return endsByCount;
     }

@@ -20,6 +20,10 @@ final class LineInput {
   /** A field, and then another or a time. */
   private static final Pattern READING = Pattern.compile("=[^\\s=,]++(,[^\\s=,]++=| ++\\d)");
 
+  /** A single line that was put out of use. */
+  private static final Pattern ONE_READING =
+      Pattern.compile("\\s*+(\\S++ )?[^\\s=]++=\\S++ \\d++\\s*+");
+
   private static final String FORM =
       "a line must look like cars,sensor=car-17 lat=52.52,lon=13.4,value=47.5 1799136000250000000,"
           + " with a backslash before any other space, comma or = outside quotes";
@@ -33,6 +37,10 @@ final class LineInput {
   private final KeyChoice choice = new KeyChoice();
   private final InputKey tags;
   private final InputKey fields;
+  private long filledLines;
+
+  /** What is wrong with the first filled line if no other follows. */
+  private @Nullable BadInputException faultIfAlone;
 
   LineInput(PlainText text, InputOptions options, LongSupplier clockMillis, Batches batches) {
     this.text = text;
@@ -51,24 +59,30 @@ final class LineInput {
     while (text.hasMore()) {
       if (PlainRow.suits(options, '.') && draft.readsPoints() && text.take(plain)) {
         tokens.countLine();
+        filledLines++;
       } else {
         readLine();
         tokens.endLine();
       }
+    }
+    if (filledLines == 1 && faultIfAlone != null) {
+      throw faultIfAlone;
     }
   }
 
   private void readLine() throws IOException {
     long line = tokens.beginLine();
     String measurement = tokens.name(false).replace("\ufeff", "");
-    if (measurement.startsWith("#")) {
-      if (line == 1 && READING.matcher(tokens.restOfLine()).find() && !text.hasMore()) {
-        throw tokens.fatal(
-            "the only line is a comment that holds a reading. " + Input.LOST_LINE_ENDS);
-      }
+    if (measurement.isEmpty() && tokens.endsAfterBlanks()) {
       return;
     }
-    if (measurement.isEmpty() && tokens.endsAfterBlanks()) {
+    filledLines++;
+    if (measurement.startsWith("#")) {
+      if (filledLines == 1 && isGlued(tokens.restOfLine())) {
+        faultIfAlone =
+            tokens.fatal(
+                "the only line is a comment that holds a reading. " + Input.LOST_LINE_ENDS);
+      }
       return;
     }
     choice.beginRow();
@@ -88,6 +102,11 @@ final class LineInput {
     } else {
       draft.reject(line, fault);
     }
+  }
+
+  /** Takes what follows a comment's first word. */
+  private boolean isGlued(String rest) throws IOException {
+    return READING.matcher(rest).find() && !(text.hasMore() && ONE_READING.matcher(rest).matches());
   }
 
   private static String syntaxFault(@Nullable String time) {

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.input.TimeDoubts.Sign;
 import io.gridfold.reading.Rows;
 import java.nio.charset.StandardCharsets;
 import java.util.function.LongSupplier;
@@ -225,7 +226,7 @@ final class PlainRow {
       doubts.showMark(mark);
     }
     if (showsFineTime) {
-      doubts.showFineTime();
+      doubts.times.showFine();
     }
     batches
         .rows()
@@ -332,9 +333,9 @@ final class PlainRow {
     }
     try {
       timeMillis = times.read(widen(from), 0, text.at - from, clockMillis.getAsLong());
-      TimeDigits digits = times.digits(chars, 0, text.at - from, timeMillis);
-      showsFineTime |= digits == TimeDigits.FINE;
-      return digits != TimeDigits.COARSE;
+      Sign sign = times.sign(chars, 0, text.at - from, timeMillis);
+      showsFineTime |= sign == Sign.FINE;
+      return sign == Sign.FINE || sign == Sign.NONE;
     } catch (BadInputException _) {
       return false;
     }

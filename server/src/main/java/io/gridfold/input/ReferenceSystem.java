@@ -1,15 +1,15 @@
 package io.gridfold.input;
 
-import java.util.regex.Matcher;
-import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import static io.gridfold.input.BadInputException.quote;
 
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The {@code crs} that any object may have in GeoJSON of before 2016, and from GDAL and PostGIS to
@@ -45,7 +45,8 @@ public final class ReferenceSystem {
       }
     }
     Matcher code = EPSG.matcher(named);
-    if (!WGS_84.matcher(named).matches() && !(code.matches() && NEAR_CODES.contains(code.group(1)))) {
+    if (!WGS_84.matcher(named).matches()
+        && !(code.matches() && NEAR_CODES.contains(code.group(1)))) {
       throw new BadInputException(
           "the GeoJSON's crs "
               + quote(named)

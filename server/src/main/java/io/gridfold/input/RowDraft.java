@@ -1,5 +1,7 @@
 package io.gridfold.input;
 
+import io.gridfold.input.TimeDoubts.Sign;
+import io.gridfold.input.TimeDoubts.Spelling;
 import io.gridfold.reading.Rows;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -23,7 +25,7 @@ final class RowDraft {
   private int faultyFields;
   private int sensorLength;
   private long timeMillis;
-  private @Nullable String coarseTime;
+  private @Nullable Spelling spelling;
   private int latE7;
   private int lonE7;
   private long valueE6;
@@ -77,11 +79,12 @@ final class RowDraft {
   }
 
   private void setTime(char[] text, int from, int until) {
-    timeMillis = times.read(text, from, until, clockMillis.getAsLong());
-    TimeDigits digits = times.digits(text, from, until, timeMillis);
-    coarseTime = digits == TimeDigits.COARSE ? new String(text, from, until - from) : null;
-    if (digits == TimeDigits.FINE) {
-      batches.doubts.showFineTime();
+    timeMillis = times.readInDoubt(text, from, until, clockMillis.getAsLong());
+    Sign sign = times.sign(text, from, until, timeMillis);
+    boolean sure = sign == Sign.FINE || sign == Sign.NONE;
+    spelling = sure ? null : new Spelling(sign, new String(text, from, until - from));
+    if (sign == Sign.FINE) {
+      batches.doubts.times.showFine();
     }
   }
 
@@ -180,13 +183,13 @@ final class RowDraft {
     }
     char mark = numbers.doubtfulMark();
     boolean sure =
-        coarseTime == null && (mark == NumberReader.NO_MARK || mark == batches.doubts.shownMark());
+        spelling == null && (mark == NumberReader.NO_MARK || mark == batches.doubts.shownMark());
     if (sure && !batches.doubts.holdsRows()) {
       batches.rows().add(sensor, 0, sensorLength, timeMillis, latE7, lonE7, valueE6);
     } else {
       byte[] name = Arrays.copyOf(sensor, sensorLength);
       batches.doubts.add(
-          new Doubts.Row(line, name, timeMillis, latE7, lonE7, valueE6, mark, coarseTime));
+          new Doubts.Row(line, name, timeMillis, latE7, lonE7, valueE6, mark, spelling));
     }
   }
 

@@ -36,6 +36,11 @@ final class TimePattern {
   private static final Pattern SLIP =
       Pattern.compile("[Hh](:M|([-._]|''')?MM?(?!M))|s[.,]\\[?n{1,8}(?!n)");
 
+  /** This is a month only if nothing else in the pattern gives one. */
+  private static final Pattern MONTH_AFTER_HOUR = Pattern.compile("[Hh][^A-Za-z\\[\\]]*MM?(?!M)");
+
+  private static final Pattern GIVES_MONTH = Pattern.compile("[MLDw]");
+
   /** American names with the weeks of ISO 8601, which is what {@code 2027-W01-2} counts. */
   private static final Locale ISO_WEEKS = Locale.forLanguageTag("en-US-u-rg-gbzzzz");
 
@@ -55,7 +60,9 @@ final class TimePattern {
       throw new BadInputException("time_format may have " + MAX_CHARS + " characters");
     }
     String letters = QUOTED.matcher(pattern).replaceAll(text -> "'".repeat(text.group().length()));
-    if (SLIP.matcher(letters).find()) {
+    Matcher month = MONTH_AFTER_HOUR.matcher(letters);
+    if (SLIP.matcher(letters).find()
+        || (month.find() && GIVES_MONTH.matcher(month.replaceFirst("")).find())) {
       throw wrong("would misread the time; minutes are mm, and a fraction of a second is SSS");
     }
     Matcher name = ZONE_LETTERS.matcher(letters);
@@ -125,7 +132,7 @@ final class TimePattern {
           .parseCaseInsensitive()
           .appendPattern(part)
           .parseDefaulting(ChronoField.ERA, 1)
-          .toFormatter(pattern.contains("W'w") ? ISO_WEEKS : Locale.US)
+          .toFormatter(pattern.toLowerCase(Locale.ROOT).contains("w'w") ? ISO_WEEKS : Locale.US)
           .withResolverStyle(ResolverStyle.STRICT);
     } catch (IllegalArgumentException | ClassCastException e) {
       // The JDK throws the second for a padded field just before another.

@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import static io.gridfold.input.BadInputException.quote;
 
+import io.gridfold.input.TimeDoubts.Sign;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -42,12 +43,24 @@ final class TimeReader {
 
   /** Epoch milliseconds from 1970 to 24 hours after now, or {@link BadInputException}. */
   long read(char[] text, int from, int until, long nowMillis) {
+    long millis = readInDoubt(text, from, until, nowMillis);
+    if (slot(text, from, until) == Sign.SLOT) {
+      throw new BadInputException(TimeSlots.fault(new String(text, from, until - from)));
+    }
+    return millis;
+  }
+
+  /** As {@link #read}, but what may be an interval has an offset, and {@link #sign} says so. */
+  long readInDoubt(char[] text, int from, int until, long nowMillis) {
     long millis =
         pattern == null
             ? Times.scan(text, from, until, zone)
             : pattern.read(new String(text, from, until - from));
     if (millis == Times.NOT_A_TIME) {
       millis = numeric(text, from, until);
+    } else if (pattern == null
+        && TimeSlots.of(text, from, until, zone) == TimeSlots.Kind.INTERVAL) {
+      throw new BadInputException(TimeSlots.fault(new String(text, from, until - from)));
     }
     if (millis < 0 || millis - nowMillis > Times.DAY_MILLIS) {
       String shown = new String(text, from, until - from);
@@ -56,16 +69,26 @@ final class TimeReader {
     return millis;
   }
 
-  /** What a time that {@link #read} has taken says of rounding. */
-  TimeDigits digits(char[] text, int from, int until, long millis) {
+  /** What the spelling of a time that has been read says. */
+  Sign sign(char[] text, int from, int until, long millis) {
     boolean numeric = pattern == null && (until - from < 16 || text[from + 13] != ':');
-    return numeric ? TimeDigits.of(text, from, until, millis) : TimeDigits.NEUTRAL;
+    return numeric ? TimeDigits.of(text, from, until, millis) : slot(text, from, until);
+  }
+
+  private Sign slot(char[] text, int from, int until) {
+    return switch (pattern == null ? TimeSlots.of(text, from, until, zone) : TimeSlots.Kind.PLAIN) {
+      case PLAIN -> Sign.NONE;
+      case OFFSET -> Sign.OFFSET;
+      case NIGHT, DAY, INTERVAL -> Sign.SLOT;
+    };
   }
 
   /** Throws {@link BadInputException} if the second of two columns may hold an interval. */
   void refuseInterval(String date, String clock) {
-    if (pattern == null && clock.indexOf('-') >= 0) {
-      TimeSlots.refuse(date + ' ' + clock, zone, true);
+    if (pattern == null
+        && clock.indexOf('-') >= 0
+        && TimeSlots.of(date + ' ' + clock, zone, true) != TimeSlots.Kind.PLAIN) {
+      throw new BadInputException(TimeSlots.fault(date + ' ' + clock));
     }
   }
 

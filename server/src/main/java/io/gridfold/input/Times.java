@@ -57,6 +57,10 @@ public final class Times {
                   ? " has no zone; add Z or an offset such as +01:00"
                   : " is not an RFC 3339 time such as 2027-01-05T08:00:00Z"));
     }
+    TimeSlots.Kind slot = TimeSlots.of(text.toCharArray(), 0, text.length(), zone);
+    if (slot == TimeSlots.Kind.DAY || slot == TimeSlots.Kind.INTERVAL) {
+      throw new BadInputException(TimeSlots.fault(text));
+    }
     return millis;
   }
 
@@ -131,9 +135,6 @@ public final class Times {
         || second > 60
         || offsetMinutes == BAD) {
       return NOT_A_TIME;
-    }
-    if (at == from + 16 && until - at > 1 && offsetMinutes <= 0) {
-      TimeSlots.refuse(new String(text, from, until - from), zone, false);
     }
     long minutes = epochDay(year, month, day) * 1440L + hour * 60L + minute;
     long seconds = (minutes - offsetMinutes) * 60 + Math.min(second, 59);

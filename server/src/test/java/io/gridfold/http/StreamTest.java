@@ -203,8 +203,7 @@ class StreamTest {
     assertEquals(201, String.join("", pieces).lines().count());
     // The row that the seal names is held back too, and nothing else.
     String end = "\n" + String.join("", pieces).lines().toList().getLast() + "\n";
-    assertEquals(
-        List.of(end), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
+    assertEquals(List.of(end), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
   }
 
   @Test

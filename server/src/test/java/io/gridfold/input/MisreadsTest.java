@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.ByteArrayInputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -161,6 +162,98 @@ class MisreadsTest {
     assertRefused(2, "interval", CSV, body, "time=date,slot", "tz=Europe/Berlin");
     String row = object("'2024-03-05 " + interval + "'", "52.5", "1");
     assertRefused(1, "interval", NDJSON, row, "tz=Europe/Berlin");
+  }
+
+  /** Each row is a sensor and a time, with a slash between them. */
+  private static String timed(String... rows) {
+    var text = new StringBuilder(HEADER);
+    for (String row : rows) {
+      text.append(row.replace('/', ',')).append(",52.5,13.4,1\n");
+    }
+    return text.toString();
+  }
+
+  @Test
+  void timesThatShowRoundingToEightDigitsAreRefused() {
+    String cause = "lost its last digits";
+    assertRefused(2, cause, CSV, timed("a/1.7096257e+12", "a/1.7096257e+12"));
+    String file = timed("a/1.7096256e+12", "b/1.7096257e+12", "c/1.7096258e+12", "d/1.709626e+12");
+    assertRefused(2, cause, CSV, file);
+    assertRefused(2, cause, CSV, file.replace("e+12", "E+09"), "time_unit=s");
+    assertEquals(4, parse(CSV, utf8(file), "on_error=skip").rejected());
+    String rows =
+        object("1.7096257e+12", "52.5", "1") + "\n" + object("1.7096258e+12", "52.5", "1");
+    assertRefused(1, cause, NDJSON, rows);
+  }
+
+  @Test
+  void exactTimesOfEightDigitsLoad() {
+    for (List<String> rows :
+        List.of(
+            List.of("a/1.7096257e+12"),
+            List.of("a/1.7096257e+12", "b/1.7096257e+12", "c/1.7096257e+12"),
+            List.of("a/1.7096256e+12", "a/1.7096259e+12", "a/1.709628e+12", "a/1.709631e+12"),
+            List.of("a/1.7096257e+12", "a/1.7096258e+12", "a/1.70962581e+12"),
+            List.of("a/1.7096257E12", "a/1.7096258E12"),
+            List.of("a/1709625700000", "a/1709625800000"))) {
+      assertEquals(
+          rows.stream().map(row -> (long) Double.parseDouble(row.substring(2))).toList(),
+          times(CSV, timed(rows.toArray(String[]::new))));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"22:00-06:00", "17:00-08:00", "21:45-06:00", "06:00-06:00"})
+  void anIntervalOverMidnightIsNoOffset(String night) {
+    assertRefused(2, "interval", CSV, timed("a/2024-03-05 " + night));
+    assertRefused(2, "interval", CSV, timed("a/2024-03-05 " + night, "a/2024-03-06 " + night));
+    assertRefused(1, "interval", NDJSON, object("'2024-03-05 " + night + "'", "52.5", "1"));
+  }
+
+  @Test
+  void timesThatShareAnOffsetAreNoIntervals() {
+    for (List<String> clocks :
+        List.of(
+            List.of("08:00"),
+            List.of("22:07"),
+            List.of("22:00", "23:00"),
+            List.of("03:00", "03:00", "09:00"),
+            List.of("09:00", "22:00"))) {
+      String[] rows =
+          clocks.stream().map("a/2024-03-05 %s-06:00"::formatted).toArray(String[]::new);
+      assertEquals(
+          clocks.stream()
+              .map(clock -> Instant.parse("2024-03-05T" + clock + ":00-06:00").toEpochMilli())
+              .toList(),
+          times(CSV, timed(rows)));
+    }
+    String shifts = timed("a/2024-03-05 22:00-06:00", "a/2024-03-06 06:00-14:00");
+    assertEquals(2, parse(CSV, utf8(shifts), "on_error=skip").rejected());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\n\n"})
+  void gluedLinesAreRefusedThoughTheyEndInALineEnd(String end) {
+    String row = "cars,sensor=a lat=52.5,lon=13.4,value=1 " + TIME + "000000";
+    for (String glue : List.of("", " ")) {
+      assertRefused(1, "--data-binary", LINE, String.join(glue, "#", row, row) + end);
+      assertRefused(1, "--data-binary", LINE, "# CONTEXT-DATABASE: speed" + glue + row + end);
+    }
+    assertEquals(List.of(), read(LINE, "#" + row + end));
+    assertEquals(1, read(LINE, "# as in " + row + end + row).size());
+  }
+
+  @Test
+  void aShortRowThatStartsWithAHashIsNoComment() {
+    String columns = "columns=sensor,time,lat,lon,value";
+    String cut = "#17," + TIME + ",52.5";
+    assertRefused(1, "3 cells", CSV, cut, columns);
+    assertRefused(1, "no header", CSV, cut + "\n" + cut);
+    assertRefused(1, "too few cells", CSV, "#17," + TIME, columns, "on_error=skip");
+    String row = "a," + TIME + ",52.5,13.4,1\n";
+    Parsed parsed = parse(CSV, utf8(cut + "\n" + row), columns, "on_error=skip");
+    assertEquals(List.of(1L, 1L), List.of((long) parsed.rows().size(), parsed.rejected()));
+    assertEquals(1, read(CSV, "#saved,2027-01-05\n" + row, columns).size());
   }
 
   @Test

@@ -4,8 +4,10 @@ import static io.gridfold.input.InputFormat.CSV;
 import static io.gridfold.input.Inputs.assertRefused;
 import static io.gridfold.input.Inputs.read;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,30 @@ class StrayQuotesTest {
         s2,12,",52.3,",13.3,",2026-01-05T08:02:00Z
         """;
     assertRefused(2, "hide the rows", CSV, rows, SKIP);
+  }
+
+  /** Whichever cells are dittos, the input stops, or each row is stored or counted as bad. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 5})
+  void dittoMarksLeaveNoRowOutUncounted(int column) {
+    for (int marks = 0; marks < 1 << 12; marks++) {
+      String csv =
+          with(HEAD, column, "note")
+              + dittoed(with(ONE, column, "dry"), marks)
+              + dittoed(with(TWO, column, "wet"), marks >> 6);
+      try {
+        Parsed parsed = Inputs.parse(CSV, Inputs.utf8(csv), SKIP);
+        assertEquals(2, parsed.rows().size() + parsed.rejected(), csv);
+      } catch (BadInputException stopped) {
+        assertTrue(stopped.getMessage().contains("quote"), csv + stopped);
+      }
+    }
+  }
+
+  private static String dittoed(String line, int marks) {
+    String[] cells = line.strip().split(",", -1);
+    Arrays.setAll(cells, at -> (marks >> at & 1) == 1 ? "\"" : cells[at]);
+    return String.join(",", cells) + "\n";
   }
 
   @Test

@@ -56,6 +56,8 @@ class TimeReaderTest {
           2024-09-08T04:00:00Z | 8.9.2024 || America/Santiago | d.M.yyyy
           2024-11-03T04:00:00Z | 3.11.2024 || America/Havana | d.M.yyyy
           2027-01-05T00:00:00Z | 2027-W01-2 || UTC | YYYY-'W'ww-e
+          2027-01-05T00:00:00Z | 2027-w01-2 || UTC | YYYY-'w'ww-e
+          2027-01-05T08:00:00Z | 08 01/05/2027 || UTC | HH MM/dd/yyyy
           2027-01-05T08:00:00Z | 08 on Jan 5 2027 || UTC | HH' on 'MMM d yyyy
           2027-01-05T15:00:00Z | 2027-01-05T07:00-08:00 || Europe/Berlin |
           2027-01-05T19:00:00Z | 2027-01-05 14:00-05:00 |||
@@ -92,6 +94,8 @@ class TimeReaderTest {
           minutes are mm | 2027-06-02 09:06 || UTC | yyyy-MM-dd HH:MM
           minutes are mm | 2027-06-02 0906 || UTC | yyyy-MM-dd HHMM
           minutes are mm | 2027-06-02 09h06 || UTC | yyyy-MM-dd HH'h'MM
+          minutes are mm | 2027-06-02 09 06 || UTC | yyyy-MM-dd HH MM
+          minutes are mm | 09 h 06 2 Jun 2027 || UTC | HH' h 'MM d MMM yyyy
           interval | 2027-01-05 07:00-07:15 |||
           interval | 2027-01-05 07:00-08:00 |||
           interval | 2027-01-05 23:00-00:00 |||

@@ -1,10 +1,8 @@
 package io.gridfold.input;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.util.Set;
-import net.jqwik.api.GenerationMode;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Instant;
 import java.time.LocalDate;
@@ -12,7 +10,9 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.Set;
 import net.jqwik.api.ForAll;
+import net.jqwik.api.GenerationMode;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
@@ -64,7 +64,8 @@ class TimesTest {
   /** With no seconds before it, a negative offset that no place has is an interval's end. */
   private static void assertReads(OffsetDateTime time) {
     int west = -time.getOffset().getTotalSeconds() / 60;
-    boolean real = west <= 0 || (west % 60 == 0 && west <= 720) || Set.of(150, 210, 270, 570).contains(west);
+    boolean real =
+        west <= 0 || (west % 60 == 0 && west <= 720) || Set.of(150, 210, 270, 570).contains(west);
     long millis = time.toInstant().toEpochMilli();
     if (real || time.getSecond() > 0 || time.getNano() > 0) {
       assertEquals(millis, Times.parse(time.toString(), null));

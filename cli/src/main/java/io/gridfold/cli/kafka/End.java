@@ -1,15 +1,15 @@
 package io.gridfold.cli.kafka;
 
-import org.apache.kafka.common.errors.RetriableException;
-import java.util.HashMap;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 
 /** When {@code --exit-at-end} is done. One thread uses it. */
 final class End {

@@ -20,8 +20,8 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Sends requests of Kafka's protocol to a broker, with the consumer's security settings. Neither a
- * consumer nor an admin client hands on all that {@link Logs} needs of the replies, so this uses the
- * network client below them, whose API may change with Kafka's version. One thread uses it.
+ * consumer nor an admin client hands on all that {@link Logs} needs of the replies, so this uses
+ * the network client below them, whose API may change with Kafka's version. One thread uses it.
  */
 final class LeaderCalls implements AutoCloseable {
   private final Metrics metrics = new Metrics();

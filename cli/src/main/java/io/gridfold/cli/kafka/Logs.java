@@ -1,8 +1,8 @@
 package io.gridfold.cli.kafka;
 
-import java.util.List;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package io.gridfold.cli.kafka;
 
-import org.apache.kafka.common.errors.RetriableException;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * One consumer's positions. Kafka never picks one: a partition is paused until {@link Starts} has.
@@ -143,7 +143,8 @@ final class Offsets implements ConsumerRebalanceListener {
             return;
           }
           var to =
-              new Position(next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
+              new Position(
+                  next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
           try {
             // One leader wrote all records of an epoch, so within it they always follow on.
             if (!to.epoch().equals(from.epoch())) {

@@ -83,16 +83,18 @@ class KafkaElectionsIT extends KafkaFixture {
   }
 
   private void awaitOnlyReplica(int id) throws Exception {
-    Gridfold.await("broker " + id + " to lead alone", () -> {
-      try {
-        return admin.describeTopics(SECOND_HAS.keySet()).allTopicNames().get().values().stream()
-            .map(topic -> topic.partitions().getFirst())
-            .allMatch(partition ->
-                partition.leader() != null
-                    && partition.isr().stream().map(Node::id).toList().equals(List.of(id)));
-      } catch (ExecutionException notKnownYet) {
-        return false;
-      }
-    });
+    Gridfold.await(
+        "broker " + id + " to lead alone",
+        () -> {
+          try {
+            return admin.describeTopics(SECOND_HAS.keySet()).allTopicNames().get().values().stream()
+                .map(topic -> topic.partitions().getFirst())
+                .allMatch(partition ->
+                    partition.leader() != null
+                        && partition.isr().stream().map(Node::id).toList().equals(List.of(id)));
+          } catch (ExecutionException notKnownYet) {
+            return false;
+          }
+        });
   }
 }

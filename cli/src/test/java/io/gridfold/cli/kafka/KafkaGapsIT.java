@@ -221,7 +221,8 @@ class KafkaGapsIT extends KafkaFixture {
   @Test
   void compactionIsToldFromTheHolesThatTransactionsLeave() throws Exception {
     var settings =
-        Map.of("cleanup.policy", "compact", "segment.ms", "600000", "min.cleanable.dirty.ratio", "0");
+        Map.of(
+            "cleanup.policy", "compact", "segment.ms", "600000", "min.cleanable.dirty.ratio", "0");
     admin.createTopics(List.of(new NewTopic("both", 1, (short) 1).configs(settings))).all().get();
     toEnd(live, "both").succeeded();
     var text = new StringSerializer();
@@ -264,7 +265,12 @@ class KafkaGapsIT extends KafkaFixture {
 
   private long end(String topic) throws Exception {
     var partition = new TopicPartition(topic, 0);
-    return admin.listOffsets(Map.of(partition, OffsetSpec.latest())).all().get().get(partition).offset();
+    return admin
+        .listOffsets(Map.of(partition, OffsetSpec.latest()))
+        .all()
+        .get()
+        .get(partition)
+        .offset();
   }
 
   private void makeAgain(String topic) throws Exception {
