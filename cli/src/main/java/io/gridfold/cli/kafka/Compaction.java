@@ -1,10 +1,12 @@
 package io.gridfold.cli.kafka;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -17,9 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Compaction {
   /** A topic's policy may be changed at any time. */
-  private static final long POLICY_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private record Policy(boolean mayCompact, long askedNanos) {}
+  private static final Duration POLICY_AGE = Duration.ofSeconds(10);
 
   /**
    * What one fetch showed of a log.
@@ -40,7 +40,8 @@ final class Compaction {
   private final Logs logs;
   private final Gaps gaps;
   private final GroupOffsets group;
-  private final Map<String, Policy> policies = new HashMap<>();
+  private final Map<String, Boolean> policies = new HashMap<>();
+  private final Errand<Map<String, Boolean>> newPolicies = new Errand<>(POLICY_AGE);
   private @Nullable Stretch last;
 
   /** What was compacted before a group's first start was never its to read. */
@@ -90,17 +91,19 @@ final class Compaction {
 
   /** This only spares other topics a second fetch. */
   private boolean mayCompact(String topic) {
-    Policy policy = policies.get(topic);
-    if (policy == null || System.nanoTime() - policy.askedNanos > POLICY_NANOS) {
-      boolean compacted;
-      try {
-        compacted = logs.brokers().isCompacted(topic);
-      } catch (ApiException notTold) {
-        compacted = true;
-      }
-      policy = new Policy(compacted, System.nanoTime());
-      policies.put(topic, policy);
+    newPolicies.take().ifPresent(policies::putAll);
+    if (newPolicies.isDue()) {
+      List<String> topics = List.copyOf(policies.keySet());
+      newPolicies.start(() -> topics.stream().collect(Collectors.toMap(name -> name, this::ask)));
     }
-    return policy.mayCompact;
+    return policies.computeIfAbsent(topic, this::ask);
+  }
+
+  private boolean ask(String topic) {
+    try {
+      return logs.brokers().isCompacted(topic);
+    } catch (ApiException notTold) {
+      return true;
+    }
   }
 }

@@ -1,5 +1,8 @@
 package io.gridfold.cli.kafka;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
 import io.gridfold.cli.data.Progress;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +32,12 @@ final class GroupOffsets {
     }
   }
 
+  /** The brokers' answer to a question that was asked after so many refreshes. */
+  record Answer(
+      long refreshes,
+      Map<TopicPartition, String> ids,
+      Map<TopicPartition, OffsetAndMetadata> found) {}
+
   private record Log(TopicPartition partition, String topicId) {}
 
   private final Brokers brokers;
@@ -40,6 +49,10 @@ final class GroupOffsets {
   private Map<TopicPartition, String> ids = Map.of();
   private Map<TopicPartition, Position> committed = Map.of();
   private boolean hasRead;
+  private long refreshes;
+
+  /** An answer that is on its way may be older than these commits. */
+  private final Set<TopicPartition> committedSinceAsked = new HashSet<>();
 
   GroupOffsets(Brokers brokers, Group group, OffsetNotes notes) {
     this.brokers = brokers;
@@ -50,7 +63,7 @@ final class GroupOffsets {
   /** Picks the starts of the topics that the group has never read. */
   void open(FirstStart firstStart) throws IOException {
     notes.all().forEach((partition, last) -> oweFrom(partition, last.topicId(), last.offset()));
-    read();
+    read(question().get());
     var fresh = new HashMap<>(ids);
     fresh.keySet().removeIf(partition -> notes.knows(partition.topic()));
     firstStarts.putAll(firstStart.choose(brokers, group, fresh));
@@ -73,8 +86,24 @@ final class GroupOffsets {
 
   /** Asks again, also because two ingests for different clusters may start one group at once. */
   void refresh() throws IOException, TopicMadeAgain {
+    refresh(question().get());
+  }
+
+  /** What a refresh asks. Any thread may get its answer. */
+  Supplier<Answer> question() {
+    long asked = refreshes;
+    committedSinceAsked.clear();
+    // The ids come first, so that an old topic's offset with no id is never given the new one's.
+    return () -> new Answer(asked, brokers.topicIds(), brokers.committed(group.name()));
+  }
+
+  /** Takes an answer, unless a later one has overtaken it. */
+  void refresh(Answer answer) throws IOException, TopicMadeAgain {
+    if (answer.refreshes != refreshes) {
+      return;
+    }
     Map<TopicPartition, String> before = Map.copyOf(lastIds);
-    read();
+    read(answer);
     for (var now : ids.entrySet()) {
       if (!before.getOrDefault(now.getKey(), now.getValue()).equals(now.getValue())) {
         throw new TopicMadeAgain(now.getKey().topic());
@@ -136,13 +165,14 @@ final class GroupOffsets {
       return false;
     }
     positions.forEach(this::note);
+    committedSinceAsked.addAll(positions.keySet());
     return true;
   }
 
-  private void read() throws IOException {
-    // The ids come first, so that an old topic's offset with no id is never given the new one's.
-    ids = brokers.topicIds();
-    Map<TopicPartition, OffsetAndMetadata> found = brokers.committed(group.name());
+  private void read(Answer answer) throws IOException {
+    refreshes++;
+    ids = answer.ids;
+    Map<TopicPartition, OffsetAndMetadata> found = answer.found;
     group.requireOwn(found.values());
     committed = new HashMap<>();
     found.forEach((partition, offset) -> {
@@ -150,7 +180,7 @@ final class GroupOffsets {
       committed.put(partition, position);
       oweFrom(partition, position.topicId(), Group.owedFrom(offset));
       String id = position.topicId().isEmpty() ? ids.get(partition) : position.topicId();
-      if (id != null) {
+      if (id != null && !committedSinceAsked.contains(partition)) {
         note(partition, position.in(id));
       }
     });

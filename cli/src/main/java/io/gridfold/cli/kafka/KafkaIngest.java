@@ -58,7 +58,8 @@ final class KafkaIngest {
   private void ingest(List<String> topics, boolean exitAtEnd, Path notesFolder) throws IOException {
     try (var first = consumer();
         var brokers = connect(first, topics);
-        var calls = new LeaderCalls(properties)) {
+        var calls = new LeaderCalls(properties);
+        var routineCalls = new LeaderCalls(properties)) {
       Progress.say("consumer group: " + group.name());
       var notes = new OffsetNotes(notesFolder, group, brokers.clusterId(), topics);
       var committed = new GroupOffsets(brokers, group, notes);
@@ -70,7 +71,7 @@ final class KafkaIngest {
           End end = exitAtEnd ? new End(logs, committed) : null;
           var offsets = new Offsets(open, logs, committed, new Starts(notes, gaps), compaction);
           open.subscribe(topics, offsets);
-          new Subscription(committed, notes, sink, badRatio, end, () -> stopping)
+          new Subscription(committed, new Logs(brokers, routineCalls), notes, sink, badRatio, end, () -> stopping)
               .follow(open, offsets);
           return;
         } catch (TopicMadeAgain e) {

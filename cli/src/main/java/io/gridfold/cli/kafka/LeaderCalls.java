@@ -21,7 +21,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 /**
  * Sends requests of Kafka's protocol to a broker, with the consumer's security settings. Neither a
  * consumer nor an admin client hands on all that {@link Logs} needs of the replies, so this uses
- * the network client below them, whose API may change with Kafka's version. One thread uses it.
+ * the network client below them, whose API may change with Kafka's version. Thread-safe.
  */
 final class LeaderCalls implements AutoCloseable {
   private final Metrics metrics = new Metrics();
@@ -51,7 +51,7 @@ final class LeaderCalls implements AutoCloseable {
   }
 
   /** Blocks, and throws Kafka's own exceptions. */
-  AbstractResponse call(Node broker, AbstractRequest.Builder<?> request) {
+  synchronized AbstractResponse call(Node broker, AbstractRequest.Builder<?> request) {
     try {
       if (!NetworkClientUtils.awaitReady(network, broker, Time.SYSTEM, timeoutMillis)) {
         throw new IOException("no connection in time");
@@ -66,7 +66,11 @@ final class LeaderCalls implements AutoCloseable {
 
   @Override
   public void close() {
-    network.close();
-    metrics.close();
+    // This ends a call that waits.
+    network.initiateClose();
+    synchronized (this) {
+      network.close();
+      metrics.close();
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.gridfold.cli.kafka;
 
+import java.util.function.Function;
+import org.apache.kafka.common.errors.RetriableException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,11 +30,34 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
  * What the partitions' leaders have in their logs, and a consumer is not shown. Each call blocks,
  * and throws Kafka's own exceptions. One thread uses it.
  */
-record Logs(Brokers brokers, LeaderCalls calls) {
+final class Logs {
   /** The last that names a topic, and needs no id. */
   private static final short FETCH_VERSION = 12;
 
   private static final int FETCH_BYTES = 1 << 20;
+
+  private final Brokers brokers;
+  private final LeaderCalls calls;
+
+  /** They are asked for again only after a failure, since that question may go to any broker. */
+  private Map<TopicPartition, Node> leaders = Map.of();
+
+  Logs(Brokers brokers, LeaderCalls calls) {
+    this.brokers = brokers;
+    this.calls = calls;
+  }
+
+  Brokers brokers() {
+    return brokers;
+  }
+
+  /** As {@link #parted}, for those partitions that have a leader just now. */
+  Map<TopicPartition, OffsetAndMetadata> partedWhereLed(Map<TopicPartition, Position> positions) {
+    leaders = brokers.leaders();
+    var led = new HashMap<>(positions);
+    led.keySet().retainAll(leaders.keySet());
+    return parted(led);
+  }
 
   /**
    * The positions that were read from another log than the leader's, each with the offset at which
@@ -45,17 +70,19 @@ record Logs(Brokers brokers, LeaderCalls calls) {
     var read = new HashMap<>(positions);
     // A start's epoch may be that of a leader which never wrote, and so be in no log.
     read.values().removeIf(position -> position.isStart() || position.epoch().isEmpty());
-    if (read.isEmpty()) {
-      return Map.of();
-    }
+    return withLeaders(read.keySet(), known -> parted(read, known));
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> parted(
+      Map<TopicPartition, Position> read, Map<TopicPartition, Node> known) {
     var questions = new HashMap<Node, OffsetForLeaderTopicCollection>();
-    leaders(read.keySet())
-        .forEach((partition, leader) -> {
+    read.forEach((partition, position) -> {
+ Node leader = Objects.requireNonNull(known.get(partition));
           var topics = questions.computeIfAbsent(leader, _ -> new OffsetForLeaderTopicCollection());
           if (topics.find(partition.topic()) == null) {
             topics.add(new OffsetForLeaderTopic().setTopic(partition.topic()));
           }
-          int epoch = Objects.requireNonNull(read.get(partition)).epoch().orElseThrow();
+          int epoch = position.epoch().orElseThrow();
           topics
               .find(partition.topic())
               .partitions()
@@ -99,6 +126,12 @@ record Logs(Brokers brokers, LeaderCalls calls) {
 
   /** Some batches, from the one at an offset or the next after it. None if that is out of range. */
   Iterable<? extends RecordBatch> batches(TopicPartition partition, long offset) {
+    return withLeaders(
+        Set.of(partition),
+        known -> batches(partition, offset, Objects.requireNonNull(known.get(partition))));
+  }
+
+  private Iterable<? extends RecordBatch> batches(TopicPartition partition, long offset, Node leader) {
     var wanted =
         new FetchRequest.PartitionData(
             Uuid.ZERO_UUID,
@@ -109,7 +142,6 @@ record Logs(Brokers brokers, LeaderCalls calls) {
     var request =
         FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 0, Map.of(partition, wanted))
             .isolationLevel(IsolationLevel.READ_UNCOMMITTED);
-    Node leader = Objects.requireNonNull(leaders(Set.of(partition)).get(partition));
     var reply = (FetchResponse) calls.call(leader, request);
     reply.error().maybeThrow();
     var found = reply.responseData(Map.of(), FETCH_VERSION).get(partition);
@@ -125,14 +157,22 @@ record Logs(Brokers brokers, LeaderCalls calls) {
     return FetchResponse.recordsOrFail(found).batches();
   }
 
-  private Map<TopicPartition, Node> leaders(Set<TopicPartition> partitions) {
-    var leaders = new HashMap<>(brokers.leaders());
-    leaders.keySet().retainAll(partitions);
+  /** Asks the partitions' leaders, and once more if those may have changed since the last call. */
+  private <T> T withLeaders(
+      Set<TopicPartition> partitions, Function<Map<TopicPartition, Node>, T> question) {
+    if (leaders.keySet().containsAll(partitions)) {
+      try {
+        return question.apply(leaders);
+      } catch (RetriableException moved) {
+        leaders = Map.of();
+      }
+    }
+    leaders = brokers.leaders();
     var others = new HashSet<>(partitions);
     others.removeAll(leaders.keySet());
     if (!others.isEmpty()) {
       throw new LeaderNotAvailableException("there is no leader for " + others);
     }
-    return leaders;
+    return question.apply(leaders);
   }
 }

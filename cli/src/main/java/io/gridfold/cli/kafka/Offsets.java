@@ -1,5 +1,8 @@
 package io.gridfold.cli.kafka;
 
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.RetriableException;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
@@ -18,7 +21,6 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * One consumer's positions. Kafka never picks one: a partition is paused until {@link Starts} has.
@@ -26,6 +28,9 @@ import org.apache.kafka.common.errors.RetriableException;
  * committed meanwhile is never taken for a position in the new one. The consumer's thread owns it.
  */
 final class Offsets implements ConsumerRebalanceListener {
+  /** How often it looks again at partitions that cannot be read yet. */
+  private static final long PLACING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Consumer<?, ?> consumer;
   private final Logs logs;
   private final GroupOffsets group;
@@ -37,6 +42,7 @@ final class Offsets implements ConsumerRebalanceListener {
   private final Map<TopicPartition, Position> lastCommitted = new HashMap<>();
   private final Map<TopicPartition, Position> lostWhileUncommitted = new HashMap<>();
   private boolean joined;
+  private long nextPlacingNanos = System.nanoTime();
 
   Offsets(
       Consumer<?, ?> consumer,
@@ -79,7 +85,7 @@ final class Offsets implements ConsumerRebalanceListener {
 
   /** Lets the consumer read the partitions that it has been given since the last call. */
   void place() throws IOException, TopicMadeAgain {
-    if (!joined || isPlaced()) {
+    if (!joined || isPlaced() || System.nanoTime() - nextPlacingNanos < 0) {
       return;
     }
     group.refresh();
@@ -89,6 +95,13 @@ final class Offsets implements ConsumerRebalanceListener {
     }
     var existing = new HashSet<>(unplaced);
     existing.retainAll(group.topicIds().keySet());
+    if (!existing.isEmpty()) {
+      // A question about a partition with no leader would block, and hold up the others.
+      existing.retainAll(logs.brokers().leaders().keySet());
+    }
+    if (existing.size() < unplaced.size()) {
+      nextPlacingNanos = System.nanoTime() + PLACING_NANOS;
+    }
     for (TopicPartition partition : existing) {
       String id = Objects.requireNonNull(group.topicIds().get(partition));
       Position committed = group.committed().get(partition);
@@ -143,8 +156,7 @@ final class Offsets implements ConsumerRebalanceListener {
             return;
           }
           var to =
-              new Position(
-                  next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
+              new Position(next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
           try {
             // One leader wrote all records of an epoch, so within it they always follow on.
             if (!to.epoch().equals(from.epoch())) {
@@ -174,6 +186,19 @@ final class Offsets implements ConsumerRebalanceListener {
    */
   void requireSameLogs() {
     requireNone(logs.parted(positions));
+  }
+
+  /** The same, as a question that another thread may ask. Running its answer may throw. */
+  Supplier<Runnable> sameLogsQuestion(Logs own) {
+    Map<TopicPartition, Position> asked = Map.copyOf(positions);
+    return () -> {
+      var parted = new HashMap<>(own.partedWhereLed(asked));
+      return () -> {
+        // A position that has moved since was checked then.
+        parted.keySet().removeIf(partition -> !Objects.equals(asked.get(partition), positions.get(partition)));
+        requireNone(parted);
+      };
+    };
   }
 
   private void requireNone(Map<TopicPartition, OffsetAndMetadata> parted) {

@@ -17,16 +17,19 @@ import org.jspecify.annotations.Nullable;
  * crash, a rebalance or a lost commit merely repeats readings, which count once. The command's
  * thread owns it.
  *
+ * @param routineLogs for the routine checks alone, which run on other threads
  * @param end null if it follows the topics until it is stopped
  */
 record Subscription(
     GroupOffsets group,
+    Logs routineLogs,
     OffsetNotes notes,
     RecordSink sink,
     BadRecordRatio badRatio,
     @Nullable End end,
     BooleanSupplier stopping) {
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration ROUTINE = Duration.ofSeconds(10);
   private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_UNKEPT_BYTES = 32 << 20;
 
@@ -37,17 +40,23 @@ record Subscription(
   void follow(Consumer<byte[], byte[]> consumer, Offsets offsets)
       throws IOException, TopicMadeAgain {
     long reportNanos = System.nanoTime();
-    long checkNanos = reportNanos;
+    var refresh = new Errand<GroupOffsets.Answer>(ROUTINE);
+    var check = new Errand<Runnable>(ROUTINE);
     for (boolean last = false; !last; ) {
       boolean idle = false;
       try {
         idle = !gather(consumer, offsets) && offsets.isPlaced();
         patiently(offsets::place);
-        boolean atEnd = idle && end != null && !stopping.getAsBoolean() && end.isReached(consumer);
-        if (atEnd || System.nanoTime() - checkNanos >= REPORT_NANOS) {
-          checkNanos = System.nanoTime();
-          last = patiently(offsets::requireSameLogs) && atEnd;
+        patiently(() -> check.take().ifPresent(Runnable::run));
+        if (check.isDue()) {
+          check.start(offsets.sameLogsQuestion(routineLogs));
         }
+        last =
+            idle
+                && end != null
+                && !stopping.getAsBoolean()
+                && end.isReached(consumer)
+                && patiently(offsets::requireSameLogs);
       } catch (OffsetOutOfRangeException e) {
         idle = false;
         patiently(() -> offsets.recover(e));
@@ -65,10 +74,21 @@ record Subscription(
       }
       if (!last && System.nanoTime() - reportNanos >= REPORT_NANOS) {
         sink.report();
-        patiently(group::refresh);
         notes.save();
         reportNanos = System.nanoTime();
       }
+      if (!last) {
+        patiently(() -> refresh(refresh));
+      }
+    }
+  }
+
+  private void refresh(Errand<GroupOffsets.Answer> errand) throws IOException, TopicMadeAgain {
+    if (errand.take().orElse(null) instanceof GroupOffsets.Answer answer) {
+      group.refresh(answer);
+      notes.save();
+    } else if (errand.isDue()) {
+      errand.start(group.question());
     }
   }
 

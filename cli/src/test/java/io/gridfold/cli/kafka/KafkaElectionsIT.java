@@ -1,5 +1,7 @@
 package io.gridfold.cli.kafka;
 
+import java.util.Collections;
+import org.apache.kafka.clients.admin.NewPartitions;
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -26,12 +28,12 @@ class KafkaElectionsIT extends KafkaFixture {
 
   @Test
   void recordsOfAnEarlierLeaderThatReturnsAreRead() throws Exception {
-    // The group's own topic must lie on the broker that stays.
-    createTopic("first");
+    // The groups' own topic must lie on the broker that stays.
+    admin.createTopics(List.of(new NewTopic("first", Map.of(0, List.of(1))))).all().get();
     toEnd(live, "first").succeeded();
     try (var one = new KafkaBroker(dir.resolve("one"), broker, 2);
         var two = new KafkaBroker(dir.resolve("two"), broker, 3)) {
-      Gridfold.await("three brokers", () -> admin.describeCluster().nodes().get().size() == 3);
+      Gridfold.await("both brokers", () -> brokers().containsAll(List.of(2, 3)));
       var topics = new ArrayList<NewTopic>();
       for (String name : SECOND_HAS.keySet()) {
         topics.add(
@@ -73,6 +75,32 @@ class KafkaElectionsIT extends KafkaFixture {
             assertTrue(log("followed").contains("lost the end"), log("followed"));
           });
     }
+  }
+
+  @Test
+  void anAddedPartitionWithNoLeaderHoldsUpNoOther() throws Exception {
+    admin.createTopics(List.of(new NewTopic("split", Map.of(0, List.of(1))))).all().get();
+    toEnd(live, "split").succeeded();
+    try (var other = new KafkaBroker(dir.resolve("other"), broker, 4)) {
+      Gridfold.await(
+          "the broker", () -> brokers().contains(4));
+      var added = NewPartitions.increaseTo(9, Collections.nCopies(8, List.of(4)));
+      admin.createPartitions(Map.of("split", added)).all().get();
+      sendTo("split", 8, 10, 20);
+      other.kill();
+      sendTo("split", 0, 0, 10);
+      Gridfold.await(
+          "the broker to be fenced", () -> !brokers().contains(4));
+      follow("split");
+      Gridfold.await("the sound partition", () -> committed(group("split")) == 10);
+      other.start();
+      Gridfold.await("the others", () -> committed(group("split")) == 20);
+      Samples.assertHolds(20, live, 0, "split");
+    }
+  }
+
+  private List<Integer> brokers() throws Exception {
+    return admin.describeCluster().nodes().get().stream().map(Node::id).toList();
   }
 
   private void assertReadsAgain(String name, int readings) throws Exception {
