@@ -9,7 +9,8 @@ scrolled out.
 
 **Fix.** Both are asked for again with the first answer after 5 s, which covers a retention too. Two smaller faults of the page went with
 it. Last week was shifted by one length for the whole chart, so it was an hour off on one side of a clock change; each point now has its
-own. And a long edge was drawn straight on the Mercator map, though it is counted straight in degrees; it is now drawn in short steps.
+own. And a long edge was drawn straight on the Mercator map, though it is counted straight in degrees; it is now drawn in short steps,
+in a file of districts too.
 
 **Cost.** A tab that follows a region asks for two more series every 5 to 15 s.
 

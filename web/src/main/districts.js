@@ -6,7 +6,7 @@ import { figure, summary } from "./format.js";
 import { keepFresh } from "./freshness.js";
 import { showLegend } from "./legend.js";
 import { ranking } from "./ranking.js";
-import { NO_REGION, pixels } from "./shapes.js";
+import { NO_REGION, pixels, straightInDegrees } from "./shapes.js";
 import { follow, go, READINGS, state, timeBounds, valueBounds } from "./state.js";
 
 /** @typedef {import("./district-file.js").District} District */
@@ -117,12 +117,39 @@ export function showDistricts(map) {
 }
 
 /** @type {(feature: GeoJSON.Feature, renderer: L.Renderer) => L.GeoJSON} */
-function layerOf(feature, renderer) {
+export function layerOf(feature, renderer) {
   const radius = Number(feature.properties?.radius);
-  return L.geoJSON(feature, {
+  /** @type {GeoJSON.Feature} */
+  const drawn = { ...feature, geometry: inSteps(feature.geometry) };
+  return L.geoJSON(drawn, {
     style: { renderer },
     pointToLayer: (_, centre) => L.circle(centre, { radius, renderer }),
   });
+}
+
+/**
+ * The same geometry, with its edges in the steps that follow the counted ones.
+ * @type {(geometry: GeoJSON.Geometry) => GeoJSON.Geometry}
+ */
+function inSteps(geometry) {
+  /** @type {(positions: GeoJSON.Position[]) => GeoJSON.Position[]} */
+  const line = (positions) =>
+    straightInDegrees(positions.map(([lng = 0, lat = 0]) => L.latLng(lat, lng))).map(
+      ({ lng, lat }) => [lng, lat],
+    );
+  switch (geometry.type) {
+    case "LineString":
+      return { ...geometry, coordinates: line(geometry.coordinates) };
+    case "MultiLineString":
+    case "Polygon":
+      return { ...geometry, coordinates: geometry.coordinates.map(line) };
+    case "MultiPolygon":
+      return { ...geometry, coordinates: geometry.coordinates.map((rings) => rings.map(line)) };
+    case "GeometryCollection":
+      return { ...geometry, geometries: geometry.geometries.map(inSteps) };
+    default:
+      return geometry;
+  }
 }
 
 /** @type {(district: District, colour: string, chosen: boolean, map: L.Map) => L.PathOptions} */

@@ -115,7 +115,7 @@ export function layersOf(shape, map) {
  * The nodes' edges are straight in degrees, and so curved on the map. These steps follow them.
  * @param {L.LatLng[]} points
  */
-function straightInDegrees(points) {
+export function straightInDegrees(points) {
   return points.flatMap((to, i) => {
     const from = points[i - 1] ?? to;
     const [north, east] = [to.lat - from.lat, to.lng - from.lng];

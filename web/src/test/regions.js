@@ -43,6 +43,22 @@ export function testRegions() {
     assert.match(drawn.join(), /,10,50,/);
   });
 
+  pageTest("a district's long edge is drawn where the nodes count it", async (visit) => {
+    const page = await visit(`${url}/#map=5,50,10`);
+    const drawn = await page.evaluate(async (path) => {
+      /** @type {typeof import("../main/districts.js")} */
+      const { layerOf } = await import(path);
+      const ring = JSON.parse("[[0, 40], [20, 60], [20, 40], [0, 40]]");
+      /** @type {GeoJSON.Geometry} */
+      const polygons = { type: "MultiPolygon", coordinates: [[ring]] };
+      /** @type {GeoJSON.Geometry} */
+      const geometry = { type: "GeometryCollection", geometries: [polygons] };
+      const layer = layerOf({ type: "Feature", properties: {}, geometry }, L.canvas());
+      return JSON.stringify(layer.toGeoJSON());
+    }, "/page/districts.js");
+    assert.match(drawn, /\[10,50\]/);
+  });
+
   pageTest("a circle, a polygon and a corridor count what is inside them", async (visit) => {
     await write("shapes", spots(Date.now() - 60_000));
     const page = await visit(`${url}/#dataset=shapes&map=13,50,10`);
