@@ -38,6 +38,9 @@ public final class Input {
   /** A little below the usual, so that the columns seldom grow. */
   private static final int ROW_BYTES = 56;
 
+  /** So much of GeoJSON shows whether it has a feature on each line. */
+  private static final int FEATURE_BYTES = 16 << 10;
+
   private Input() {}
 
   /** Reads a whole body, which is not compressed. It keeps no reference to the bytes. */
@@ -102,6 +105,18 @@ public final class Input {
       throws IOException {
     if (format == InputFormat.CSV) {
       new CsvInput(options, clock, batches).read(in);
+      return;
+    }
+    if (format == InputFormat.GEOJSON && options.skipsBadRows()) {
+      byte[] head = in.readNBytes(FEATURE_BYTES);
+      var whole = new PushbackInputStream(in, head.length + 1);
+      whole.unread(head);
+      var json = new JsonInput(new PlainText(whole, expectedBytes), options, clock, batches);
+      if (JsonInput.startsWithFeatureLine(head)) {
+        json.readFeatureLines();
+      } else {
+        json.readDocuments();
+      }
       return;
     }
     var text = new PlainText(in, expectedBytes);

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import java.io.ByteArrayInputStream;
 import static io.gridfold.input.BadInputException.quote;
 
 import java.io.IOException;
@@ -30,6 +31,9 @@ final class JsonInput {
   /** The number of the row that is read next. */
   private long element = 1;
 
+  private boolean inCollection;
+  private boolean byLines;
+
   JsonInput(PlainText text, InputOptions options, LongSupplier clockMillis, Batches batches) {
     format = batches.format;
     this.text = text;
@@ -58,6 +62,51 @@ final class JsonInput {
       throw e.getCause();
     } catch (JacksonException e) {
       throw new BadInputException(format, element, JsonTokens.reason(e));
+    }
+  }
+
+  /** Reads GeoJSON that has a feature on each line, so that a broken line spoils no other. */
+  void readFeatureLines() throws IOException {
+    byLines = true;
+    for (var lines = new ByteLines(text.rest(""), text.bytes.length, 0); lines.next(); ) {
+      if (lines.firstVisible() != '{') {
+        if (lines.firstVisible() >= 0) {
+          end(element++, "each line must be one feature, as the first is");
+        }
+        continue;
+      }
+      try (JsonParser parser = JsonTokens.parserOf(lines)) {
+        while (parser.nextToken() != null) {
+          readGeoJson(parser);
+        }
+      } catch (JacksonException e) {
+        if (inCollection) {
+          throw new BadInputException(format, element, JsonTokens.reason(e));
+        }
+        batches.countBroken(element, JsonTokens.reason(e));
+        end(element++, JsonTokens.reason(e));
+      }
+    }
+  }
+
+  /** Whether the first line is one whole feature, and so is no start of a collection. */
+  static boolean startsWithFeatureLine(byte[] head) throws IOException {
+    var lines = new ByteLines(new ByteArrayInputStream(head), head.length + 1, 0);
+    if (!lines.next() || lines.firstVisible() != '{') {
+      return false;
+    }
+    try (JsonParser parser = JsonTokens.parserOf(lines)) {
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        if (name.equals("features")) {
+          return false;
+        }
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      return parser.nextToken() == null;
+    } catch (JacksonException _) {
+      return false;
     }
   }
 
@@ -119,7 +168,9 @@ final class JsonInput {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
         collection = true;
+        inCollection = true;
         readElements(parser);
+        inCollection = false;
       } else if (name.equals("crs")) {
         ReferenceSystem.requireWgs84(parser);
       } else {
@@ -138,6 +189,7 @@ final class JsonInput {
       end(element, row.read(parser));
       element++;
       if (shallow
+          && !byLines
           && parser.currentToken() == JsonToken.END_OBJECT
           && draft.readsPoints()
           && tokens.isAtCursor(parser)) {

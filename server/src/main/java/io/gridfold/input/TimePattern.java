@@ -73,7 +73,8 @@ final class TimePattern {
     }
     String before = pattern.substring(0, name.start());
     beforeZoneName = formatter(before);
-    withoutZoneName = formatter(before + pattern.substring(name.end()));
+    // The empty section keeps two quotes from meeting, which would stand for one.
+    withoutZoneName = formatter(before + "[]" + pattern.substring(name.end()));
     if (name.find()) {
       throw wrong("names the zone twice");
     }

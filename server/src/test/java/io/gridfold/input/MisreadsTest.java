@@ -244,6 +244,25 @@ class MisreadsTest {
   }
 
   @Test
+  void aBrokenLineOfFeaturesIsTheOnlyOneLeftOut() {
+    String feature =
+        "{'type':'Feature','id':'a','geometry':{'coordinates':[2,1]},'properties':{'time':%s,'value':1}}\n"
+            .formatted(TIME)
+            .replace('\'', '"');
+    String body = feature + feature.substring(0, 50) + "\n\n" + feature + "junk\n" + feature;
+    Parsed parsed = parse(GEOJSON, utf8(body), "on_error=skip");
+    assertEquals(3, parsed.rows().size());
+    assertEquals(List.of(2L, 4L), parsed.errors().stream().map(Parsed.BadRow::line).toList());
+    assertRefused(2, "not valid JSON", GEOJSON, body);
+
+    String collection = "{\"features\":[" + feature.strip() + "," + feature.strip() + "]}\n";
+    String mixed = feature + collection + feature.strip() + feature;
+    assertEquals(5, read(GEOJSON, mixed, "on_error=skip").size());
+    assertRefused(
+        3, "not valid JSON", GEOJSON, feature + collection.substring(0, 130), "on_error=skip");
+  }
+
+  @Test
   void aShortRowThatStartsWithAHashIsNoComment() {
     String columns = "columns=sensor,time,lat,lon,value";
     String cut = "#17," + TIME + ",52.5";
