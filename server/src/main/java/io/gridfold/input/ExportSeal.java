@@ -8,21 +8,24 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Lets an import tell a whole export from a part, in any format and with no mark in the text. An
- * export promises no order, so the order of its first rows can say two things:
+ * export promises no order, so the order of some rows can say three things:
  *
  * <ul>
  *   <li>The opening rows rise by their hashes, as those of one other file in 479 million do. That
  *       says that this is an export.
  *   <li>The naming rows after them rise by hashes that are seeded with the export's last row. That
  *       says where it ends.
+ *   <li>The closing rows, before that last one, rise by hashes that are seeded with the sum of all
+ *       rows' hashes. That says that none was changed. A short export has fewer of them.
  * </ul>
  *
  * An export with too few rows to name its last seeds the opening rows' hashes with its number of
- * rows. One with fewer than the opening rows has no seal. Files keep theirs, so the hash and the
- * counts must never change.
+ * rows. One with fewer than the opening rows has only closing rows. Files keep theirs, so the hash
+ * and the counts must never change.
  */
 public final class ExportSeal {
   /** So many rows show that an input is an export. */
@@ -33,17 +36,29 @@ public final class ExportSeal {
   /** More naming rows are written than read, so that a filter may take some out. */
   private static final int SEALING_ROWS = OPENING_ROWS + NAMING_ROWS + 4;
 
+  private static final int CLOSING_ROWS = 12;
+
   private ExportSeal() {}
 
   /** Puts an export's rows in order. One thread uses it at a time. */
   static final class Writer {
     private final List<Rows> waiting = new ArrayList<>();
     private Rows last = Rows.NONE;
+    private Rows closing = Rows.NONE;
+    private long sum;
 
     /** The rows to send now, which may be none. */
     Rows next(Rows page) {
-      if (last.size() > 0 || page.size() == 0) {
+      if (page.size() == 0) {
         return page;
+      }
+      for (int row = 0; row < page.size(); row++) {
+        sum += hash(page, row);
+      }
+      var ordered = new RowsBuilder(page.size() + SEALING_ROWS);
+      if (last.size() > 0) {
+        addAllButClosing(ordered, Rows.join(List.of(closing, page)), 0);
+        return ordered.build();
       }
       waiting.add(page);
       Rows rows = Rows.join(waiting);
@@ -51,29 +66,37 @@ public final class ExportSeal {
         return Rows.NONE;
       }
       waiting.clear();
-      var kept = new RowsBuilder(1);
-      kept.add(rows, SEALING_ROWS);
-      last = kept.build();
-      var ordered = new RowsBuilder(rows.size());
+      last = slice(rows, SEALING_ROWS, SEALING_ROWS + 1);
       addRising(ordered, rows, 0, OPENING_ROWS, 0);
       addRising(ordered, rows, OPENING_ROWS, SEALING_ROWS, hash(last, 0));
-      ordered.add(rows, SEALING_ROWS + 1, rows.size());
+      addAllButClosing(ordered, rows, SEALING_ROWS + 1);
       return ordered.build();
+    }
+
+    private void addAllButClosing(RowsBuilder ordered, Rows rows, int from) {
+      int until = Math.max(from, rows.size() - CLOSING_ROWS);
+      ordered.add(rows, from, until);
+      closing = slice(rows, until, rows.size());
     }
 
     /** The rows that end the export. */
     Rows end() {
-      return last.size() > 0 ? last : counted(Rows.join(waiting));
+      var ordered = new RowsBuilder(SEALING_ROWS);
+      if (last.size() == 0) {
+        Rows rows = Rows.join(waiting);
+        int opening = rows.size() < OPENING_ROWS ? 0 : OPENING_ROWS;
+        addRising(ordered, rows, 0, opening, rows.size());
+        addAllButClosing(ordered, rows, opening);
+      }
+      addRising(ordered, closing, 0, closing.size(), sum);
+      ordered.add(last, 0, last.size());
+      return ordered.build();
     }
 
-    private static Rows counted(Rows rows) {
-      if (rows.size() < OPENING_ROWS) {
-        return rows;
-      }
-      var ordered = new RowsBuilder(rows.size());
-      addRising(ordered, rows, 0, OPENING_ROWS, rows.size());
-      ordered.add(rows, OPENING_ROWS, rows.size());
-      return ordered.build();
+    private static Rows slice(Rows rows, int from, int until) {
+      var part = new RowsBuilder(until - from);
+      part.add(rows, from, until);
+      return part.build();
     }
 
     private static void addRising(RowsBuilder into, Rows rows, int from, int until, long seed) {
@@ -94,10 +117,17 @@ public final class ExportSeal {
     private int count;
 
     private boolean endsByCount;
+    private long opened;
+
+    /** The rows so far, and those up to the end of the latest export. */
+    private long rowsSeen;
+
+    private long rowsInExports;
 
     public void add(Rows rows) {
       for (int row = 0; row < rows.size() && (open || size < OPENING_ROWS); row++) {
         long hash = hash(rows, row);
+        rowsSeen++;
         boolean named = count == 0 && size == hashes.length;
         if (size < hashes.length) {
           hashes[size] = hash;
@@ -109,6 +139,7 @@ public final class ExportSeal {
         if (endsByCount || (named && rise(OPENING_ROWS, hashes.length, hash))) {
           size = 0;
           open = false;
+          rowsInExports = rowsSeen;
         }
       }
     }
@@ -133,6 +164,7 @@ public final class ExportSeal {
                 .filter(candidate -> rise(0, OPENING_ROWS, candidate))
                 .findFirst();
         open = seed.isPresent();
+        opened += open ? 1 : 0;
         count = seed.orElse(0);
       }
     }
@@ -143,6 +175,43 @@ public final class ExportSeal {
         at++;
       }
       return at == until;
+    }
+  }
+
+  /** Tells whether one file's rows are as an export left them. One thread uses it. */
+  public static final class Check {
+    private final Reader reader = new Reader();
+    private final long[] latest = new long[CLOSING_ROWS + 1];
+    private long size;
+    private long sum;
+
+    public void add(Rows rows) {
+      reader.add(rows);
+      for (int row = 0; row < rows.size(); row++) {
+        long hash = hash(rows, row);
+        latest[(int) (size++ % latest.length)] = hash;
+        sum += hash;
+      }
+    }
+
+    /** If not, it is an export from before 0.4.1, a tiny one, or one whose first rows changed. */
+    public boolean opensAsExport() {
+      return reader.opened > 0;
+    }
+
+    public boolean isUnchanged() {
+      if (size >= OPENING_ROWS && (reader.opened != 1 || reader.rowsInExports != size)) {
+        return false;
+      }
+      boolean named = size > SEALING_ROWS;
+      long until = named ? size - 1 : size;
+      long first = named ? SEALING_ROWS : size < OPENING_ROWS ? 0 : OPENING_ROWS;
+      return LongStream.range(Math.max(first, until - CLOSING_ROWS) + 1, until)
+          .allMatch(row -> rank(row - 1) <= rank(row));
+    }
+
+    private long rank(long row) {
+      return mix(sum, latest[(int) (row % latest.length)]);
     }
   }
 

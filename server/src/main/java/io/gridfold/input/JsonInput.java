@@ -1,8 +1,8 @@
 package io.gridfold.input;
 
-import java.io.ByteArrayInputStream;
 import static io.gridfold.input.BadInputException.quote;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.LongSupplier;

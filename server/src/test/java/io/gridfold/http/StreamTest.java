@@ -201,8 +201,9 @@ class StreamTest {
       }
     }
     assertEquals(201, String.join("", pieces).lines().count());
-    // The row that the seal names is held back too, and nothing else.
-    String end = "\n" + String.join("", pieces).lines().toList().getLast() + "\n";
+    // The seal's 12 closing rows and its last are held back too, and nothing else.
+    List<String> closing = String.join("", pieces).lines().skip(201 - 13).toList();
+    String end = "\n" + String.join("\n", closing) + "\n";
     assertEquals(List.of(end), pieces.stream().filter(piece -> piece.endsWith("\n")).toList());
   }
 

@@ -2,6 +2,7 @@ package io.gridfold.cli.data;
 
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
+import io.gridfold.input.ExportSeal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -41,20 +42,35 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ExportFormat format = ExportFormat.choose(output, askedFormat);
-    if (!overwrite && Saver.wouldReplace(output) && !ExportText.isExport(output)) {
-      throw new IOException(
-          output + " exists, and is not an export. Give another name, or --overwrite");
-    }
+    boolean keepsOld = !overwrite && Saver.wouldReplace(output) && mayHoldEdits();
     Gridfold client = cluster.connect();
     Saver.Copy copy =
         Saver.isStream(output) && format != ExportFormat.TABLE
             ? (in, out) -> stream(format, in, out)
             : (in, out) -> copy(format, in, out);
-    Saver.save(() -> client.export(selection.query()), output, copy);
+    Saver.save(() -> client.export(selection.query()), output, copy, keepsOld);
     if (!output.equals(Sources.STANDARD)) {
       Progress.say("Exported cut " + cut + " to " + output + ".");
     }
     return 0;
+  }
+
+  /**
+   * Throws if the file is no export, or one that was changed. One with no seal may be from before
+   * 0.4.1, which a nightly job must still replace, but nothing shows that it is unchanged.
+   */
+  private boolean mayHoldEdits() throws IOException {
+    var seal = new ExportSeal.Check();
+    if (!ExportText.isExport(output, seal::add)) {
+      throw new IOException(
+          output + " exists, and is not an export. Give another name, or --overwrite");
+    }
+    if (!seal.isUnchanged() && seal.opensAsExport()) {
+      throw new IOException(
+          output
+              + " is an export that was changed or broke off. Give another name, or --overwrite");
+    }
+    return !seal.isUnchanged();
   }
 
   private void stream(ExportFormat format, Download in, OutputStream out) throws IOException {

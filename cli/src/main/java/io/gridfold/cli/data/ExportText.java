@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -30,7 +31,7 @@ final class ExportText {
     void take(Rows rows) throws IOException;
   }
 
-  private record Source(InputFormat format, InputStream in) {
+  private record Source(InputFormat format, InputStream in, Consumer<Rows> listener) {
     void forEachPage(PageSink sink) throws IOException {
       Input.stream(
           format,
@@ -39,6 +40,7 @@ final class ExportText {
           () -> StoredReadings.CLOCK_MILLIS,
           PAGE_ROWS,
           page -> {
+            listener.accept(page.rows());
             try {
               sink.take(page.rows());
             } catch (IOException e) {
@@ -55,24 +57,33 @@ final class ExportText {
     if (format == ExportFormat.CSV) {
       csv.transferTo(out);
     } else {
-      print(format, new Source(InputFormat.CSV, csv), out);
+      print(format, new Source(InputFormat.CSV, csv, _ -> {}), out);
     }
   }
 
   /** Whether a file is just what an export of its readings would be, and so holds nothing else. */
   static boolean isExport(Path file) throws IOException {
+    return isExport(file, _ -> {});
+  }
+
+  /** The same, and tells of its readings. */
+  static boolean isExport(Path file, Consumer<Rows> listener) throws IOException {
     var sources = new Sources(List.of(file));
     try (BufferedInputStream in = sources.open(file);
         BufferedInputStream again = sources.open(file)) {
       byte[] head = Sources.head(in);
       var same = new Comparison(again);
       if (TableExport.starts(head)) {
-        print(ExportFormat.TABLE, new Source(InputFormat.NDJSON, new TableExport(in)), same);
+        print(
+            ExportFormat.TABLE,
+            new Source(InputFormat.NDJSON, new TableExport(in), listener),
+            same);
       } else {
         switch (head.length == 0 ? 0 : head[0]) {
-          case '[' -> print(ExportFormat.JSON, new Source(InputFormat.JSON, in), same);
-          case '{', '\n' -> print(ExportFormat.NDJSON, new Source(InputFormat.NDJSON, in), same);
-          default -> print(ExportFormat.CSV, new Source(InputFormat.CSV, in), same);
+          case '[' -> print(ExportFormat.JSON, new Source(InputFormat.JSON, in, listener), same);
+          case '{', '\n' ->
+              print(ExportFormat.NDJSON, new Source(InputFormat.NDJSON, in, listener), same);
+          default -> print(ExportFormat.CSV, new Source(InputFormat.CSV, in, listener), same);
         }
       }
       return again.read() < 0;

@@ -39,7 +39,13 @@ final class Saver {
     return !isStream(target) && Files.exists(target) && Files.size(target) > 0;
   }
 
-  static void save(Supplier<Download> source, Path target, Copy copy) throws IOException {
+  /**
+   * Saves it.
+   *
+   * @param keepsOld whether a file that it replaces stays, under another name
+   */
+  static void save(Supplier<Download> source, Path target, Copy copy, boolean keepsOld)
+      throws IOException {
     boolean gzip = FileType.of(target).gzip();
     if (target.equals(Sources.STANDARD)) {
       write(source, new WholeWrites(new FileOutputStream(FileDescriptor.out)), false, copy);
@@ -49,16 +55,26 @@ final class Saver {
       }
     } else {
       replace(
-          source, Files.exists(target) ? target.toRealPath() : target.toAbsolutePath(), gzip, copy);
+          source,
+          Files.exists(target) ? target.toRealPath() : target.toAbsolutePath(),
+          gzip,
+          copy,
+          keepsOld);
     }
   }
 
-  private static void replace(Supplier<Download> source, Path file, boolean gzip, Copy copy)
+  private static void replace(
+      Supplier<Download> source, Path file, boolean gzip, Copy copy, boolean keepsOld)
       throws IOException {
     for (int attempt = 1; ; attempt++) {
       try (var part = new PartFile(file)) {
         write(source, part, gzip, copy);
-        if (wouldReplace(file)) {
+        if (keepsOld && wouldReplace(file)) {
+          Path old =
+              file.resolveSibling(file.getFileName() + "." + System.currentTimeMillis() + ".old");
+          Files.move(file, old);
+          Progress.say("%s may have been edited, so it is kept as %s.".formatted(file, old));
+        } else if (wouldReplace(file)) {
           Progress.say(
               "This replaces %s (%s, written %s)."
                   .formatted(

@@ -1,13 +1,13 @@
 package io.gridfold.cli.kafka;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Supplier;
 import io.gridfold.cli.data.Progress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;

@@ -71,7 +71,14 @@ final class KafkaIngest {
           End end = exitAtEnd ? new End(logs, committed) : null;
           var offsets = new Offsets(open, logs, committed, new Starts(notes, gaps), compaction);
           open.subscribe(topics, offsets);
-          new Subscription(committed, new Logs(brokers, routineCalls), notes, sink, badRatio, end, () -> stopping)
+          new Subscription(
+                  committed,
+                  new Logs(brokers, routineCalls),
+                  notes,
+                  sink,
+                  badRatio,
+                  end,
+                  () -> stopping)
               .follow(open, offsets);
           return;
         } catch (TopicMadeAgain e) {

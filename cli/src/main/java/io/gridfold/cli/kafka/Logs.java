@@ -1,7 +1,5 @@
 package io.gridfold.cli.kafka;
 
-import java.util.function.Function;
-import org.apache.kafka.common.errors.RetriableException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,12 +7,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -77,20 +77,20 @@ final class Logs {
       Map<TopicPartition, Position> read, Map<TopicPartition, Node> known) {
     var questions = new HashMap<Node, OffsetForLeaderTopicCollection>();
     read.forEach((partition, position) -> {
- Node leader = Objects.requireNonNull(known.get(partition));
-          var topics = questions.computeIfAbsent(leader, _ -> new OffsetForLeaderTopicCollection());
-          if (topics.find(partition.topic()) == null) {
-            topics.add(new OffsetForLeaderTopic().setTopic(partition.topic()));
-          }
-          int epoch = position.epoch().orElseThrow();
-          topics
-              .find(partition.topic())
-              .partitions()
-              .add(
-                  new OffsetForLeaderPartition()
-                      .setPartition(partition.partition())
-                      .setLeaderEpoch(epoch));
-        });
+      Node leader = Objects.requireNonNull(known.get(partition));
+      var topics = questions.computeIfAbsent(leader, _ -> new OffsetForLeaderTopicCollection());
+      if (topics.find(partition.topic()) == null) {
+        topics.add(new OffsetForLeaderTopic().setTopic(partition.topic()));
+      }
+      int epoch = position.epoch().orElseThrow();
+      topics
+          .find(partition.topic())
+          .partitions()
+          .add(
+              new OffsetForLeaderPartition()
+                  .setPartition(partition.partition())
+                  .setLeaderEpoch(epoch));
+    });
     var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
     questions.forEach((leader, topics) -> parted.putAll(ask(leader, topics, read)));
     return parted;
@@ -131,7 +131,8 @@ final class Logs {
         known -> batches(partition, offset, Objects.requireNonNull(known.get(partition))));
   }
 
-  private Iterable<? extends RecordBatch> batches(TopicPartition partition, long offset, Node leader) {
+  private Iterable<? extends RecordBatch> batches(
+      TopicPartition partition, long offset, Node leader) {
     var wanted =
         new FetchRequest.PartitionData(
             Uuid.ZERO_UUID,

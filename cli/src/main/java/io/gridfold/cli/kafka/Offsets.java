@@ -1,8 +1,5 @@
 package io.gridfold.cli.kafka;
 
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.errors.RetriableException;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
@@ -13,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,6 +20,7 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * One consumer's positions. Kafka never picks one: a partition is paused until {@link Starts} has.
@@ -156,7 +156,8 @@ final class Offsets implements ConsumerRebalanceListener {
             return;
           }
           var to =
-              new Position(next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
+              new Position(
+                  next.offset(), next.leaderEpoch().or(from::epoch), from.topicId(), false);
           try {
             // One leader wrote all records of an epoch, so within it they always follow on.
             if (!to.epoch().equals(from.epoch())) {
@@ -195,7 +196,9 @@ final class Offsets implements ConsumerRebalanceListener {
       var parted = new HashMap<>(own.partedWhereLed(asked));
       return () -> {
         // A position that has moved since was checked then.
-        parted.keySet().removeIf(partition -> !Objects.equals(asked.get(partition), positions.get(partition)));
+        parted
+            .keySet()
+            .removeIf(partition -> !Objects.equals(asked.get(partition), positions.get(partition)));
         requireNone(parted);
       };
     };

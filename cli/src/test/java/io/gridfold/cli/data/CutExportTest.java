@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.CsvExport;
 import io.gridfold.input.CsvStream;
+import io.gridfold.input.ExportSeal;
 import io.gridfold.input.Input;
 import io.gridfold.input.InputFormat;
 import io.gridfold.input.InputOptions;
@@ -140,6 +141,29 @@ class CutExportTest {
         assertFalse(ExportText.isExport(Files.writeString(file, export.replace(".321", ".3210"))));
       }
     }
+  }
+
+  @Test
+  void aChangeToAnyRowShows() throws IOException {
+    for (int size = 0; size < 70; size++) {
+      assertTrue(isUnchanged(export(ExportFormat.CSV, 0, size)), size + " rows");
+    }
+    for (int size : new int[] {11, 24, 32, 45, 100}) {
+      String export = export(ExportFormat.CSV, 0, size);
+      for (String line : export.lines().skip(1).toList()) {
+        assertFalse(isUnchanged(export.replace(line, line + "7")), line);
+        assertFalse(isUnchanged(export.replace(line + "\n", "")), line);
+        assertFalse(isUnchanged(export + "other " + line + "\n"), line);
+      }
+    }
+  }
+
+  private static boolean isUnchanged(String csv) {
+    var check = new ExportSeal.Check();
+    check.add(
+        Input.parse(InputFormat.CSV, InputOptions.DEFAULTS, csv.getBytes(UTF_8), Long.MAX_VALUE / 2)
+            .rows());
+    return check.isUnchanged();
   }
 
   private static Rows rows(int from, int count) {

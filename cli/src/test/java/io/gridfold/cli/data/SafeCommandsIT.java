@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -207,6 +208,37 @@ class SafeCommandsIT {
       Files.writeString(notes, own);
       assertSays(1, run(live, "", "export", "--dataset=named", "-o", notes), "--overwrite");
       assertEquals(own, Files.readString(notes));
+    }
+  }
+
+  @Test
+  void anExportLosesNoEditOfAnEarlierOne() throws Exception {
+    live.write(0, "edited", Samples.csv(0, 100));
+    Path folder = Files.createDirectory(dir.resolve("edited"));
+    Path file = folder.resolve("all.csv");
+    run(live, "", "export", "--dataset=edited", "-o", file).succeeded();
+    run(live, "", "export", "--dataset=edited", "-o", file).succeeded();
+    List<String> lines = Files.readAllLines(file);
+
+    var corrected = new ArrayList<>(lines);
+    corrected.set(50, lines.get(50) + ".5");
+    var added = new ArrayList<>(lines);
+    added.add("bus" + lines.get(50));
+    for (List<String> edited : List.of(corrected, added, lines.subList(0, 60))) {
+      Files.write(file, edited);
+      assertSays(1, run(live, "", "export", "--dataset=edited", "-o", file), "--overwrite");
+      assertEquals(edited, Files.readAllLines(file));
+    }
+
+    // With no seal, it may be an export of 0.4.0, which a nightly job must still replace.
+    var sorted = new ArrayList<>(corrected);
+    sorted.subList(1, sorted.size()).sort(null);
+    Files.write(file, sorted);
+    assertSays(0, run(live, "", "export", "--dataset=edited", "-o", file), "is kept as");
+    try (var files = Files.list(folder)) {
+      List<Path> others = files.filter(other -> !other.equals(file)).toList();
+      assertEquals(1, others.size());
+      assertEquals(sorted, Files.readAllLines(others.getFirst()));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.gridfold.cli.kafka;
 
-import java.util.Collections;
-import org.apache.kafka.clients.admin.NewPartitions;
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,9 +8,11 @@ import io.gridfold.cli.data.Samples;
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.Gridfold.Result;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
@@ -82,15 +82,13 @@ class KafkaElectionsIT extends KafkaFixture {
     admin.createTopics(List.of(new NewTopic("split", Map.of(0, List.of(1))))).all().get();
     toEnd(live, "split").succeeded();
     try (var other = new KafkaBroker(dir.resolve("other"), broker, 4)) {
-      Gridfold.await(
-          "the broker", () -> brokers().contains(4));
+      Gridfold.await("the broker", () -> brokers().contains(4));
       var added = NewPartitions.increaseTo(9, Collections.nCopies(8, List.of(4)));
       admin.createPartitions(Map.of("split", added)).all().get();
       sendTo("split", 8, 10, 20);
       other.kill();
       sendTo("split", 0, 0, 10);
-      Gridfold.await(
-          "the broker to be fenced", () -> !brokers().contains(4));
+      Gridfold.await("the broker to be fenced", () -> !brokers().contains(4));
       follow("split");
       Gridfold.await("the sound partition", () -> committed(group("split")) == 10);
       other.start();
