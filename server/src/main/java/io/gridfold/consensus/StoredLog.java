@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the machine's state, if one was taken
  * @param commands those after it; the last few may never have been committed
  * @param damaged whether entries that once followed them are lost
+ * @param group the newest members that it knew to be committed
  */
-public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged) {
+public record StoredLog(
+    byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged, Group group) {
   /** Whether the folder has none of a member's files. Blocks on the disk. */
   public static boolean isMissing(Disk disk) {
     return disk.list(RaftLogFile.FOLDER).isEmpty();
@@ -25,6 +27,7 @@ public record StoredLog(byte @Nullable [] snapshot, List<byte[]> commands, boole
     return new StoredLog(
         snapshot == null ? null : snapshot.state(),
         log.entries().stream().map(RaftEntry::command).filter(Objects::nonNull).toList(),
-        log.file().damage() != null || log.file().readReach() > log.lastIndex());
+        log.file().damage() != null || log.file().readReach() > log.lastIndex(),
+        log.standing().known());
   }
 }

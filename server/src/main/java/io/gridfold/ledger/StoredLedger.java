@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.consensus.Group;
 import io.gridfold.consensus.StoredLog;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Stored;
@@ -8,11 +9,13 @@ import io.gridfold.env.Stored;
 public final class StoredLedger {
   private final LedgerState state;
   private final boolean damaged;
+  private final Group group;
 
   /** Blocks on the disk, and does not change it. */
   public StoredLedger(Disk disk) {
     StoredLog log = StoredLog.read(disk);
     damaged = log.damaged();
+    group = log.group();
     state =
         log.snapshot() instanceof byte[] snapshot
             ? new LedgerState(Stored.decode(snapshot, LedgerState.Image.class))
@@ -23,6 +26,10 @@ public final class StoredLedger {
   /** Whether it once went on past its cut. */
   public boolean isDamaged() {
     return damaged;
+  }
+
+  public Group group() {
+    return group;
   }
 
   public long cut() {

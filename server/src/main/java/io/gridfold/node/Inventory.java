@@ -34,7 +34,7 @@ record Inventory(
 
   /** Blocks on the disk. */
   static Inventory read(Disk disk, int stream, boolean alone, DamageReports reports) {
-    if (disk.list("").contains(VERDICT)) {
+    if (isCondemned(disk)) {
       throw stop(new String(disk.read(VERDICT, 0, (int) disk.size(VERDICT)), UTF_8).strip());
     }
     Identity identity = null;
@@ -83,6 +83,11 @@ record Inventory(
       // The ledger cannot grow on a full disk either.
     }
     return stop(verdict);
+  }
+
+  /** Whether a start has found that the ledger lost its newest entries. Blocks on the disk. */
+  static boolean isCondemned(Disk disk) {
+    return disk.list("").contains(VERDICT);
   }
 
   private static DataLossException stop(String verdict) {

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,6 +40,10 @@ public final class Salvage {
   private final Map<String, Disk> folders;
   private final Identity newest;
   private final @Nullable StoredLedger ledger;
+
+  /** How many members of that ledger have a sound copy of it here. */
+  private final long witnesses;
+
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
 
   /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
@@ -47,32 +52,50 @@ public final class Salvage {
   /** Takes the folders by the names that its messages give them. */
   public Salvage(Map<String, Disk> folders) {
     this.folders = folders;
+    var ledgers = new ArrayList<StoredLedger>();
+    var filed = new ArrayList<Identity>();
     var identities = new ArrayList<Identity>();
-    StoredLedger longest = null;
     for (var folder : folders.entrySet()) {
       Disk disk = folder.getValue();
       var stored = new StoredLedger(disk);
+      Identity inFile = Identity.read(disk);
       List<Identity> known =
-          Stream.of(identityIn(stored), Identity.read(disk)).filter(Objects::nonNull).toList();
+          Stream.of(identityIn(stored), inFile).filter(Objects::nonNull).toList();
       if (known.isEmpty() && TileFolders.list(disk).isEmpty() && LogFile.list(disk).isEmpty()) {
         throw new IllegalArgumentException(folder.getKey() + " holds no data of a Gridfold node");
       }
+      ledgers.add(stored);
       identities.addAll(known);
-      long longestCut = longest == null ? 0 : longest.cut();
-      if (stored.cut() > longestCut
-          || (longest != null && stored.cut() == longestCut && !stored.isDamaged())) {
-        longest = stored;
+      if (inFile != null) {
+        filed.add(inFile);
       }
     }
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
       throw new IllegalArgumentException("these folders belong to different clusters");
     }
+    // The start that condemned a ledger had first added other entries in place of the lost ones.
+    boolean condemned = folders.values().stream().anyMatch(Inventory::isCondemned);
     newest =
-        identities.stream()
-            .max(Comparator.comparingLong(Identity::cut))
-            .orElse(new Identity(0, 0, 1, List.of()));
+        (condemned && !filed.isEmpty() ? filed : identities)
+            .stream()
+                .max(Comparator.comparingLong(Identity::cut))
+                .orElse(new Identity(0, 0, 1, List.of()));
     // One that is older than what the folders know would name tiles that are long replaced.
-    ledger = longest != null && longest.cut() >= newest.cut() ? longest : null;
+    ledger =
+        ledgers.stream()
+            .filter(each -> !condemned && each.cut() > 0 && each.cut() >= newest.cut())
+            .max(
+                Comparator.comparingLong(StoredLedger::cut)
+                    .thenComparing(each -> !each.isDamaged()))
+            .orElse(null);
+    witnesses =
+        ledgers.stream()
+            .filter(each ->
+                ledger != null
+                    && each.cut() > 0
+                    && !each.isDamaged()
+                    && each.group().equals(ledger.group()))
+            .count();
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
     for (Disk disk : folders.values()) {
       for (TileFolders.Found tile : TileFolders.list(disk)) {
@@ -123,12 +146,16 @@ public final class Salvage {
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
     var chunks = new HashSet<ChunkKey>();
+    // Other horizons may be from before a longer retention, and would drop readings that count.
+    boolean current = ledger != null && ledger.cut() >= highestCut() && !ledger.isDamaged();
     folders.forEach((name, disk) -> {
       Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
       for (TileFolders.Found tile : TileFolders.list(disk)) {
         if (datasets.get(tile.dataset()) instanceof Dataset dataset) {
           Consumer<Rows> saved =
-              rows -> pages.accept(page(dataset, dataset.horizonOfTile(tile.tile()), rows));
+              rows ->
+                  pages.accept(
+                      page(dataset, current ? dataset.horizonOfTile(tile.tile()) : 0, rows));
           new StoredTile(disk, tile.folder()).salvage(saved, named);
           // An unfinished copy vouches for nothing, so what it lacks is no further loss.
           new StoredTile(disk, tile.incoming()).salvage(saved, _ -> {});
@@ -143,7 +170,7 @@ public final class Salvage {
                 pages.accept(
                     page(
                         dataset,
-                        dataset.horizonOfStream(key.stream()),
+                        current ? dataset.horizonOfStream(key.stream()) : 0,
                         RowsCodec.decode(part.rows())));
               }
             }
@@ -153,17 +180,26 @@ public final class Salvage {
     if (ledger != null) {
       new Shortfall(ledger, checkpoints, chunks).report(losses);
     }
+    doubt().map(Loss::uncounted).ifPresent(losses);
+  }
+
+  /** Why the ledger that is here may not know of every acknowledged write. */
+  private Optional<String> doubt() {
     if (ledger == null || ledger.cut() < highestCut()) {
-      losses.accept(
-          Loss.uncounted(
-              "none of these folders has a current ledger to say which tiles are missing"));
-    } else if (ledger.isDamaged()) {
-      losses.accept(
-          Loss.uncounted(
-              "the ledger is damaged after cut "
-                  + ledger.cut()
-                  + ", so it cannot say which later writes are missing"));
+      return Optional.of(
+          "none of these folders has a current ledger to say which tiles are missing");
     }
+    if (ledger.isDamaged()) {
+      return Optional.of(
+          "the ledger is damaged after cut %d, so it cannot say which later writes are missing"
+              .formatted(ledger.cut()));
+    }
+    int voters = ledger.group().voters().size();
+    return voters - witnesses > voters / 2
+        ? Optional.of(
+            "the ledger here ends at cut %d, and its %d other members may have gone on without it"
+                .formatted(ledger.cut(), voters - witnesses))
+        : Optional.empty();
   }
 
   private static void readBuffer(

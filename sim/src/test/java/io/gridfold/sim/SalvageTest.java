@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,7 +12,9 @@ import io.gridfold.runtime.FileDisk;
 import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Rig;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.fault.OnlyDisk;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
 import java.io.IOException;
@@ -33,9 +36,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A salvage saves all that some folders hold, and names all else that their ledger knows of. */
 class SalvageTest {
   private static final int BATCHES = 20;
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final Settings SETTINGS =
+      Settings.tiny()
+          .with("checkpointNanos", 200 * SECONDS)
+          .with("tileMaxRows", 1L << 20)
+          .with("tileRowsPerSecond", 1 << 20);
 
   @TempDir Path dir;
-  private final World world = new World(1);
   private final Set<Integer> saved = new HashSet<>();
   private final List<String> losses = new ArrayList<>();
   private Rig rig;
@@ -43,12 +51,7 @@ class SalvageTest {
 
   @BeforeEach
   void start() {
-    Settings settings =
-        Settings.tiny()
-            .with("checkpointNanos", 200 * SECONDS)
-            .with("tileMaxRows", 1L << 20)
-            .with("tileRowsPerSecond", 1 << 20);
-    rig = Rig.start(world, settings, 1, 1);
+    rig = Rig.start(new World(1), SETTINGS, 1, 1);
     rig.health().await();
     writeIntoFiles();
   }
@@ -110,6 +113,47 @@ class SalvageTest {
   }
 
   @Test
+  void oneMemberOfThreeCannotSayThatNothingIsMissingAndTwoCan() throws IOException {
+    rig = Rig.start(new World(2), SETTINGS, 3, 3);
+    rig.health().await();
+    written = 0;
+    write();
+    List<Member> members = rig.cluster().members();
+    copy(members.getFirst(), "early", path -> path);
+    write();
+    copy(members.getLast(), "late", path -> path);
+
+    salvage("early");
+    assertEquals(BATCHES, saved.size());
+    assertOnlyLoss("2 other members may have gone on");
+    salvage("early", "late");
+    assertEquals(written, saved.size());
+    assertEquals(List.of(), losses);
+  }
+
+  /** The start that finds the ledger too short has made it longer by then, with other entries. */
+  @Test
+  void aCondemnedLedgerDropsNothing() throws IOException {
+    Member node = rig.anyNode();
+    var only = new OnlyDisk(rig, node);
+    SimDisk disk = node.host().disk();
+    retain(30 * DAY_MILLIS);
+    SimDisk.Image early = disk.snapshot();
+    retain(400 * DAY_MILLIS);
+    write(100 * DAY_MILLIS);
+    node.host().losePower();
+    disk.rollBack("ledger/log", early);
+    disk.rollBack("ledger/reach", early);
+    assertTrue(only.await().getFirst().contains("lost its newest entries"));
+
+    copy(node, "stopped", path -> path);
+    var catalog = salvage("stopped").catalog();
+    assertEquals(written, saved.size());
+    assertEquals(400 * DAY_MILLIS, catalog.datasets().getFirst().retentionMillis());
+    assertOnlyLoss("current ledger");
+  }
+
+  @Test
   void theSegmentsOfAnUnfinishedCopyAreSaved() throws IOException {
     copy(
         "copying",
@@ -135,23 +179,36 @@ class SalvageTest {
     assertTrue(catalog.cut() >= rig.history().highestCut());
   }
 
+  private void retain(long millis) {
+    rig.client().setRetention(rig.anyNode(), rig.history().dataset("d"), millis);
+    rig.world().runFor(200 * MILLIS);
+  }
+
   private void write() {
+    write(0);
+  }
+
+  private void write(long ageMillis) {
     for (int i = 0; i < BATCHES; i++) {
-      var reading = new Reading("car", world.nowMillis(), written++, 0, 1);
+      var reading = new Reading("car", rig.world().nowMillis() - ageMillis, written++, 0, 1);
       Batch batch = rig.history().dataset("d").newBatch(List.of(reading));
       rig.insist("a write", outcome -> rig.client().write(rig.anyNode(), batch, outcome));
     }
-    world.runFor(SECONDS);
+    rig.world().runFor(SECONDS);
   }
 
   private void writeIntoFiles() {
     write();
-    world.runFor(450 * SECONDS);
+    rig.world().runFor(450 * SECONDS);
+  }
+
+  private void copy(String folder, UnaryOperator<String> naming) throws IOException {
+    copy(rig.anyNode(), folder, naming);
   }
 
   /** Copies the node's files under the names that are given them, and skips those given none. */
-  private void copy(String folder, UnaryOperator<String> naming) throws IOException {
-    SimDisk disk = rig.anyNode().host().disk();
+  private void copy(Member node, String folder, UnaryOperator<String> naming) throws IOException {
+    SimDisk disk = node.host().disk();
     for (String path : disk.paths()) {
       if (naming.apply(path) instanceof String name) {
         Path file = dir.resolve(folder).resolve(name);

@@ -14,10 +14,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -32,20 +35,21 @@ import picocli.CommandLine.Parameters;
     description = {
       "Save what is left of a cluster that has lost its ledger or its only copy of a file.",
       "It reads stopped nodes' folders, and writes a file for 'gridfold restore'.",
-      "If anything is damaged or missing, it still writes the file, and exits with 1."
+      "If anything is damaged or may be missing, it still writes the file, and exits with 1."
     })
 public final class RecoverCommand implements Callable<Integer> {
   private static final String WARNING =
       """
       The result may differ from what the cluster held:
         - Readings that only the missing disks held are lost. With three nodes and one folder,
-          those are the last moments' writes. With more nodes, whole tiles may be missing.
-          All that is missing is named below, if a ledger member's folder is here.
-          Give every folder that is left.
+          those are the writes since shortly before its node stopped. With more nodes, whole
+          tiles may be missing. All that is missing is named below, as far as the ledger in
+          these folders can tell. Give every folder that is left.
         - Writes that were never acknowledged may be included, some of them in part.
         - Datasets that were made or deleted, and retention that was set, in the last moments
-          may be as they were before.
-      Send the last minutes of your feed again after the restore. Repeats count once.\
+          may be as they were before. Without a current ledger, dropped readings may be back.
+      After the restore, send your feed again from some minutes before the newest reading that
+      is named below. Repeats count once.\
       """;
 
   @Parameters(arity = "1..*", paramLabel = "FOLDER", description = "A surviving node's --dir.")
@@ -57,7 +61,7 @@ public final class RecoverCommand implements Callable<Integer> {
   @Mixin private Confirmation confirmation = new Confirmation();
 
   private final List<Closeable> locks = new ArrayList<>();
-  private final Map<String, Long> rowsByDataset = new TreeMap<>();
+  private final Map<String, LongSummaryStatistics> timesByDataset = new TreeMap<>();
   private final List<Loss> losses = new ArrayList<>();
 
   @Override
@@ -72,8 +76,12 @@ public final class RecoverCommand implements Callable<Integer> {
         catalog.datasets().stream().map(Service.DatasetInfo::name).toList());
     confirmation.require(WARNING);
     write(salvage);
-    rowsByDataset.forEach(
-        (dataset, rows) -> System.out.printf("%s: %d readings, repeats included%n", dataset, rows));
+    timesByDataset.forEach((dataset, times) ->
+        System.out.printf(
+            "%s: %d readings, repeats included%s%n",
+            dataset,
+            times.getCount(),
+            times.getCount() == 0 ? "" : ", up to " + Instant.ofEpochMilli(times.getMax())));
     for (Loss loss : losses) {
       String rows = loss.rows() > 0 ? loss.rows() + " readings" : "an unknown number of readings";
       System.out.printf("Left out: %s, since %s%n", rows, loss.what());
@@ -123,7 +131,10 @@ public final class RecoverCommand implements Callable<Integer> {
       out.append(ByteBuffer.wrap(writer.start()));
       salvage.read(
           page -> {
-            rowsByDataset.merge(page.dataset(), (long) page.rows().size(), Long::sum);
+            Arrays.stream(page.rows().timeMillis(), 0, page.rows().size())
+                .forEach(
+                    timesByDataset.computeIfAbsent(
+                        page.dataset(), _ -> new LongSummaryStatistics()));
             if (page.rows().size() > 0) {
               out.append(ByteBuffer.wrap(writer.page(page.dataset(), page.rows())));
             }

@@ -67,12 +67,16 @@ class RecoveryIT {
     assertEquals(1, declined.status());
     assertTrue(declined.out().contains("are lost"), declined.out());
     assertFalse(Files.exists(backup));
-    String advice =
+    Path other = last.resolveSibling("node-1");
+    Gridfold.run("recover", last, other, "--output", dir.resolve("both"), "--yes").succeeded();
+    var alone =
         Gridfold.run(
-                withoutWriting(last, Gridfold.command("recover", last, "--output", backup)),
-                "yes\n")
-            .succeeded();
-    assertTrue(advice.contains("bootstrap"), advice);
+            withoutWriting(last, Gridfold.command("recover", last, "--output", backup)), "yes\n");
+    // Only if the ledger had dropped the absent member does one folder know of every write.
+    List<String> leftOut = alone.out().lines().filter(line -> line.contains("Left out")).toList();
+    assertTrue(leftOut.stream().allMatch(line -> line.contains("may have gone on")), alone.out());
+    assertEquals(leftOut.size(), alone.status(), alone.err());
+    assertTrue(alone.out().contains("bootstrap"), alone.out());
     assertEquals(before, hashes(last));
 
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
