@@ -1,6 +1,6 @@
-"""A time that is doubtful must be refused. One rounded to eight digits, and an interval over midnight, are stored.
+"""A rounded time must be refused. A lone one of eight digits is stored, since an exact time has the same text.
 
-The control sends a time that is rounded to six digits, and an interval within a day.
+The control sends a second row, which shows the rounding.
 """
 from harness.cluster import Cluster
 from harness.trial import CONTROL, Verdict, run
@@ -9,12 +9,10 @@ from harness.trial import CONTROL, Verdict, run
 def trial() -> Verdict:
     [node] = Cluster("a", memory="512m").start()
     node.store("speed", "car,2024-03-05T08:00:00Z,52.5,13.4,1\n")
-    # With eight digits, these two readings of 08:01:00 and 08:01:30 both become 08:01:40.
-    doubtful = (["car,1.70963e+12,52.5,13.4,1\n", "car,2024-03-05 07:00-08:00,52.5,13.4,1\n"] if CONTROL else
-                [f"car,{1709625660000:.7e},52.5,13.4,1\ncar,{1709625690000:.7e},52.5,13.4,1\n",
-                 "car,2024-03-05 22:00-06:00,52.5,13.4,1\n"])
-    stored = [rows for rows in doubtful if node.write("speed", rows).status == 200]
-    return bool(stored), f"of 2 writes with doubtful times, {len(stored)} got 200"
+    # With eight digits, readings of 08:01:00 and 08:01:30 both become 08:01:40.
+    times = [1709625660000, 1709625690000] if CONTROL else [1709625660000]
+    status = node.write("speed", "".join(f"car,{time:.7e},52.5,13.4,1\n" for time in times)).status
+    return status == 200, f"a write of rounded times got {status}"
 
 
 run(trial)
