@@ -83,9 +83,9 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
   }
 
   /**
-   * Where a longer retention puts it. Of two clocks, the later may be wrong, and expire too much.
+   * Where a new retention puts it. Of two clocks, the later may be wrong, and expire too much.
    */
-  long lengthenedHorizon(long retentionMillis) {
+  long agreedHorizon(long retentionMillis) {
     return horizon(earlyMiddleMillis, retentionMillis);
   }
 

@@ -62,7 +62,7 @@ final class CommandRunner implements Policy {
             draft.datasets.add(dataset);
           } else if (draft.map.datasets().size() + draft.datasets.size() < Dataset.MAX_COUNT) {
             long horizonMillis =
-                clocks == null ? 0 : clocks.lowestHorizon(command.retentionMillis());
+                clocks == null ? 0 : clocks.agreedHorizon(command.retentionMillis());
             create(draft, command, horizonMillis, placement);
           }
         }

@@ -32,10 +32,8 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
     long horizonMillis =
         Math.clamp(
             dataset.horizonMillis(),
-            clocks.lowestHorizon(retentionMillis),
-            longer
-                ? clocks.lengthenedHorizon(retentionMillis)
-                : clocks.highestHorizon(retentionMillis));
+            clocks.agreedHorizon(retentionMillis),
+            longer ? clocks.agreedHorizon(retentionMillis) : clocks.highestHorizon(retentionMillis));
     if (horizonMillis < dataset.horizonMillis() && draft.map.has(Feature.FALLING_HORIZONS)) {
       lower(dataset, retentionMillis, horizonMillis);
     } else {

@@ -127,6 +127,16 @@ class RetentionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-30 * DAY, 30 * DAY})
+  void aRetentionThatIsSetBesideOneWrongClockDropsJustWhatItShould(long skewMillis) {
+    write(3, 0);
+    gateway.host().skewWallClock(skewMillis);
+    world.runFor(2 * SECONDS);
+    retain(DAY);
+    assertEquals(1, count());
+  }
+
   @Test
   void aHorizonThatWasSetByWrongClocksFallsWhenTheyComeBack() {
     skewAllClocks(365 * DAY);
