@@ -82,9 +82,7 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
     return horizon(middleMillis, retentionMillis);
   }
 
-  /**
-   * Where a new retention puts it. Of two clocks, the later may be wrong, and expire too much.
-   */
+  /** Where a new retention puts it. Of two clocks, the later may be wrong, and expire too much. */
   long agreedHorizon(long retentionMillis) {
     return horizon(earlyMiddleMillis, retentionMillis);
   }

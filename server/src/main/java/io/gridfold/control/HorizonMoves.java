@@ -33,7 +33,9 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
         Math.clamp(
             dataset.horizonMillis(),
             clocks.agreedHorizon(retentionMillis),
-            longer ? clocks.agreedHorizon(retentionMillis) : clocks.highestHorizon(retentionMillis));
+            longer
+                ? clocks.agreedHorizon(retentionMillis)
+                : clocks.highestHorizon(retentionMillis));
     if (horizonMillis < dataset.horizonMillis() && draft.map.has(Feature.FALLING_HORIZONS)) {
       lower(dataset, retentionMillis, horizonMillis);
     } else {

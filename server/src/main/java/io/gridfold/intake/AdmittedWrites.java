@@ -149,7 +149,7 @@ final class AdmittedWrites {
       boolean spent = account.overloaded && account.credit.spentShare(nowNanos) >= 1;
       return spent ? Room.OVERLOADED : Room.ENOUGH;
     }
-    boolean flowing = nowNanos - account.earnedAtNanos < QUEUE_NANOS / 4;
+    boolean flowing = nowNanos - account.earnedAtNanos < QUEUE_NANOS;
     return account.overloaded || flowing ? Room.OVERLOADED : Room.STALLED;
   }
 }

@@ -19,18 +19,19 @@ final class Deliveries {
   private record Copy(long afterCut, long catalogCut, long sentAtNanos, boolean repeated) {}
 
   private final Map<Long, Copy> copies = new HashMap<>();
-  private boolean sent;
+  private boolean anyRepeated;
 
   void onSent(long id, long cut, long catalogCut, long nowNanos) {
-    sent = true;
+    anyRepeated |= copies.containsKey(id);
     copies.merge(
         id,
         new Copy(cut, catalogCut, nowNanos, false),
         (first, _) -> new Copy(first.afterCut, first.catalogCut, first.sentAtNanos, true));
   }
 
-  boolean hasSent() {
-    return sent;
+  /** Whether a cut has added the batch, or may yet. */
+  boolean mayBeAdded() {
+    return anyRepeated || !copies.isEmpty();
   }
 
   /** Forgets a copy if the writer that refused it would remember any cut that had added it. */

@@ -51,7 +51,7 @@ final class Dispatcher {
     /** It has an outdated write. No cut below {@code earliestCut} has it. */
     void onOutdated(Batch batch, long earliestCut);
 
-    /** Its flow is overloaded, and its rows have gone to no writer. */
+    /** Its flow is overloaded, and no cut will add it. */
     void onDenied(Batch batch);
 
     /** A writer has said whether the flow is overloaded. */
@@ -82,6 +82,9 @@ final class Dispatcher {
     long restNanos;
     boolean awaitsCredit;
 
+    /** Whether its copies have been withdrawn, since it could no longer be stored in time. */
+    boolean recalled;
+
     /** Whether its writer has said, when last asked, that it waits for the tiles. */
     boolean held;
 
@@ -101,16 +104,29 @@ final class Dispatcher {
   private final Map<Flow.Urgency, PrefixChooser> choosers = new EnumMap<>(Flow.Urgency.class);
 
   private final Pacer sweeper;
+  private final CutPace pace;
   private long dispatchedAtNanos;
 
   /** Until then even new batches ask for credit, because one was late or turned away. */
   private long waryUntilNanos;
+
+  /** Until then lateness is put down to overload, because a batch was turned away. */
+  private long fullUntilNanos;
 
   Dispatcher(Context context, AdminCommands commands, Listener listener) {
     this.context = context;
     this.commands = commands;
     this.listener = listener;
     waryUntilNanos = context.nowNanos();
+    fullUntilNanos = context.nowNanos();
+    pace = new CutPace(context);
+    context
+        .view()
+        .onAdvance(() -> {
+          if (!flights.isEmpty()) {
+            pace.onCut();
+          }
+        });
     sweeper =
         new Pacer(
             context.loop(),
@@ -120,6 +136,9 @@ final class Dispatcher {
 
   void dispatch(Batch batch) {
     var flight = new Flight(batch);
+    if (flights.isEmpty()) {
+      pace.onFirstBatch();
+    }
     flights.add(flight);
     dispatchedAtNanos = context.nowNanos();
     StreamInfo stream = assign(flight);
@@ -138,6 +157,7 @@ final class Dispatcher {
     }
     listener.onLoad(flight.batch.flow(), reply.overloaded());
     if (!flight.awaitsCredit
+        || flight.recalled
         || flight.ids.getLast() != reply.batch()
         || !(flight.stream instanceof StreamInfo stream)) {
       return;
@@ -147,9 +167,8 @@ final class Dispatcher {
       case HELD -> flight.held = true;
       case DENIED -> {
         rest(flight, reply.stream());
-        if (reply.overloaded() && !flight.deliveries.hasSent()) {
-          forget(flight);
-          listener.onDenied(flight.batch);
+        if (reply.overloaded()) {
+          denyIfNowhere(flight);
         }
       }
     }
@@ -175,9 +194,29 @@ final class Dispatcher {
       }
       long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
       context.feed().await(cut, writer, () -> listener.onCommitted(flight.batch, cut, earliestCut));
+    } else if (flight.recalled) {
+      denyIfNowhere(flight);
     } else if (present) {
       rest(flight, appended.stream());
     }
+  }
+
+  private void denyIfNowhere(Flight flight) {
+    if (!flight.deliveries.mayBeAdded()) {
+      forget(flight);
+      listener.onDenied(flight.batch);
+    }
+  }
+
+  /**
+   * Whether a batch that waits for full writers would by now be committed too late. Its clients
+   * would then be left in doubt, so they had better hear that nothing was stored.
+   */
+  private boolean isOutOfTime(Flight flight, long commitNanos) {
+    long atNanos = context.nowNanos() + commitNanos + 2 * LULL_NANOS;
+    return context.nowNanos() - fullUntilNanos < 0
+        && pace.isMoving()
+        && flight.batch.writes().stream().allMatch(write -> atNanos - write.deadlineNanos() > 0);
   }
 
   private void rest(Flight flight, int stream) {
@@ -186,6 +225,7 @@ final class Dispatcher {
       // Its writer is full, and the others may be too.
       flight.restNanos = Math.max(LULL_NANOS, 2 * flight.restNanos);
       waryUntilNanos = context.nowNanos() + WARY_NANOS;
+      fullUntilNanos = waryUntilNanos;
     }
   }
 
@@ -243,6 +283,10 @@ final class Dispatcher {
   private void forget(Flight flight) {
     flights.remove(flight);
     flight.ids.forEach(byId::remove);
+    withdraw(flight);
+  }
+
+  private void withdraw(Flight flight) {
     flight.holders.forEach((id, stream) ->
         context.send(stream.writer(), new Withdraw(id, stream.id(), flight.batch.flow())));
   }
@@ -253,9 +297,12 @@ final class Dispatcher {
         .filter(flight -> flight.batch.writes().stream().allMatch(one -> one.done().isDone()))
         .toList()
         .forEach(this::forget);
+    long commitNanos = pace.commitNanos();
     for (Flight flight : List.copyOf(flights)) {
       long waitedNanos = context.nowNanos() - flight.sentAtNanos;
-      if (flight.stream == null) {
+      if (flight.recalled || isOutOfTime(flight, commitNanos)) {
+        recall(flight);
+      } else if (flight.stream == null) {
         if (waitedNanos >= flight.restNanos) {
           reassign(flight);
         }
@@ -263,6 +310,14 @@ final class Dispatcher {
         chase(flight, flight.stream, waitedNanos);
       }
       sweeper.later();
+    }
+  }
+
+  private void recall(Flight flight) {
+    if (!flight.recalled) {
+      flight.recalled = true;
+      withdraw(flight);
+      denyIfNowhere(flight);
     }
   }
 

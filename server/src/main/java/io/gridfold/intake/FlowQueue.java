@@ -204,6 +204,13 @@ final class FlowQueue {
     }
   }
 
+  /**
+   * A writer that hears from no tile knows nothing of the load, and must not speak for it later.
+   */
+  void onCutOff() {
+    standingNanos = 0;
+  }
+
   /** Times the queue, and gives up the batches that have waited too long. */
   void review(WriterReplies replies) {
     long now = context.nowNanos();

@@ -58,6 +58,9 @@ final class TileProgress {
 
   private long askedGroupsAtNanos;
 
+  /** Since when other machines have been asked, if none of them has answered. */
+  private @Nullable Long unansweredSinceNanos;
+
   TileProgress(Context context) {
     this.context = context;
     askedGroupsAtNanos = context.nowNanos() - Tuning.SECONDS;
@@ -75,6 +78,11 @@ final class TileProgress {
         });
     byNode.keySet().removeIf(node -> !context.map().isUp(node));
     long now = context.nowNanos();
+    if (byNode.keySet().stream().noneMatch(this::isRemote)) {
+      unansweredSinceNanos = null;
+    } else if (unansweredSinceNanos == null) {
+      unansweredSinceNanos = now;
+    }
     if (byNode.size() <= context.tuning().fanOut() / (waiting ? 1 : 2)
         || !context.map().groups().areFarFewerThan(byNode.size())) {
       byNode.forEach((node, ids) -> context.send(node, new AskProgress(stream, now, ids)));
@@ -105,6 +113,7 @@ final class TileProgress {
     long now = context.nowNanos();
     Holder holder = holders.computeIfAbsent(from, _ -> new Holder());
     holder.unanswered = 0;
+    unansweredSinceNanos = isRemote(from) ? null : unansweredSinceNanos;
     holder.holdNanos = progress.holdNanos();
     Set<Urgency> served = EnumSet.noneOf(Urgency.class);
     served.addAll(progress.roomFor());
@@ -126,6 +135,16 @@ final class TileProgress {
     }
     boolean prompt = now - progress.ask().atNanos() < context.tuning().behindNanos() * 2 / 3;
     holder.leftBehind = !prompt || (holder.leftBehind && !progress.level());
+  }
+
+  /** Whether no other machine answers. A tile that is only behind still says so. */
+  boolean isCutOff() {
+    return unansweredSinceNanos instanceof Long since
+        && context.nowNanos() - since > LEAVE_BEHIND_NANOS / 2;
+  }
+
+  private boolean isRemote(NodeId node) {
+    return context.map().failApart(node, context.self());
   }
 
   /**

@@ -133,6 +133,9 @@ final class WriterCredits {
     settle();
     var tiles = new BitSet();
     for (FlowQueue queue : queues.values()) {
+      if (progress.isCutOff()) {
+        queue.onCutOff();
+      }
       queue.review(replies);
       if (queue.needsCredit()) {
         queue.addOwedTiles(tiles);

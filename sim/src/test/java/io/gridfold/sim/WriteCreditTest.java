@@ -142,6 +142,29 @@ class WriteCreditTest {
   }
 
   @Test
+  void aNodeThatWasCutOffSeesNoOverloadAndRefusesNothingOnceItIsReady() {
+    scene = new Scene(3, Feed.settings(), 3);
+    Member leader = scene.rig.health().inLedger("leader").getFirst();
+    var others = scene.nodes().stream().filter(node -> !node.equals(leader)).toList();
+    var feed = new Feed(scene.rig, "d", others, 6_000, 0);
+    var own = new Feed(scene.rig, "d", List.of(leader), 3_000, 0);
+    scene.world.runFor(3 * SECONDS);
+    scene.swallow((_, message) -> {
+      assertFalse(message instanceof IntakeMessage.Appended reply && reply.overloaded());
+      return false;
+    });
+    scene.world.network().isolate(List.of(leader.host()));
+    scene.world.runFor(6 * SECONDS);
+    scene.world.network().heal();
+    assertTrue(scene.world.runUntil(leader::isReady, 20 * SECONDS));
+    var later = new Feed(scene.rig, "d", List.of(leader), 3_000, 0);
+    scene.world.runFor(2 * SECONDS);
+    List.of(own, feed, later).forEach(Feed::stop);
+    assertEquals(0, feed.refused(), feed::toString);
+    assertEquals(0, later.refused(), later::toString);
+  }
+
+  @Test
   void aLeaderThatDiesAmidAHandOverCostsNoWrite() {
     scene = new Scene(1, Feed.settings(), 4);
     Member leader = scene.rig.health().inLedger("leader").getFirst();
@@ -179,14 +202,15 @@ class WriteCreditTest {
     scene.world.runUntil(() -> feed.acknowledgedRows() > 0, 30 * SECONDS);
     scene.world.runFor(SECONDS / 2);
     feed.startCounting();
-    scene.world.runFor(4 * SECONDS);
+    scene.world.runFor(2 * SECONDS);
+    long earlyRows = feed.acknowledgedRows();
+    scene.world.runFor(2 * SECONDS);
     assertFalse(restarted.isReady());
-    // Which of the last writes are still on their way is chance, so they get their usual time.
-    long endNanos = scene.world.nowNanos();
-    feed.stop();
-    assertTrue(scene.world.nowNanos() - endNanos < 20 * MILLIS, "the last writes waited");
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.acknowledgedRows() >= 4L * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
+    // The writes that had waited for the restart must not hide that later ones fall behind.
+    assertTrue(
+        feed.acknowledgedRows() - earlyRows >= 1.97 * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
   }
 
   /** To be level within five minutes, it must go at three times its usual rate. */
@@ -216,17 +240,37 @@ class WriteCreditTest {
   }
 
   /** A commit then takes most of a second, and an election several. */
-  @Test
-  void slowDisksOnEveryNodeStillStoreTheUsualFeed() {
-    scene = new Scene(1, Feed.settings(), 3);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void slowDisksOnEveryNodeStillStoreTheUsualFeed(long seed) {
+    scene = new Scene(seed, Feed.settings(), 3);
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
     Feed feed = feed("d", 2 * LIMIT_ROWS_PER_SECOND, 0);
     scene.world.runFor(8 * SECONDS);
     feed.startCounting();
     scene.world.runFor(4 * SECONDS);
+    assertEquals(0, scene.world.meters().count("client write UNAVAILABLE"), "left in doubt");
     assertTrue(feed.acknowledgedRows() >= 4L * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
     scene.world.hosts().forEach(host -> host.setSyncNanos(0));
+    finish(feed);
+  }
+
+  /** Its writer has by then forgotten its reply. */
+  @Test
+  void aWriteThatGot429StaysOutThoughTheNetworkRepeatsItsBatchMuchLater() {
+    scene = new Scene(1, Feed.settings(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
+    scene.world.network().setEcho(10 * SECONDS);
+    Feed feed = feed("d", LIMIT_ROWS_PER_SECOND, 0);
+    scene.world.runFor(3 * SECONDS);
+    feed.stop();
+    assertTrue(scene.world.meters().count("client write OVERLOADED") > 100, feed::toString);
+    scene.world.network().setEcho(0);
+    scene.world.hosts().forEach(host -> host.setSyncNanos(0));
+    feed = feed("d", 100, 0);
+    scene.world.runFor(12 * SECONDS);
     finish(feed);
   }
 
