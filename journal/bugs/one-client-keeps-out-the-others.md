@@ -24,6 +24,7 @@ at up to 3 MB a connection, whoever sent them. And a deaf client had the node co
 | keep `/readyz` at 503 when full | one token would have the balancer drop every node |
 
 **Cost.** One client's small requests may fill 15/16 of the memory for bodies, not all. A token is hashed twice for each request, and each change of a lease takes a lock.
+Pipelined requests that wait now have the smaller room of the held buffers, 17 MB at `512m`.
 
 **What no fix here reaches.** A TLS handshake comes before the token, so a flood of them takes CPU from all.
 

@@ -24,6 +24,9 @@ public interface Meters {
     return values -> counter(name + List.of(values), help);
   }
 
+  /** Drops the counter of a family that has these values. */
+  default void forget(String name, String... values) {}
+
   /** Returns a function that records nanoseconds in a histogram of seconds. */
   default LongConsumer timer(String name, String help) {
     return counter(name, help);

@@ -16,7 +16,7 @@ import java.util.List;
 public final class HotVersion {
   private final long fromMillis;
   private final long untilMillis;
-  private final Slab.View[] slabs;
+  final Slab.View[] slabs;
   private final Head.View[] heads;
   private final Readers readers;
   private final Demand demand;
@@ -82,6 +82,7 @@ public final class HotVersion {
       }
       return covered;
     } finally {
+      SearchScratch.end();
       readers.leave(epoch);
     }
   }

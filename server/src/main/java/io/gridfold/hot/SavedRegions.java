@@ -8,6 +8,8 @@ import io.gridfold.region.Digest;
 import io.gridfold.region.Region;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +25,29 @@ final class SavedRegions {
   private static final int MIDDLE = 1;
   private static final int SPANS = 3;
 
-  private final @Nullable Known[] entries;
+  private static final int BYTES_AN_ENTRY = 200;
+  private static final int BYTES_A_BUCKET = 40;
+
+  private final AtomicReferenceArray<@Nullable Known> entries;
+  private final AtomicLong bytes = new AtomicLong();
 
   SavedRegions(int slots) {
-    entries = new Known[slots];
+    entries = new AtomicReferenceArray<>(slots);
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  private void put(int slot, Known known) {
+    bytes.addAndGet(bytesOf(known) - bytesOf(entries.getAndSet(slot, known)));
+  }
+
+  private static long bytesOf(@Nullable Known known) {
+    return known == null
+        ? 0
+        : BYTES_AN_ENTRY
+            + (known.totals == null ? 0 : (long) BYTES_A_BUCKET * known.totals.buckets());
   }
 
   static Digest key(HotQuestion question, List<Region> regions) {
@@ -68,7 +89,7 @@ final class SavedRegions {
             parts);
     search.add(view, divided, regions, known.totals == null ? RegionSearch.NO_SPAN : MIDDLE);
     if (known.totals == null) {
-      entries[slot(key, middle)] = new Known(key, middle, parts);
+      put(slot(key, middle), new Known(key, middle, parts));
     }
     for (int at = 0; at < parts.buckets(); at++) {
       boolean recalled = at % SPANS == MIDDLE && known.totals != null;
@@ -79,18 +100,18 @@ final class SavedRegions {
   /** Gives the entry if there was one. */
   private @Nullable Known note(Digest key, Box middle) {
     int slot = slot(key, middle);
-    if (entries[slot] instanceof Known known
+    if (entries.get(slot) instanceof Known known
         && known.regions.equals(key)
         && known.middle.equals(middle)) {
       return known;
     }
-    entries[slot] = new Known(key, middle, null);
+    put(slot, new Known(key, middle, null));
     return null;
   }
 
   /** Windows of different lengths take different slots. */
   private int slot(Digest key, Box middle) {
     return Math.floorMod(
-        key.low() + (middle.fromMillis() + 3 * middle.untilMillis()) % 8_191, entries.length);
+        key.low() + (middle.fromMillis() + 3 * middle.untilMillis()) % 8_191, entries.length());
   }
 }

@@ -6,6 +6,9 @@ import io.gridfold.region.Extent;
 final class SearchScratch {
   private static final ThreadLocal<SearchScratch> OWN = ThreadLocal.withInitial(SearchScratch::new);
 
+  /** Enough for a grid of 128 by 128, in 700 kB. The widest grid takes 8 MB. */
+  private static final int KEPT_BUCKETS = 17_500;
+
   final Lines lines = new Lines();
   final Tally tally = new Tally();
   final Intervals intervals = new Intervals();
@@ -35,6 +38,11 @@ final class SearchScratch {
     scratch.summaries = 0;
     scratch.scans.rows = 0;
     return scratch;
+  }
+
+  /** The calling thread's search is over, however it ended. */
+  static void end() {
+    OWN.get().tally.keepAtMost(KEPT_BUCKETS);
   }
 
   /** Adds the rows of the met cells in each interval to its bucket. */

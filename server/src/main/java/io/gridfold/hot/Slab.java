@@ -80,6 +80,7 @@ final class Slab {
         + stripes.heapBytes()
         + leafBounds.bytes()
         + saved.bytes()
+        + savedRegions.bytes()
         + ranges.bytes();
   }
 }

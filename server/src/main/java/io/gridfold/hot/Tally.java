@@ -26,6 +26,13 @@ final class Tally {
     }
   }
 
+  /** Gives up any room beyond so many buckets, and with it what it holds. */
+  void keepAtMost(int buckets) {
+    if (words.length > WORDS * buckets) {
+      words = new long[WORDS * buckets];
+    }
+  }
+
   void clear(int bucket) {
     int at = WORDS * bucket;
     words[at + COUNT] = 0;

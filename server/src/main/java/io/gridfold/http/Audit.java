@@ -14,27 +14,31 @@ public final class Audit {
   /** The name of the clients that have shown no token that counts. */
   static final String UNKNOWN = "(unknown)";
 
+  private static final String REQUESTS = "gridfold_token_requests_total";
+  private static final String REFUSALS = "gridfold_token_refusals_total";
+  private static final String SEARCH = "gridfold_token_search_seconds_total";
+
+  /** As many as can exist at once. */
+  private static final int DATASETS_KEPT = 1000;
+
   final Consumer<String> log;
   final Meters.Family requests;
   final Meters.Family refusals;
   final Meters.Family search;
+  private final Meters meters;
   private final Map<String, Usage> usages = new ConcurrentHashMap<>();
   private final Set<String> datasets = ConcurrentHashMap.newKeySet();
 
   Audit(Meters meters, Consumer<String> log) {
     this.log = log;
+    this.meters = meters;
     requests =
         meters.counters(
-            "gridfold_token_requests_total",
-            "Requests and events of watches, refused ones too",
-            "token",
-            "dataset");
-    refusals =
-        meters.counters(
-            "gridfold_token_refusals_total", "Errors, by their code", "token", "dataset", "code");
+            REQUESTS, "Requests and events of watches, refused ones too", "token", "dataset");
+    refusals = meters.counters(REFUSALS, "Errors, by their code", "token", "dataset", "code");
     search =
         meters.counters(
-            "gridfold_token_search_seconds_total",
+            SEARCH,
             "Time that all nodes searched for the answers that this one gave",
             "token",
             "dataset");
@@ -54,6 +58,25 @@ public final class Audit {
       datasets.add(dataset);
     }
     return datasets.contains(dataset);
+  }
+
+  /** If so, some of them have been deleted. */
+  boolean knowsTooManyDatasets() {
+    return datasets.size() > DATASETS_KEPT;
+  }
+
+  /** Forgets all other datasets, and their metrics. */
+  void keepOnly(Set<String> existing) {
+    datasets.retainAll(existing);
+    usages.forEach((name, usage) -> {
+      for (String dataset : usage.forgetAllBut(existing)) {
+        for (HttpError.Code code : HttpError.Code.values()) {
+          meters.forget(REFUSALS, name, dataset, code.word());
+        }
+        meters.forget(REQUESTS, name, dataset);
+        meters.forget(SEARCH, name, dataset);
+      }
+    });
   }
 
   /** Ends a period. */

@@ -49,6 +49,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   static final Duration HALF_CLOSE = Duration.ofMillis(200);
 
+  /** After so many pipelined requests, the loop's other connections get a turn. */
+  private static final int REQUESTS_A_TURN = 4;
+
+  private static final Duration NEXT_ROUND = Duration.ofNanos(1_000);
+
   private final Channel channel;
   private final Shared shared;
   private final Router router;
@@ -66,7 +71,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private boolean holding;
   private boolean inputEnded;
+  private int requestsThisTurn;
   private long headBytes;
+  private long replyBytes;
   private long parkedBytes;
   private long lastInputNanos;
   private long deadlineNanos;
@@ -116,11 +123,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Finds out whose the next message is, and says whether to handle it now. If not, it is a
-   * stranger's and is tried again after a pause. A probe on a new connection never waits.
+   * Finds out whose the next message is, and says whether to handle it now. If not, it is tried
+   * again after a pause. A probe on a new connection never waits.
    */
   private boolean takeTurn(HttpObject message) {
     if (message instanceof HttpRequest request) {
+      if (++requestsThisTurn > REQUESTS_A_TURN) {
+        return pause(NEXT_ROUND);
+      }
       belongTo(router.clientOf(channel, request));
     }
     boolean free =
@@ -134,17 +144,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (free || shared.strangersRate.admit(System.nanoTime()) == 0) {
       return !closing;
     }
+    hasWaited = true;
+    return pause(HttpLimits.STRANGERS_WAIT);
+  }
+
+  private boolean pause(Duration time) {
     paused = true;
-    allow(shared.limits.timeout().plus(HttpLimits.STRANGERS_WAIT));
-    channel
-        .eventLoop()
-        .schedule(this::endPause, HttpLimits.STRANGERS_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    allow(shared.limits.timeout().plus(time));
+    channel.eventLoop().schedule(this::endPause, time.toNanos(), TimeUnit.NANOSECONDS);
     return false;
   }
 
   private void endPause() {
     paused = false;
-    hasWaited = true;
+    requestsThisTurn = 0;
     resume();
   }
 
@@ -227,6 +240,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The current request has been read and answered. */
   void finished(boolean keepAlive) {
     current = null;
+    replyBytes = 0;
     channel.attr(ConnectionLimit.BUSY).set(false);
     pipeline.setResetOnClose(false);
     if (!keepAlive || (inputEnded && parked.isEmpty())) {
@@ -285,6 +299,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     headBytes -= bytes;
   }
 
+  /** Counts so much heap among the held buffers, until the current reply is whole. */
+  void holdForReply(long bytes) {
+    replyBytes = bytes;
+  }
+
   /** Until the current reply is whole. */
   void resetOnClose() {
     pipeline.setResetOnClose(true);
@@ -326,6 +345,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    requestsThisTurn = 0;
     countBuffers();
   }
 
@@ -337,7 +357,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Reports what waits for this client, and drops the slowest clients if that is too much. */
   void countBuffers() {
     long bytes =
-        channel.isActive() ? parkedBytes + pipeline.heldBytes(current == null ? 0 : headBytes) : 0;
+        channel.isActive()
+            ? parkedBytes + replyBytes + pipeline.heldBytes(current == null ? 0 : headBytes)
+            : 0;
     if (bytes > 0 || holding) {
       holding = bytes > 0;
       for (Channel slow : shared.buffers.hold(channel, client, bytes)) {

@@ -206,6 +206,8 @@ final class Exchange {
     replyHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
     boolean head = request.method().equals(HttpMethod.HEAD);
     if (!head && content.length > PIECE_BYTES) {
+      // What is open to all is a file, of which there is one copy.
+      connection.holdForReply(right == null ? 0 : Math.max(0, content.length - lease.bytes()));
       channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, replyHeaders));
       stream(content, this::endStream);
       return;

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP listener. Any thread but the event loops may start and close it. */
@@ -124,6 +125,17 @@ public final class HttpServer implements AutoCloseable {
 
   void sumUp() {
     shared.audit.sumUp();
+    if (shared.audit.knowsTooManyDatasets()) {
+      // If this fails, the next period asks again.
+      var _ =
+          service
+              .datasets()
+              .thenApply(all ->
+                  all.datasets().stream()
+                      .map(Service.DatasetInfo::name)
+                      .collect(Collectors.toSet()))
+              .thenAcceptAsync(shared.audit::keepOnly, listener.eventLoop());
+    }
   }
 
   long memoryInUseBytes() {

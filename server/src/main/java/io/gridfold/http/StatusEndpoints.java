@@ -13,9 +13,6 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
 
   private static final List<String> PROBES = List.of("/healthz", "/readyz", "/metrics");
 
-  /** Enough to keep the printing of a status or of the metrics off the event loop. */
-  private static final int REPORT_BYTES = 64 << 10;
-
   /**
    * Probes are answered past the limit on connections, and are not counted as clients' requests.
    */
@@ -38,7 +35,7 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
   void metrics(Exchange exchange) {
     shared.meters.sample(shared);
     exchange.compute(
-        REPORT_BYTES,
+        Shared.BULK_BYTES,
         () -> metricsText.get().getBytes(StandardCharsets.UTF_8),
         text -> exchange.reply(HttpResponseStatus.OK, PROMETHEUS_TEXT, text));
   }

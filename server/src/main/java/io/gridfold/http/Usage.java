@@ -2,7 +2,9 @@ package io.gridfold.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,6 +52,16 @@ final class Usage {
     return meters.computeIfAbsent(
         dataset != null && audit.knows(dataset, exists) ? dataset : "",
         label -> new Meter(label, audit.requests.of(name, label), audit.search.of(name, label)));
+  }
+
+  /** Gives the datasets that it has forgotten. */
+  List<String> forgetAllBut(Set<String> existing) {
+    List<String> gone =
+        meters.keySet().stream()
+            .filter(label -> !label.isEmpty() && !existing.contains(label))
+            .toList();
+    gone.forEach(meters::remove);
+    return gone;
   }
 
   /** The first refusal after a quiet period is logged at once. */

@@ -81,6 +81,13 @@ public final class PrometheusMeters implements Meters {
   }
 
   @Override
+  public void forget(String name, String... values) {
+    if (families.get(name) instanceof Counter family) {
+      family.remove(values);
+    }
+  }
+
+  @Override
   public LongConsumer timer(String name, String help) {
     return meters.computeIfAbsent(
         name,

@@ -160,6 +160,24 @@ class AuditTest {
   }
 
   @Test
+  void deletedDatasetsAreForgottenOnceThereAreMany() throws Exception {
+    node.get(SPEED + "/aggregate", as("ops")).ok();
+    for (int i = 0; i < 1001; i++) {
+      String dataset = "/v1/datasets/d" + i;
+      node.send(
+              "POST", dataset + "/readings", TestNode.HEADER + "a,1799136000000,1,2,3\n", as("ops"))
+          .ok();
+      node.get(dataset + "/aggregate?bbox=x", as("ops")).refused(400, "");
+      node.send("DELETE", dataset, "", as("ops")).ok();
+    }
+    node.server.sumUp();
+    for (String name : List.of("requests_total[ops, d0]", "refusals_total[ops, d0, bad_request]")) {
+      TestNode.eventually(name, () -> node.counters.get("gridfold_token_" + name) == 0);
+    }
+    assertEquals(2, node.counters.get("gridfold_token_requests_total[ops, speed]"));
+  }
+
+  @Test
   void metricsGoByTokenAndByTheDatasetsThatExist() {
     node.get(SPEED + "/aggregate?bbox=0,0,0.4,2", as("city")).ok();
     node.get(SPEED + "/aggregate?bbox=x", as("city")).refused(400, "");

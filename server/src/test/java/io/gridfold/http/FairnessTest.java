@@ -5,14 +5,20 @@ import static io.gridfold.http.TestNode.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -207,6 +213,45 @@ class FairnessTest {
     }
     assertTrue(System.nanoTime() - start > 1_900_000_000L);
     client.send("GET /v1/datasets HTTP/1.1\r\n" + GREEDY + "\r\n").reply().ok();
+  }
+
+  @Test
+  void aPipelineGivesWayToTheOtherConnectionsOfItsLoop() {
+    HttpSettings settings = TestNode.settings(null, Tokens.NONE, MEMORY_BYTES);
+    var shared = new Shared(settings, settings.meters(), TestNode.LIMITS, node.service);
+    var served = new AtomicInteger();
+    Route.Endpoint counting =
+        (exchange, _) -> {
+          served.incrementAndGet();
+          exchange.replyNoContent();
+        };
+    var router =
+        new Router(
+            new Authenticator(Tokens.NONE, settings.origins(), null, shared.audit),
+            List.of(new Route(HttpMethod.GET, "/quick", Right.READ, null, counting)));
+    var channel = new EmbeddedChannel();
+    channel.freezeTime();
+    new Connection(channel, null, shared, router).install();
+    channel.writeInbound(
+        Unpooled.copiedBuffer("GET /quick HTTP/1.1\r\n\r\n".repeat(100), StandardCharsets.UTF_8));
+    assertTrue(served.get() < 10, served + " at once");
+    for (int round = 0; round < 100; round++) {
+      channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+      channel.runPendingTasks();
+    }
+    assertEquals(100, served.get());
+    channel.finishAndReleaseAll();
+  }
+
+  /** The list of datasets takes no lease, and each client has a copy of its own. */
+  @Test
+  void aReplyWithNoLeaseCountsAsHeld() throws Exception {
+    for (int i = 0; i < 20_000; i++) {
+      node.service.create("d%063d".formatted(i), 0).join();
+    }
+    greedy("GET /v1/datasets", "")
+        .send(("GET /v1/datasets HTTP/1.1\r\n" + GREEDY + "\r\n").repeat(9));
+    eventually("it is dropped", () -> node.counters.get("gridfold_http_slow_clients_total") > 0);
   }
 
   /** A head of this size counts as held for the client, and these would be the stalest holders. */

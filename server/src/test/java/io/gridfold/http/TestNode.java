@@ -10,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -140,7 +141,7 @@ final class TestNode implements AutoCloseable {
         tokens,
         origins,
         meters,
-        () -> "up 1\n",
+        () -> Thread.currentThread() instanceof FastThreadLocalThread ? "on a loop" : "up 1\n",
         log::add,
         memoryBytes,
         null);

@@ -1,6 +1,7 @@
 package io.gridfold.store;
 
 import io.gridfold.env.Meters;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
@@ -16,6 +17,11 @@ public final class Counters implements Meters {
   @Override
   public LongConsumer counter(String name, String help) {
     return amount -> sums.merge(name, amount, Long::sum);
+  }
+
+  @Override
+  public void forget(String name, String... values) {
+    sums.remove(name + List.of(values));
   }
 
   @Override
