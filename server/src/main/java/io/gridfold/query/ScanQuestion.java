@@ -24,6 +24,7 @@ final class ScanQuestion implements Question {
   private final List<Box> boxes;
   private final Selection selection;
   private final CompletableFuture<Export> future;
+  private final long askedAtNanos;
   private final List<TileExport.Scan> scans = new ArrayList<>();
   private List<Dataset> datasets = List.of();
   private long cut;
@@ -39,6 +40,7 @@ final class ScanQuestion implements Question {
     this.boxes = boxes;
     this.selection = selection;
     this.future = future;
+    askedAtNanos = context.nowNanos();
   }
 
   private static Service.Catalog catalog(long cut, Collection<Dataset> datasets) {
@@ -75,7 +77,7 @@ final class ScanQuestion implements Question {
   @Override
   public Set<NodeId> finish(long read) {
     scans.sort(Comparator.comparingInt(TileExport.Scan::share));
-    var export = new TileExport(context, read, catalog(cut, datasets), scans);
+    var export = new TileExport(context, read, catalog(cut, datasets), scans, context.nowNanos() - askedAtNanos);
     return future.complete(export) ? export.keepOpen() : Set.of();
   }
 

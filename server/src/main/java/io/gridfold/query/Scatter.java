@@ -220,7 +220,7 @@ final class Scatter {
       } else if (slow && isStranded(pending)) {
         turnBack(pending, again);
       } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending))
-          || (now - pending.retryAtNanos > 0 && (isLastChance(pending) || peers.mayRetry()))) {
+          || (now - pending.retryAtNanos > 0 && (isLastChance(pending) || isScan() || peers.mayRetry()))) {
         again.add(pending);
       }
     }
@@ -280,7 +280,7 @@ final class Scatter {
       // A message for each node would cost more than the searches that it could still spare.
       return;
     }
-    if (hedged || unanswered > 0 || request.question.parts().isEmpty()) {
+    if (hedged || unanswered > 0 || isScan()) {
       nodes.stream()
           .filter(node -> !keeping.contains(node))
           .forEach(node -> context.send(node, new EndRead(id)));
@@ -314,8 +314,13 @@ final class Scatter {
     return !parts.isEmpty() && parts.get(share.part()).asked() != null;
   }
 
+  /** Opening a scan twice doubles no work, only the memory that it holds. */
+  private boolean isScan() {
+    return request.question.parts().isEmpty();
+  }
+
   private boolean isSmall() {
-    return !request.question.parts().isEmpty() && !large;
+    return !isScan() && !large;
   }
 
   private void askAgain(List<Pending> pendings) {
@@ -341,7 +346,7 @@ final class Scatter {
       pending.askedAtNanos = now;
       long lateNanos = peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large);
       // A large read is slow anywhere, and asking soon would only double the work.
-      long waitNanos = (lateNanos << Math.min(pending.tries, 4)) + (large ? leftNanos / 3 : 0);
+      long waitNanos = (lateNanos << Math.min(pending.tries, 4)) + (large || isScan() ? leftNanos / 3 : 0);
       // A second replica is of use only while it has the cut.
       pending.retryAtNanos =
           now

@@ -45,15 +45,22 @@ final class TileExport implements Export {
   private final Set<NodeId> nodes = new LinkedHashSet<>();
   private final Pacer timer;
   private @Nullable CompletableFuture<Optional<Page>> awaited;
+  private NodeId awaitedFrom;
   private long askedAtNanos;
+
+  /** The time that the scans took to open, until it has been counted against the first page. */
+  private long openingNanos;
+
   private int page;
   private long usedAtNanos;
   private boolean closed;
 
-  TileExport(Context context, long read, Service.Catalog catalog, List<Scan> scans) {
+  TileExport(Context context, long read, Service.Catalog catalog, List<Scan> scans, long openingNanos) {
     this.context = context;
     pages = new BulkCalls(context.loop(), context.peers());
     timer = new Pacer(context.loop(), () -> PAGE_NANOS / 20, this::endIfLate);
+    awaitedFrom = context.self();
+    this.openingNanos = openingNanos;
     this.read = read;
     this.catalog = catalog;
     this.scans = new ArrayDeque<>(scans);
@@ -89,7 +96,8 @@ final class TileExport implements Export {
         .loop()
         .execute(() -> {
           awaited = future;
-          askedAtNanos = context.nowNanos();
+          askedAtNanos = context.nowNanos() - openingNanos;
+          openingNanos = 0;
           timer.later();
           fetch(future, 1);
         });
@@ -112,6 +120,7 @@ final class TileExport implements Export {
           new Refusal(
               Refusal.Reason.UNAVAILABLE, "the export was left idle for too long, or has failed"));
     } else {
+      awaitedFrom = scan.node;
       pages.call(
           scan.node,
           call -> new NextPage(call, read, scan.share, page),
@@ -129,15 +138,15 @@ final class TileExport implements Export {
       fetch(future, tries + 1);
       return;
     }
-    awaited = null;
     if (reply == null || !reply.whole()) {
-      breakOff(future, scan);
+      breakOff(future, scan.node);
     } else if (reply.rows().length == 0) {
       scans.remove();
       page = 0;
       future.complete(Optional.of(new Page(scan.dataset, Rows.NONE)));
     } else {
       page++;
+      awaitedFrom = context.self();
       context
           .loop()
           .offload(
@@ -154,16 +163,16 @@ final class TileExport implements Export {
     if (context.nowNanos() - askedAtNanos < PAGE_NANOS) {
       timer.later();
     } else {
-      breakOff(awaited, scans.element());
+      breakOff(awaited, awaitedFrom);
     }
   }
 
-  private void breakOff(CompletableFuture<Optional<Page>> future, Scan scan) {
+  private void breakOff(CompletableFuture<Optional<Page>> future, NodeId node) {
     end();
     future.completeExceptionally(
         new Refusal(
             Refusal.Reason.UNAVAILABLE,
-            "node " + scan.node + " was lost during the export; start it again"));
+            "node " + node + " was lost during the export; start it again"));
   }
 
   private void end() {

@@ -188,7 +188,7 @@ public final class ReadServer {
       }
     }
     if (read.parts().isEmpty()) {
-      results.addAll(scans.open(from, read.read(), pinned));
+      scans.open(from, read.read(), pinned);
     } else if (!pinned.isEmpty()) {
       aggregator.start(from, read, pinned, arrivedAtNanos + read.leftNanos());
     }

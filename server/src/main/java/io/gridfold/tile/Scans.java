@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Hold;
@@ -94,7 +95,12 @@ final class Scans {
             context.loop(), 30 * Tuning.SECONDS, scans -> scans.values().forEach(Scan::end));
   }
 
-  List<Result> open(NodeId from, long read, List<Pinned> shares) {
+  /**
+   * Pins the shares at once, but says so only by way of the threads that will read them. While
+   * those wait for a disk that hangs, the gateway so turns to another replica, which it cannot do
+   * once the export has begun.
+   */
+  void open(NodeId from, long read, List<Pinned> shares) {
     var results = new ArrayList<Result>();
     Map<Integer, Scan> scans = reads.put(from, read, new HashMap<>());
     for (Pinned pinned : shares) {
@@ -111,7 +117,14 @@ final class Scans {
       }
     }
     shedder.later();
-    return results;
+    if (!results.isEmpty()) {
+      context
+          .loop()
+          .offload(
+              context.env().heavy(),
+              () -> new Results(read, results),
+              opened -> context.send(from, opened));
+    }
   }
 
   void keep(NodeId from, long read) {

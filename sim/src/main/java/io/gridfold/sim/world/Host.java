@@ -198,6 +198,13 @@ public final class Host {
     stallNanos = Math.max(1, maxNanos);
   }
 
+  /** Until this process ends, its pool for large reads runs nothing, as when a disk hangs. */
+  public void hangHeavyPool() {
+    if (process != null) {
+      process.heavyPoolHangs = true;
+    }
+  }
+
   /** Makes each sync take this long, one after another. The thread that asks for it waits. */
   public void setSyncNanos(long nanos) {
     syncNanos = nanos;

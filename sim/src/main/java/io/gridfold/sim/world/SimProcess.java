@@ -39,6 +39,7 @@ final class SimProcess {
   final SimLoop loop;
   final SimNetwork.Port port;
   int openFiles;
+  boolean heavyPoolHangs;
   private final List<Runnable> heldByPause = new ArrayList<>();
   private long clockStartNanos;
   private final double clockRate;
@@ -67,12 +68,17 @@ final class SimProcess {
   }
 
   Env env() {
+    Executor heavy = pool(1_000 * MICROS);
     return new Env(
         loop,
         new SimLoop(this),
         pool(100 * MICROS),
         pool(100 * MICROS),
-        pool(1_000 * MICROS),
+        task -> {
+          if (!heavyPoolHangs) {
+            heavy.execute(task);
+          }
+        },
         pool(5_000 * MICROS),
         pool(1_500 * MICROS),
         port,
