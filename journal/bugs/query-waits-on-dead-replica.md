@@ -12,6 +12,8 @@ If the rest are down in the map and the full ones refuse twice, the query gets i
 
 Starting again at a newer cut would have been shorter. But a replica may only seem silent, and that would throw away its work and that of every other share.
 
+That test later failed with another gateway: a read of 100 shares spent half of the retry budget on asking the node that was down, and had none left to go back. Asking such a node is now free.
+
 **Cost.** A few more small messages while a tile has no replica that can answer.
 
 **Test.** `DeadReplicaTest`.

@@ -77,7 +77,9 @@ final class ScanQuestion implements Question {
   @Override
   public Set<NodeId> finish(long read) {
     scans.sort(Comparator.comparingInt(TileExport.Scan::share));
-    var export = new TileExport(context, read, catalog(cut, datasets), scans, context.nowNanos() - askedAtNanos);
+    var export =
+        new TileExport(
+            context, read, catalog(cut, datasets), scans, context.nowNanos() - askedAtNanos);
     return future.complete(export) ? export.keepOpen() : Set.of();
   }
 

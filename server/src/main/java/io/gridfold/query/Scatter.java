@@ -186,11 +186,12 @@ final class Scatter {
     boolean free =
         outcome == Outcome.ABSENT
             || (outcome == Outcome.BEHIND && waitNanos >= Results.FAR_BEHIND_NANOS)
-            || (outcome == Outcome.OVERLOADED && context.self().equals(next));
+            || (outcome == Outcome.OVERLOADED && context.self().equals(next))
+            || (next != null && !context.map().isUp(next));
     if (next != null && (free || peers.mayRetry())) {
       return true;
     }
-    stuck |= lost;
+    stuck |= lost || (pending.rounds > 0 && awaitsOnlyTheDown(pending));
     return false;
   }
 
@@ -220,7 +221,8 @@ final class Scatter {
       } else if (slow && isStranded(pending)) {
         turnBack(pending, again);
       } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending))
-          || (now - pending.retryAtNanos > 0 && (isLastChance(pending) || isScan() || peers.mayRetry()))) {
+          || (now - pending.retryAtNanos > 0
+              && (isLastChance(pending) || isScan() || peers.mayRetry()))) {
         again.add(pending);
       }
     }
@@ -230,6 +232,10 @@ final class Scatter {
   /** Those asked that have not turned the share away. */
   private static List<NodeId> awaited(Pending pending) {
     return pending.asked.stream().filter(node -> !pending.absent.contains(node)).toList();
+  }
+
+  private boolean awaitsOnlyTheDown(Pending pending) {
+    return awaited(pending).stream().noneMatch(context.map()::isUp);
   }
 
   /** Whether some replicas have turned the share away, and all the others are out of reach. */
@@ -250,7 +256,7 @@ final class Scatter {
       return;
     }
     boolean full = !pending.lacking.containsAll(pending.absent);
-    boolean down = awaited(pending).stream().noneMatch(context.map()::isUp);
+    boolean down = awaitsOnlyTheDown(pending);
     if (full && ((down && pending.rounds > 0) || !peers.mayRetry())) {
       stuck |= down;
       return;
@@ -346,7 +352,8 @@ final class Scatter {
       pending.askedAtNanos = now;
       long lateNanos = peers.lateAfterNanos(node) + 2 * chooser.waitNanos(node, large);
       // A large read is slow anywhere, and asking soon would only double the work.
-      long waitNanos = (lateNanos << Math.min(pending.tries, 4)) + (large || isScan() ? leftNanos / 3 : 0);
+      long waitNanos =
+          (lateNanos << Math.min(pending.tries, 4)) + (large || isScan() ? leftNanos / 3 : 0);
       // A second replica is of use only while it has the cut.
       pending.retryAtNanos =
           now

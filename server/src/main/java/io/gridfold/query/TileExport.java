@@ -55,7 +55,8 @@ final class TileExport implements Export {
   private long usedAtNanos;
   private boolean closed;
 
-  TileExport(Context context, long read, Service.Catalog catalog, List<Scan> scans, long openingNanos) {
+  TileExport(
+      Context context, long read, Service.Catalog catalog, List<Scan> scans, long openingNanos) {
     this.context = context;
     pages = new BulkCalls(context.loop(), context.peers());
     timer = new Pacer(context.loop(), () -> PAGE_NANOS / 20, this::endIfLate);

@@ -1,6 +1,5 @@
 package io.gridfold.tile;
 
-import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Hold;
@@ -17,6 +16,7 @@ import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.NextPage;
 import io.gridfold.tile.TileMessage.Outcome;
 import io.gridfold.tile.TileMessage.Result;
+import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.ScanPage;
 import java.util.ArrayList;
 import java.util.HashMap;

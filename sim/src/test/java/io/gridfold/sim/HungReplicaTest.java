@@ -23,7 +23,8 @@ class HungReplicaTest {
     for (int i = 0; i < datasets; i++) {
       var reading = new Reading("car", scene.world.nowMillis(), i, 0, 1);
       var batch = scene.rig.history().dataset("d" + i).newBatch(List.of(reading));
-      scene.rig.insist("a write", done -> scene.rig.client().write(scene.rig.anyNode(), batch, done));
+      scene.rig.insist(
+          "a write", done -> scene.rig.client().write(scene.rig.anyNode(), batch, done));
     }
     scene.world.runFor(SECONDS);
     for (Member hung : scene.nodes()) {
