@@ -15,7 +15,7 @@
 **Cause.** A start asked only its fellow members. The other nodes follow the ledger and store its members, so they knew better, but nobody asked them.
 
 **Fix.** `node.Revival`. A new leader whose fresh-cut rounds have stalled writes no entry until it has asked the nodes in its map for their newest cut and members.
-Without an entry no start is registered, so nothing is answered. It goes on when all have answered, when one has a round that has just ended, or a second after the first of them is heard.
+Without an entry no start is registered, so nothing is answered. It goes on when all have answered, when one has a round that has just ended, or a second after the first of them has answered, which it does once it has read its folder.
 It holds for good if one knows more. A sole member stops instead, since nobody can have deposed it.
 
 It needs no answer where the cluster must heal without one: if the nodes outside are all on one machine, or the folder is a copy at new addresses.

@@ -28,9 +28,10 @@ public sealed interface ControlMessage extends Message {
    *
    * @param cut the newest that the sender knows, or that its folder showed at its start
    * @param groupIndex the entry that set the newest members that it has stored
+   * @param complete it has read its folder
    * @param inTouch one of its fresh-cut rounds has ended lately
    */
-  record TellSeen(long clusterId, long cut, long groupIndex, boolean inTouch)
+  record TellSeen(long clusterId, long cut, long groupIndex, boolean complete, boolean inTouch)
       implements ControlMessage {}
 
   /** A node that has yet to read its files asks whether another can take the clients meanwhile. */

@@ -48,6 +48,7 @@ final class Revival {
   /** What a new leader has heard so far. */
   private static final class Inquiry {
     final Set<NodeId> answered = new HashSet<>();
+    final Set<NodeId> reading = new HashSet<>();
     @Nullable NodeId knowsMore;
     boolean vouchedFor;
     int asks;
@@ -90,15 +91,14 @@ final class Revival {
   }
 
   void onAsk(NodeId from) {
-    if (found != null) {
-      context.send(
-          from,
-          new TellSeen(
-              admission.knownClusterId(),
-              Math.max(context.view().cut(), found.cut()),
-              consensus.known().index(),
-              context.freshness().isInTouch()));
-    }
+    context.send(
+        from,
+        new TellSeen(
+            admission.knownClusterId(),
+            Math.max(context.view().cut(), found == null ? 0 : found.cut()),
+            consensus.known().index(),
+            found != null,
+            context.freshness().isInTouch()));
   }
 
   /** A sole member's folder may be from before the others joined, and then they speak first. */
@@ -118,7 +118,7 @@ final class Revival {
       keeper.condemn("node " + from + " has cut " + seen.cut());
     }
     if (inquiry instanceof Inquiry open) {
-      open.answered.add(from);
+      (seen.complete() ? open.answered : open.reading).add(from);
       open.knowsMore = ahead ? from : open.knowsMore;
       open.vouchedFor |= ours && seen.inTouch() && !isSole();
       review(open);
@@ -171,7 +171,7 @@ final class Revival {
 
   /**
    * It must heal though one machine is lost for good, and a copy must not wait for the original's
-   * nodes. A node that answers only pings is still reading its folder, or is of an earlier release.
+   * nodes. A node that answers only pings is of an earlier release.
    */
   private boolean mayDoWithoutTheRest(Inquiry open) {
     List<NodeInfo> outsiders = outsiders();
@@ -181,7 +181,7 @@ final class Revival {
             .map(NodeInfo::id)
             .anyMatch(node ->
                 open.answered.contains(node)
-                    || context.peers().hasAnsweredWithin(node, Tuning.SECONDS));
+                    || (!open.reading.contains(node) && context.peers().hasAnsweredWithin(node, Tuning.SECONDS)));
   }
 
   private void review(Inquiry open) {

@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import io.gridfold.control.ControlMessage.TellSeen;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -89,6 +90,22 @@ final class RevivalTest {
     founder.host().disk().rollBack(old);
     assertRefuse(List.of(founder));
     assertTrue(stops.getFirst().contains("lost its newest entries: node "), stops::toString);
+  }
+
+  @Test
+  void itWaitsWhileTheOthersReadTheirFolders() {
+    foundAlone();
+    grow();
+    scene
+        .world
+        .network()
+        .setWrapper((_, message) ->
+            message instanceof TellSeen seen
+                ? new TellSeen(seen.clusterId(), 0, 0, false, false)
+                : message);
+    founder.host().crash();
+    assertRefuse(List.of(founder));
+    scene.finish();
   }
 
   @Test
