@@ -81,6 +81,11 @@ public final class Heart {
     return caughtUp;
   }
 
+  /** Whether this node is a voter whose Raft member has long stood still. */
+  public boolean isStalled() {
+    return isolation.isStalled();
+  }
+
   /** Replaces what this node adds to the status's warnings. */
   public void setWarnings(List<String> sentences) {
     warnings = sentences;

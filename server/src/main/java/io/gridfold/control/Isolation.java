@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells when this node is cut off from a majority of the voters, though it may still reach the
- * leader. It can then neither serve nor begin to vote, so it must not pass for a node that is up.
- * Owned by the main loop.
+ * leader, or when its Raft member stands still, as on a disk that hangs. It can then not vote, so
+ * it must not pass for a node that is up. Owned by the main loop.
  */
 final class Isolation {
   private static final Logger LOG = LoggerFactory.getLogger(Isolation.class);
@@ -24,6 +24,10 @@ final class Isolation {
   /** Counted in steps, so that this node's own pause adds nothing. */
   private long outOfTouchNanos;
 
+  /** Since the consensus loop was given a task that it has not run, counted likewise. */
+  private long stalledNanos;
+
+  private volatile boolean awaitsRaft;
   private boolean cutOff;
 
   Isolation(Context context) {
@@ -31,7 +35,23 @@ final class Isolation {
   }
 
   boolean isCutOff() {
-    return cutOff;
+    return cutOff || stalledNanos > PATIENCE_DOWNS * context.tuning().downNanos();
+  }
+
+  boolean isStalled() {
+    return stalledNanos > context.tuning().downNanos();
+  }
+
+  private void watchRaft(long nanos) {
+    boolean was = isStalled();
+    stalledNanos = awaitsRaft ? stalledNanos + nanos : 0;
+    if (isStalled() && !was) {
+      LOG.warn("{} takes no part in the ledger, because its disk stands still", context.self());
+    }
+    if (!awaitsRaft && context.map().header().voters().contains(context.self())) {
+      awaitsRaft = true;
+      context.env().consensusLoop().execute(() -> awaitsRaft = false);
+    }
   }
 
   /**
@@ -39,6 +59,7 @@ final class Isolation {
    * have for a while, pings decide.
    */
   void advance(long nanos) {
+    watchRaft(nanos);
     boolean fine =
         context.freshness().isInTouch() || context.self().equals(context.view().leader());
     outOfTouchNanos = fine ? 0 : outOfTouchNanos + nanos;

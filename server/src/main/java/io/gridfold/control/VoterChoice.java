@@ -52,7 +52,7 @@ final class VoterChoice {
 
   /** The best voters within one change, which are the present ones unless a change gains. */
   List<NodeId> next() {
-    List<NodeInfo> voters = group.voters().stream().map(placement::info).toList();
+    List<NodeInfo> voters = group.voters().stream().map(this::asVoter).toList();
     List<NodeInfo> candidates = candidates();
     List<NodeInfo> best = voters;
     for (List<NodeInfo> stayers : waysToMakeRoom(voters)) {
@@ -75,6 +75,17 @@ final class VoterChoice {
       }
     }
     return best.stream().map(NodeInfo::id).toList();
+  }
+
+  /** A full disk keeps a voter out of Raft, so one of three is then as good as given up. */
+  private NodeInfo asVoter(NodeId id) {
+    NodeInfo node = placement.info(id);
+    return group.voters().size() == Placement.COPIES
+            && heartbeats.isFull(id)
+            && heartbeats.lacksItsShare(id)
+            && !id.equals(context.self())
+        ? node.with(node.incarnation(), NodeInfo.Health.GIVEN_UP, node.drain())
+        : node;
   }
 
   /**

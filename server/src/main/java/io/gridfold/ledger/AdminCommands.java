@@ -239,6 +239,14 @@ public final class AdminCommands {
     }
     Change change = context.view().change();
     boolean creates = one.command.kind() == AdminCommand.Kind.CREATE;
+    if (creates && lacksItsRetention(one)) {
+      creates = false;
+      if (change != null) {
+        one.command = one.command.retaining(context.view().cut());
+        send(one);
+        return false;
+      }
+    }
     if (creates ? !isShown(one) : change != null && !concerns(change, one)) {
       one.command = one.command.after(context.view().cut());
       send(one);
@@ -257,6 +265,14 @@ public final class AdminCommands {
                   + " meanwhile; check it, and send this one again"));
     }
     return true;
+  }
+
+  /** Whether a dataset has since been made without it, by a write or by a leader of 0.4.0. */
+  private boolean lacksItsRetention(Pending one) {
+    return one.command.retentionMillis() > 0
+        && context.map().dataset(one.command.name()) instanceof Dataset dataset
+        && dataset.id() != one.datasetId
+        && dataset.retentionMillis() == 0;
   }
 
   private static boolean concerns(Change change, Pending one) {

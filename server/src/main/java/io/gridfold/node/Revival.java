@@ -181,7 +181,8 @@ final class Revival {
             .map(NodeInfo::id)
             .anyMatch(node ->
                 open.answered.contains(node)
-                    || (!open.reading.contains(node) && context.peers().hasAnsweredWithin(node, Tuning.SECONDS)));
+                    || (!open.reading.contains(node)
+                        && context.peers().hasAnsweredWithin(node, Tuning.SECONDS)));
   }
 
   private void review(Inquiry open) {

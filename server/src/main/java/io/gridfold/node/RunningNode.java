@@ -119,10 +119,14 @@ final class RunningNode {
     return serving
         && roles.clock.isKnown()
         && roles.heart.hasCaughtUp()
+        && !roles.heart.isStalled()
         && context.freshness().canCommit();
   }
 
   String whyUnready() {
+    if (roles.heart.isStalled()) {
+      return "this node's disk stands still, so it takes no part in the ledger";
+    }
     return context.view().isRegistered()
         ? "this node is catching up or cannot reach a majority, or the ledger has no leader"
         : whyWaiting();

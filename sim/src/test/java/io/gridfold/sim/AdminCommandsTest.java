@@ -75,6 +75,21 @@ class AdminCommandsTest {
   }
 
   @Test
+  void aCreationKeepsItsRetentionUnderALeaderThatIgnoresIt() {
+    world
+        .network()
+        .setWrapper((_, message) ->
+            message instanceof AdminCommand sent && sent.kind() == AdminCommand.Kind.CREATE
+                ? new AdminCommand(sent.kind(), sent.name(), 0, sent.places(), sent.seenCut())
+                : message);
+    await(quick, node -> node.create("ozone", 60_000)).join();
+    await(quick, node -> node.create("noise", 60_000)).join();
+    var datasets = await(quick, Service::datasets).join().datasets();
+    assertEquals(
+        List.of(0L, 60_000L), datasets.stream().map(Service.DatasetInfo::retentionMillis).toList());
+  }
+
+  @Test
   void aCommandThatWasOvertakenIsNotSentAgain() {
     delayCommands(SECONDS);
     var first = slow.service().orElseThrow().setRetention("noise", 60_000);

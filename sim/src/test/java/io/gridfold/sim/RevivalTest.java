@@ -1,12 +1,12 @@
 package io.gridfold.sim;
 
-import io.gridfold.control.ControlMessage.TellSeen;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.control.ControlMessage.AskSeen;
+import io.gridfold.control.ControlMessage.TellSeen;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
 import java.util.ArrayList;
