@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.runtime.transport.PeerTls;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -109,10 +110,13 @@ public record Certificates(SslContext clients, PeerTls.Sides peers, Instant ends
         pass(accepting, dialling);
       }
     } finally {
-      accepting.releaseOutbound();
-      dialling.releaseOutbound();
-      var _ = accepting.pipeline().firstContext().close();
-      var _ = dialling.pipeline().firstContext().close();
+      for (EmbeddedChannel side : List.of(accepting, dialling)) {
+        side.releaseOutbound();
+        // A side that has refused the other is closed already, and has no handlers.
+        if (side.pipeline().firstContext() instanceof ChannelHandlerContext tls) {
+          var _ = tls.close();
+        }
+      }
     }
   }
 

@@ -157,5 +157,6 @@ class SecretsFolderTest {
     String message =
         assertThrows(IOException.class, () -> Certificates.of(pem, new NodeId("a"))).getMessage();
     assertTrue(message.contains(why), message);
+    assertFalse(message.contains("is null"), message);
   }
 }
