@@ -45,7 +45,15 @@ final class FullDisks {
     var needed = new TreeSet<>(neededForStreams(placement));
     for (Tile tile : written) {
       List<NodeId> stuck = tile.replicas().stream().filter(full::contains).toList();
-      // A plan's tiles move once they serve.
+      if (tile.isPlanned() && isBetterPlannedAgain(tile, placement)) {
+        draft.map.plannedTiles().stream()
+            .filter(other -> other.shape().layer() == tile.shape().layer())
+            .map(Tile::id)
+            .filter(id -> !draft.removedTiles.contains(id))
+            .forEach(draft.removedTiles::add);
+        continue;
+      }
+      // Any other plan's tiles move once they serve.
       if (!stuck.isEmpty() && !tile.isPlanned()) {
         move(tile, stuck.getFirst(), placement);
       }
@@ -59,6 +67,12 @@ final class FullDisks {
         : "the disk of node "
             + needed.first()
             + " is nearly full; make room, set a retention, or drain that node";
+  }
+
+  private boolean isBetterPlannedAgain(Tile tile, Placement placement) {
+    return tile.replicas().stream().anyMatch(full::contains)
+        && !canDoWithoutFull(tile.replicas())
+        && canDoWithoutFull(placement.fill(List.of(), Placement.Measure.HEAT));
   }
 
   private boolean canDoWithoutFull(List<NodeId> replicas) {

@@ -19,14 +19,15 @@ import java.util.stream.Stream;
 final class VoterChoice {
   /**
    * Voters that are not given up come first, then three machines, then voters that are not
-   * draining, then two machines, then zones. So a draining node keeps a vote that nobody else can
+   * draining, then two machines, then disks with room, then zones. So a draining node keeps a vote that nobody else can
    * take.
    */
-  private static final Comparator<List<NodeInfo>> BY_WORTH =
+  private final Comparator<List<NodeInfo>> byWorth =
       Comparator.<List<NodeInfo>>comparingLong(set -> living(set).count())
           .thenComparing(set -> span(set, NodeInfo::machine) == Placement.COPIES)
           .thenComparingLong(set -> living(set).filter(node -> !node.draining()).count())
           .thenComparingLong(set -> span(set, NodeInfo::machine))
+          .thenComparingLong(set -> living(set).filter(this::hasRoom).count())
           .thenComparingLong(set -> span(set, NodeInfo::zone));
 
   private final Context context;
@@ -60,7 +61,7 @@ final class VoterChoice {
         var set = new ArrayList<>(stayers);
         set.add(candidate);
         if (mayJoin(candidate, stayers)
-            && BY_WORTH.compare(set, best) > 0
+            && byWorth.compare(set, best) > 0
             && (voters.size() != 2
                 || reach.mayBeThird(candidate.id(), group.has(candidate.id())))) {
           best = set;
@@ -108,6 +109,10 @@ final class VoterChoice {
         && map.tiles().stream()
             .filter(tile -> !tile.isPlanned())
             .allMatch(tile -> isTwice(tile.replicas(), node -> heartbeats.holds(node, tile)));
+  }
+
+  private boolean hasRoom(NodeInfo node) {
+    return !heartbeats.isFull(node.id());
   }
 
   private boolean isWhole(NodeId node) {

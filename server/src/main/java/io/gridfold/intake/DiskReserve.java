@@ -12,20 +12,23 @@ import java.util.function.LongConsumer;
 public final class DiskReserve {
   private final Context context;
   private final LongConsumer freeGauge;
+  private final Ballast ballast;
   private long freeBytes = Long.MAX_VALUE;
 
   public DiskReserve(Context context) {
     this.context = context;
+    ballast = new Ballast(context.env().disk(), context.tuning());
     freeGauge = context.gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
   }
 
   public void start() {
     long periodNanos = Math.min(context.tuning().retileNanos() / 10, Tuning.SECONDS / 2);
+    boolean isMember = context.map().header().voters().current().contains(context.self());
     context
         .loop()
         .offload(
             context.env().io(),
-            context.env().disk()::freeBytes,
+            () -> ballast.tend(isMember),
             free -> {
               freeBytes = free;
               freeGauge.accept(free);

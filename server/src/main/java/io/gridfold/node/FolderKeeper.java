@@ -1,5 +1,6 @@
 package io.gridfold.node;
 
+import io.gridfold.intake.Ballast;
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
@@ -43,7 +44,11 @@ final class FolderKeeper {
   void read(int stream, boolean alone, Consumer<Inventory> then) {
     context
         .loop()
-        .offload(context.env().io(), () -> Inventory.read(disk, stream, alone, reports), then);
+        .offload(context.env().io(), () -> {
+      // A member cannot register on a disk with no room at all.
+      new Ballast(disk, context.tuning()).dropIfNeeded();
+      return Inventory.read(disk, stream, alone, reports);
+    }, then);
   }
 
   /**

@@ -9,7 +9,6 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,23 +87,6 @@ final class KnownDiskIssuesTest {
     scene.rig.history().check();
   }
 
-  @Test
-  @ExpectedToFail("writes are refused")
-  void twoFullDisksRefuseNoWriteIfThreeHaveRoom() {
-    scene = new Scene(1, Scene.oneTile().with("reserveBytes", 1L << 16), 5);
-    scene.write(scene.rig.anyNode(), scene.newReadings(20));
-    List<Member> replicas = scene.replicas();
-    replicas.subList(0, 2).forEach(node -> node.host().disk().fill(0));
-    scene.feed(replicas.getLast(), 30 * SECONDS);
-
-    var outcomes = new ArrayList<Boolean>();
-    for (int i = 0; i < 20; i++) {
-      var batch = scene.dataset.newBatch(scene.newReadings(1));
-      scene.rig.client().write(replicas.getLast(), batch, outcomes::add);
-      scene.world.runFor(250 * MILLIS);
-    }
-    assertTrue(outcomes.contains(true), "writes are refused 30 s after two disks filled");
-  }
 
   @Test
   @ExpectedToFail("writes are left in doubt")

@@ -1,0 +1,104 @@
+package io.gridfold.sim;
+
+import io.gridfold.ledger.LedgerView;
+import static io.gridfold.env.Tuning.MILLIS;
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.Host;
+import io.gridfold.tile.TileMessage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two machines' disks fill, and three others have room. */
+class TwoFullDisksTest {
+  private static final long RESERVE_BYTES = 1 << 16;
+  private static final Settings SETTINGS = Scene.oneTile().with("reserveBytes", RESERVE_BYTES);
+
+  private Scene scene;
+
+  /** The two hold the tile, and are members of the ledger. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoFullDisksRefuseNoWriteIfThreeHaveRoom(boolean restarted) {
+    List<Member> replicas = start();
+    for (Member node : replicas.subList(0, 2)) {
+      node.host().disk().fill(0);
+      if (restarted) {
+        node.host().crash();
+      }
+    }
+    scene.feed(replicas.getLast(), 30 * SECONDS);
+    assertTakesWrites(replicas.getLast());
+    scene.nodes().forEach(node -> node.host().disk().makeRoom());
+    scene.finish();
+  }
+
+  @Test
+  void anotherProgramMayGoOnToTakeEveryByte() {
+    List<Member> replicas = start();
+    List<Member> full = replicas.subList(0, 2);
+    full.forEach(node -> node.host().disk().fill(RESERVE_BYTES - 1));
+    scene.feed(replicas.getLast(), 10 * SECONDS);
+    for (int i = 0; i < 50; i++) {
+      full.forEach(node -> node.host().disk().fill(0));
+      scene.feed(replicas.getLast(), 100 * MILLIS);
+    }
+    assertTakesWrites(replicas.getLast());
+  }
+
+  @Test
+  void aPlanOnThoseDisksIsDrawnAgain() {
+    scene = new Scene(1, SETTINGS.with("tileMaxRows", 300L).with("retileNanos", 3 * SECONDS), 5);
+    scene.swallow((_, message) -> message instanceof TileMessage.ScanPage);
+    LedgerView ledger = watchLedger();
+    for (int i = 0; ledger.map().plannedTiles().isEmpty(); i++) {
+      assertTrue(i < 600, "no layer is planned");
+      scene.feed(scene.rig.anyNode(), 50 * MILLIS);
+    }
+    List<Host> full = ledger.map().plannedTiles().stream().flatMap(tile -> tile.replicas().stream()).limit(2)
+.map(id -> scene.nodes().stream().map(Member::host).filter(host -> host.id().equals(id)).findAny().orElseThrow()).toList();
+    full.forEach(host -> host.disk().fill(RESERVE_BYTES / 2));
+    scene.swallow((to, message) -> full.contains(to) && message instanceof TileMessage.ScanPage);
+    scene.feed(scene.rig.anyNode(), 10 * SECONDS);
+    assertFalse(scene.rig.health().warns("Writes are refused"));
+    assertTakesWrites(scene.rig.anyNode());
+  }
+
+  /** The ledger as one node sees it, which is restarted for that. */
+  private LedgerView watchLedger() {
+    var views = new ArrayList<LedgerView>();
+    scene.rig.cluster().watch(new Member.Watcher() {
+      @Override
+      public void onLedger(LedgerView view) {
+        views.add(view);
+      }
+    });
+    scene.nodes().getLast().host().crash();
+    scene.rig.health().await();
+    return views.getLast();
+  }
+
+  private List<Member> start() {
+    scene = new Scene(1, SETTINGS, 5);
+    scene.write(scene.rig.anyNode(), scene.newReadings(20));
+    return scene.replicas();
+  }
+
+  private void assertTakesWrites(Member gateway) {
+    var outcomes = new ArrayList<Boolean>();
+    for (int i = 0; i < 20; i++) {
+      scene.rig.client().write(gateway, scene.dataset.newBatch(scene.newReadings(1)), outcomes::add);
+      scene.world.runFor(250 * MILLIS);
+    }
+    assertEquals(Collections.nCopies(20, true), outcomes);
+  }
+}
