@@ -1,5 +1,6 @@
 package io.gridfold.runtime;
 
+import java.util.function.UnaryOperator;
 import io.gridfold.env.Loop;
 import io.gridfold.runtime.transport.PeerThreads;
 import io.netty.channel.EventLoop;
@@ -16,8 +17,15 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   private static final long TASK_TURN_MILLIS = 1;
 
   private final EventLoop events;
+  private final UnaryOperator<Runnable> wrapper;
 
   NettyLoop(String name) {
+    this(name, UnaryOperator.identity());
+  }
+
+  /** Each task goes through {@code wrapper}, which may catch what would stop the process. */
+  NettyLoop(String name, UnaryOperator<Runnable> wrapper) {
+    this.wrapper = wrapper;
     events =
         new SingleThreadIoEventLoop(
             null,
@@ -48,7 +56,7 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   @Override
   public void execute(Runnable task) {
     try {
-      events.execute(Fatal.guard(task));
+      events.execute(Fatal.guard(wrapper.apply(task)));
     } catch (RejectedExecutionException _) {
       // It is closed, since its queue has no bound.
     }
@@ -57,7 +65,7 @@ final class NettyLoop implements Loop, PeerThreads.SocketLoop {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     try {
-      var _ = events.schedule(Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+      var _ = events.schedule(Fatal.guard(wrapper.apply(task)), delayNanos, TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException _) {
       // It is closed.
     }

@@ -1,5 +1,8 @@
 package io.gridfold.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.gridfold.env.DataLossException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -55,6 +58,25 @@ class ScratchEnvTest {
     env.io().execute(never);
     pool.close();
     assertEquals(10_000, ran.get());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskThatFailsStopsOnlyItsNode(boolean onTheLoop) throws InterruptedException {
+    var loss = new DataLossException("its only copy is gone");
+    var ran = new AtomicInteger();
+    try (var scratch = new ScratchEnv(poolsOnly(pool), dir.resolve("scratch"))) {
+      Executor executor = onTheLoop ? scratch.env().loop() : scratch.env().io();
+      executor.execute(() -> {
+        throw loss;
+      });
+      for (int waited = 0; scratch.failure() == null && waited < 6_000; waited++) {
+        Thread.sleep(10);
+      }
+      assertEquals(loss, scratch.failure());
+      scratch.env().io().execute(ran::incrementAndGet);
+    }
+    assertEquals(0, ran.get());
   }
 
   /** Only its pools and its clock are borrowed. */

@@ -57,7 +57,7 @@ final class NodeProcess {
     try (var lock = new FolderLock(options.dir)) {
       lock.claim("node " + options.name + " of cluster " + options.cluster);
       Env env = RealEnv.start(options.dir, scheduler, peerSettings, meters);
-      env.disk().delete(WarmUp.NAME);
+      env.disk().deleteIfRoom(WarmUp.NAME);
       var node = new Node(env, config, thresholds.tuning(), thresholds.store());
       boolean firstStart = !node.recallCluster();
       Duration warmUp = options.warmUpTime(thresholds.tuning().isSmall(), firstStart);

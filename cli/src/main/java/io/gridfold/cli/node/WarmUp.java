@@ -79,18 +79,20 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
       LOG.info("The stand-in served {} writes and {} queries.", progress.writes, progress.queries);
     } catch (IOException | DiskFullException e) {
       LOG.warn("This node could not warm up: {}", e.getMessage());
+    } catch (RuntimeException e) {
+      LOG.warn("This node could not warm up, since its stand-in failed.", e);
     } finally {
-      real.disk().delete(NAME);
+      real.disk().deleteIfRoom(NAME);
     }
   }
 
   /** One life of the stand-in, which lasts until this share of the warm-up is done. */
   private void serve(Thresholds thresholds, WarmUpProgress progress, double untilShare)
       throws IOException, InterruptedException {
-    BooleanSupplier goesOn = () -> progress.share() < untilShare;
     String token = UUID.randomUUID().toString();
     Tokens tokens = Tokens.parse(List.of("admin " + token));
     try (var scratch = new ScratchEnv(real, dir.resolve(NAME))) {
+      BooleanSupplier goesOn = () -> progress.share() < untilShare && scratch.failure() == null;
       Service standIn = start(scratch.env(), thresholds);
       HttpSettings settings = http.beside(LoopbackClient.HOST, tokens, scratch.env().meters());
       try (var server = HttpServer.start(settings, standIn)) {
@@ -98,6 +100,9 @@ record WarmUp(Env real, Path dir, int cores, HttpSettings http) {
           Thread.sleep(PAUSE);
         }
         load(() -> new LoopbackClient(server.port(), token), progress, goesOn);
+      }
+      if (scratch.failure() instanceof RuntimeException failure) {
+        throw failure;
       }
     }
   }
