@@ -1,12 +1,18 @@
 package io.gridfold.env;
 
+import java.io.IOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A file is missing, short or fails its checksum. Its contents must come from a peer. */
+/** A file is missing, short, unreadable or fails its checksum. Its contents must come from a peer. */
 public final class DamagedFileException extends RuntimeException {
   public DamagedFileException(String path, String problem) {
     super(path + " is damaged: " + problem);
+  }
+
+  /** The disk has failed to read some of it. */
+  public DamagedFileException(String path, IOException error) {
+    super(path + " is damaged: the disk cannot read it (" + error.getMessage() + ")", error);
   }
 
   /**

@@ -31,6 +31,7 @@ public final class FileDisk implements Disk {
 
   private final Path root;
   private final Consumer<Output> onCreated;
+  private final HiddenLimit hiddenLimit = new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
   private volatile boolean rootIsDurable;
 
   /** Creates the folder if it does not exist. */
@@ -71,7 +72,7 @@ public final class FileDisk implements Disk {
             byte[] bytes = new byte[length];
             for (int done = 0; done < length; ) {
               var step = ByteBuffer.wrap(bytes, done, Math.min(STEP_BYTES, length - done));
-              int count = file.read(step, offset + done);
+              int count = readSome(path, file, step, offset + done);
               if (count < 0) {
                 throw tooShort(path, offset, length);
               }
@@ -80,6 +81,19 @@ public final class FileDisk implements Disk {
             return bytes;
           }
         });
+  }
+
+  /** A bad sector costs a copy, as it does under a mapping, and need not stop the node. */
+  static int readSome(String path, FileChannel file, ByteBuffer into, long offset)
+      throws IOException {
+    try {
+      return file.read(into, offset);
+    } catch (IOException e) {
+      if (String.valueOf(e.getMessage()).equals("Input/output error")) {
+        throw new DamagedFileException(path, e);
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -200,7 +214,7 @@ public final class FileDisk implements Disk {
       // Asked second, because a folder that has gone since the listing shows no room.
       least = folder.isDirectory() ? Math.min(least, free) : least;
     }
-    return least;
+    return hiddenLimit.limit(least);
   }
 
   private interface Call<T> {
@@ -227,11 +241,18 @@ public final class FileDisk implements Disk {
             // Java gives no errno. The launcher's locale keeps these texts in English.
             String cause = String.valueOf(e.getMessage());
             if (cause.endsWith("No space left on device") || cause.endsWith("quota exceeded")) {
+              hiddenLimit.onRefused(topFolder(path));
               throw new DiskFullException(path);
             }
             throw e;
           }
         });
+  }
+
+  /** The root, or the subfolder that may be another disk. */
+  private Path topFolder(String path) {
+    Path inside = root.relativize(root.resolve(path));
+    return inside.getNameCount() > 1 ? root.resolve(inside.getName(0)) : root;
   }
 
   private static DamagedFileException tooShort(String path, long offset, int length) {

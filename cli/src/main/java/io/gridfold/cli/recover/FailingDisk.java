@@ -1,5 +1,6 @@
 package io.gridfold.cli.recover;
 
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -25,6 +26,11 @@ record FailingDisk(Disk disk) implements Disk {
         throw failure;
       }
       return readByPages(path, offset, length);
+    } catch (DamagedFileException damage) {
+      if (damage.getCause() == null) {
+        throw damage;
+      }
+      return readByPages(path, offset, length);
     }
   }
 
@@ -34,7 +40,7 @@ record FailingDisk(Disk disk) implements Disk {
       count = (int) Math.min(length - at, PAGE_BYTES - (offset + at) % PAGE_BYTES);
       try {
         System.arraycopy(disk.read(path, offset + at, count), 0, bytes, at, count);
-      } catch (UncheckedIOException _) {
+      } catch (UncheckedIOException | DamagedFileException _) {
         Arrays.fill(bytes, at, at + count, (byte) -1);
       }
     }

@@ -1,5 +1,6 @@
 package io.gridfold.cli.recover;
 
+import io.gridfold.env.DamagedFileException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -14,13 +15,13 @@ import org.junit.jupiter.api.Test;
 
 class FailingDiskTest {
   /** A file of ones, whose second page fails in this way. */
-  private static Disk failing(IOException error) {
+  private static Disk failing(RuntimeException error) {
     InvocationHandler read =
         (_, _, arguments) -> {
           long offset = (long) arguments[1];
           byte[] bytes = new byte[(int) arguments[2]];
           if (offset < 8_192 && offset + bytes.length > 4_096) {
-            throw new UncheckedIOException(error);
+            throw error;
           }
           Arrays.fill(bytes, (byte) 1);
           return bytes;
@@ -35,13 +36,15 @@ class FailingDiskTest {
     byte[] expected = new byte[10_000];
     Arrays.fill(expected, (byte) 1);
     Arrays.fill(expected, 4_096 - 100, 8_192 - 100, (byte) -1);
+    var error = new IOException("Input/output error");
+    assertArrayEquals(expected, failing(new UncheckedIOException(error)).read("file", 100, 10_000));
     assertArrayEquals(
-        expected, failing(new IOException("Input/output error")).read("file", 100, 10_000));
+        expected, failing(new DamagedFileException("file", error)).read("file", 100, 10_000));
   }
 
   @Test
   void aFileThatMayNotBeReadIsNoDamage() {
-    Disk disk = failing(new AccessDeniedException("file"));
+    Disk disk = failing(new UncheckedIOException(new AccessDeniedException("file")));
     assertThrows(UncheckedIOException.class, () -> disk.read("file", 100, 10_000));
   }
 }
