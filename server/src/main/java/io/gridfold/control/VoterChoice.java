@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 final class VoterChoice {
   /**
    * Voters that are not given up come first, then three machines, then voters that are not
-   * draining, then two machines, then disks with room, then zones. So a draining node keeps a vote that nobody else can
-   * take.
+   * draining, then two machines, then disks with room, then zones. So a draining node keeps a vote
+   * that nobody else can take.
    */
   private final Comparator<List<NodeInfo>> byWorth =
       Comparator.<List<NodeInfo>>comparingLong(set -> living(set).count())

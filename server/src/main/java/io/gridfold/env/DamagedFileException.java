@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A file is missing, short, unreadable or fails its checksum. Its contents must come from a peer. */
+/**
+ * A file is missing, short, unreadable or fails its checksum. Its contents must come from a peer.
+ */
 public final class DamagedFileException extends RuntimeException {
   public DamagedFileException(String path, String problem) {
     super(path + " is damaged: " + problem);

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
  *
  * <p>Written bytes survive a power loss only after {@link Output#sync}, and a created, renamed or
  * deleted name only after {@link #syncFolder}. Running out of room throws {@link
- * DiskFullException}, which callers survive. Reading what is not there, or a bad sector, throws {@link
- * DamagedFileException}. Any other failure, a failed sync included, is an {@link
+ * DiskFullException}, which callers survive. Reading what is not there, or a bad sector, throws
+ * {@link DamagedFileException}. Any other failure, a failed sync included, is an {@link
  * java.io.UncheckedIOException} that nobody catches, so it stops the node.
  */
 public interface Disk {

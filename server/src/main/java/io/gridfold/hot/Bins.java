@@ -61,7 +61,7 @@ final class Bins {
 
   /** Makes room for the next bin. Numbers are written as longs, so the last needs a few bytes. */
   void allocate(int bin, int rows, Blocks owner) {
-    if (bin == 0) {
+    if (blocks[0] == 0) {
       blocks[0] = owner.allocate(stepsOffset).address();
       Memory.ALL.asSlice(blocks[0], stepsOffset).fill((byte) 0);
     }

@@ -30,12 +30,12 @@ final class Extremes {
     Arrays.fill(ofCells, Long.MIN_VALUE);
   }
 
-  /** Makes room for the next bin. */
+  /** Makes room for the next bin, unless an earlier try at it has. */
   void allocate(int bin, Blocks owner) {
-    if (bin == 0) {
+    if (byTime == 0) {
       byTime = owner.allocate((long) Long.BYTES * CELL_WORDS * Tally.SIDES * cells).address();
     }
-    if (bin % GROUP_BINS == 0) {
+    if (byLeaf[bin >> GROUP_BITS] == 0) {
       byLeaf[bin >> GROUP_BITS] =
           owner.allocate((long) Long.BYTES * Slab.CELL_LEAVES * Tally.SIDES * cells).address();
     }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * disk.
  */
 public final class IntakeLog {
+  private static final int MEMORY_BYTES_A_RECORD = 16 << 10;
 
   /** {@code places} is empty if the disk was full, or the folder was being deleted. */
   private record Written(@Nullable LogFile file, List<Place> places) {}
@@ -47,6 +48,8 @@ public final class IntakeLog {
 
   /** The files of earlier starts whose bytes may be only in the page cache. */
   private final TreeSet<String> unsynced = new TreeSet<>();
+
+  private final Set<String> unread = new HashSet<>();
 
   private final LongConsumer syncTimer;
   private final DamageReports damage;
@@ -101,6 +104,7 @@ public final class IntakeLog {
       return scan.places();
     } catch (DamagedFileException _) {
       report(path, 0);
+      context.loop().execute(() -> unread.add(path));
       return List.of();
     }
   }
@@ -223,13 +227,18 @@ public final class IntakeLog {
     };
   }
 
-  /** Deletes the files that hold no needed chunk. */
-  void collect(Predicate<ChunkKey> needed) {
+  /**
+   * Deletes the files that hold no needed chunk. One of which the start could read nothing may have
+   * the only copy of some, so it stays until the node is {@code whole} without it.
+   */
+  void collect(Predicate<ChunkKey> needed, boolean whole) {
     var paths = List.copyOf(files.keySet());
     // The file in hand may be about to get a needed chunk; only older ones are certain.
     for (String path : writing && !paths.isEmpty() ? paths.subList(0, paths.size() - 1) : paths) {
       List<Place> held = Objects.requireNonNull(files.get(path));
-      if (held.reversed().stream().noneMatch(place -> needed.test(place.key()))) {
+      if ((whole || !unread.contains(path))
+          && held.reversed().stream().noneMatch(place -> needed.test(place.key()))) {
+        unread.remove(path);
         files.remove(path);
         unsynced.remove(path);
         held.forEach(place -> places.remove(place.key(), place));
@@ -320,6 +329,7 @@ public final class IntakeLog {
     boolean spent =
         current != null
             && (current.size() >= context.tuning().logFileBytes()
+                || files.getOrDefault(current.path(), List.of()).size() >= mostRecords()
                 || LogFile.number(current.path()) == damagedFile);
     long number = nextFile++;
     long startedAtNanos = context.nowNanos();
@@ -343,6 +353,11 @@ public final class IntakeLog {
               }
               write();
             });
+  }
+
+  /** A file's places stay on the heap until its last chunk is trimmed, at some 130 bytes each. */
+  private long mostRecords() {
+    return context.tuning().memoryBytes() / MEMORY_BYTES_A_RECORD;
   }
 
   private Written writeBatch(

@@ -60,7 +60,7 @@ public final class IntakeReplica {
   }
 
   private void tidy() {
-    log.collect(this::isNeeded);
+    log.collect(this::isNeeded, whole);
     log.persistFound();
     log.scrub();
   }

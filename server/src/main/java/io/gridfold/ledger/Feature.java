@@ -12,7 +12,10 @@ public enum Feature {
   REVERSIBLE_DRAINS(1),
 
   /** A horizon can fall, and its dataset records what stays dropped. */
-  FALLING_HORIZONS(1);
+  FALLING_HORIZONS(1),
+
+  /** A tile's old hours are rewritten in segments of format 4. */
+  REGROUPED_HOURS(1);
 
   /** The highest level that this release understands. */
   public static final int LEVEL = 1;

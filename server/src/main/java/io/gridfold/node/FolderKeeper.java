@@ -1,12 +1,12 @@
 package io.gridfold.node;
 
-import io.gridfold.intake.Ballast;
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
+import io.gridfold.intake.Ballast;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
 import java.util.List;
@@ -44,11 +44,14 @@ final class FolderKeeper {
   void read(int stream, boolean alone, Consumer<Inventory> then) {
     context
         .loop()
-        .offload(context.env().io(), () -> {
-      // A member cannot register on a disk with no room at all.
-      new Ballast(disk, context.tuning()).dropIfNeeded();
-      return Inventory.read(disk, stream, alone, reports);
-    }, then);
+        .offload(
+            context.env().io(),
+            () -> {
+              // A member cannot register on a disk with no room at all.
+              new Ballast(disk, context.tuning()).dropIfNeeded();
+              return Inventory.read(disk, stream, alone, reports);
+            },
+            then);
   }
 
   /**

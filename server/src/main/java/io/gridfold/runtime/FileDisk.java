@@ -31,7 +31,8 @@ public final class FileDisk implements Disk {
 
   private final Path root;
   private final Consumer<Output> onCreated;
-  private final HiddenLimit hiddenLimit = new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
+  private final HiddenLimit hiddenLimit =
+      new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
   private volatile boolean rootIsDurable;
 
   /** Creates the folder if it does not exist. */

@@ -1,6 +1,5 @@
 package io.gridfold.runtime;
 
-import java.util.function.UnaryOperator;
 import io.gridfold.env.Loop;
 import io.gridfold.runtime.transport.PeerThreads;
 import io.netty.channel.EventLoop;
@@ -10,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** A {@link Loop} on a Netty event loop, whose thread can also serve sockets. */
 final class NettyLoop implements Loop, PeerThreads.SocketLoop {

@@ -1,23 +1,23 @@
 package io.gridfold.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntConsumer;
-import io.gridfold.env.QueryLoops;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
+import io.gridfold.env.QueryLoops;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The world of a lone node that is thrown away: loops of its own, a folder, no peers, and the pools
  * of a real node. It is made of the real one's classes, since compiled code is bound to the classes
- * that it has seen. Closing it ends its work and closes its files. A task that fails stops only this
- * node. Any thread may call it.
+ * that it has seen. Closing it ends its work and closes its files. A task that fails stops only
+ * this node. Any thread may call it.
  */
 public final class ScratchEnv implements AutoCloseable {
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();

@@ -109,11 +109,14 @@ final class DiskWork {
     }
     Box kept = contents.retained();
     return scrubSome(now.version())
-        || (!hasSpilled()
-            && (dropOutside(now.version(), kept) || (!stalled && tidy(now.version(), kept))));
+        || dropOutside(now.version(), kept)
+        || (!hasSpilled() && !stalled && tidy(now.version(), kept));
   }
 
-  /** It gives room back and needs next to none, so each new box is tried even while stalled. */
+  /**
+   * It gives room back and needs next to none, so each new box is tried even while stalled or
+   * spilled.
+   */
   private boolean dropOutside(Version version, Box kept) {
     if (kept.equals(stalled ? droppedTo : trimmedTo) || regrouping.isUnderWay()) {
       return false;
@@ -121,11 +124,12 @@ final class DiskWork {
     droppedTo = kept;
     List<Run> outside =
         version.segments().stream()
+            .filter(segment -> !folder.isSpilled(segment))
             .map(Segment::run)
             .filter(run -> !run.bounds().overlaps(kept))
             .toList();
     if (!outside.isEmpty()) {
-      sealer.compact(outside, kept);
+      sealer.drop(outside);
       stalled = false;
     }
     return !outside.isEmpty();
@@ -155,9 +159,7 @@ final class DiskWork {
       return false;
     }
     contents.locators.onScrub();
-    if (!hasSpilled()) {
-      folder.sweepAgain();
-    }
+    folder.sweepAgain();
     try {
       node.scrubbedBytes.accept(
           asked.scrub.step(folder, sealer.durable(), version.segments(), asked.bytes));
@@ -172,9 +174,7 @@ final class DiskWork {
       return regrouping.step(job);
     }
     List<Run> all = version.segments().stream().map(Segment::run).toList();
-    // A segment copied from a larger node may be too big to unpack here.
-    List<Run> workable =
-        all.stream().filter(run -> run.weight() <= 3L * node.settings.segmentRows() / 2).toList();
+    List<Run> workable = all.stream().filter(node.policy::mayRewrite).toList();
     if (!kept.equals(trimmedTo)) {
       for (Run run : workable) {
         if (worthTrimming(run, kept)) {

@@ -40,6 +40,9 @@ final class Folder {
   /** The numbers of the files of a regrouping that is under way. */
   private final Set<Long> aside = new TreeSet<>();
 
+  /** The files of a cut that is partly added, which no manifest names yet. */
+  private final Set<String> spilled = new HashSet<>();
+
   private long nextNumber = 1;
 
   /** The folder's manifest, while files that it does not name could not be deleted. */
@@ -225,7 +228,10 @@ final class Folder {
     disk.syncFolder(path);
     AtomicFile.write(disk, pathOf(MANIFEST), manifest.encode());
     uncommitted.clear();
-    manifest.segments().forEach(file -> aside.remove(file.number()));
+    for (Manifest.Entry file : manifest.segments()) {
+      aside.remove(file.number());
+      spilled.remove(file.name());
+    }
     deleteUnnamed(manifest);
   }
 
@@ -241,6 +247,7 @@ final class Folder {
   private void deleteUnnamed(Manifest manifest) {
     var named = new HashSet<>(List.of(MANIFEST));
     manifest.segments().forEach(file -> named.add(file.name()));
+    named.addAll(spilled);
     aside.forEach(number -> named.add(Manifest.Entry.name(number)));
     for (long number : List.copyOf(opened.keySet())) {
       if (!named.contains(Manifest.Entry.name(number))
@@ -257,16 +264,21 @@ final class Folder {
     }
   }
 
-  /** Deletes what a full disk would not. Nothing may have been kept since the last commit. */
+  /** Deletes what a full disk would not. */
   void sweepAgain() {
     if (unswept != null) {
       deleteUnnamed(unswept);
     }
   }
 
-  /** Keeps what has been written for the next commit, which must name it. A start sweeps it. */
+  /** Keeps what has been written until a commit names it. A start sweeps it. */
   void keepUnnamed() {
+    spilled.addAll(uncommitted);
     uncommitted.clear();
+  }
+
+  boolean isSpilled(Segment segment) {
+    return spilled.contains(segment.file().name());
   }
 
   /** Deletes what was written since the last commit, and was not kept. */

@@ -22,6 +22,11 @@ record MergePolicy(StoreSettings settings) {
     return 2L * run.rows() >= settings.slabRows() && !isOld.test(run);
   }
 
+  /** A segment copied from a larger node may be too big to unpack here. */
+  boolean mayRewrite(Run run) {
+    return run.weight() <= 3L * settings.segmentRows() / 2;
+  }
+
   /** Segments that are worth merging, or none. */
   List<Run> segmentsToMerge(List<Segment> segments, Predicate<Run> isOld) {
     List<Run> runs =

@@ -52,6 +52,8 @@ final class NodeStores implements Stores {
   /** Whether some store is regrouping. They take turns, since each needs room on the disk. */
   final AtomicBoolean regrouping = new AtomicBoolean();
 
+  volatile boolean mayRegroup = true;
+
   /** Counts the weight of the rows that merges have unpacked, which take much memory. */
   private final RoomQueue merging;
 
@@ -202,6 +204,11 @@ final class NodeStores implements Stores {
   @Override
   public void tick() {
     mappings.tick(background);
+  }
+
+  @Override
+  public void allowRegrouping(boolean allowed) {
+    mayRegroup = allowed;
   }
 
   @Override

@@ -60,8 +60,9 @@ final class Regrouping {
     List<Segment> old =
         segments.stream()
             .filter(segment -> !segment.file().byPlace() && node.isOld(segment.run()))
+            .filter(segment -> node.policy.mayRewrite(segment.run()))
             .toList();
-    if (hopeless || old.size() < LEAST_SEGMENTS) {
+    if (hopeless || !node.mayRegroup || old.size() < LEAST_SEGMENTS) {
       return false;
     }
     long hourMillis = Math.max(1, node.settings.recentMillis());

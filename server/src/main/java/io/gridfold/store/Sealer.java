@@ -88,6 +88,20 @@ final class Sealer {
     durable = describe(manifest(cut, segments), segments);
   }
 
+  /** Drops segments of the last checkpoint, at the same cut. It may have spilled since. */
+  void drop(List<Run> runs) {
+    if (durable instanceof Checkpoint last) {
+      List<Segment> named =
+          contents.version().segments().stream()
+              .filter(segment -> !folder.isSpilled(segment) && !runs.contains(segment.run()))
+              .toList();
+      Manifest manifest = manifest(last.cut(), named);
+      replace(runs, List.of(), List.of(), Box.ALL, _ -> folder.commit(manifest));
+      durable = describe(manifest, named);
+      node.compactions.accept(1);
+    }
+  }
+
   /**
    * Replaces parts by segments that have been written, and by new ones of the wanted parts. The
    * version takes the segments once {@code keep} has, and they are returned.

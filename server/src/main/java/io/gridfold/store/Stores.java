@@ -38,6 +38,11 @@ public interface Stores {
   /** Call it ten times a second. It gives back the room of deleted files that nothing holds. */
   void tick();
 
+  /**
+   * Whether old hours may be regrouped, into segments that 0.3.1 cannot read. At first they may.
+   */
+  void allowRegrouping(boolean allowed);
+
   /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
   boolean isBuildingMuch();
 

@@ -78,6 +78,10 @@ final class Backlog {
     return needs.isEmpty() ? null : needs.firstEntry().getValue();
   }
 
+  int size() {
+    return needs.size();
+  }
+
   boolean isEmpty() {
     return needs.isEmpty() && early.isEmpty();
   }

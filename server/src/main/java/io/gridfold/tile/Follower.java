@@ -5,6 +5,7 @@ import io.gridfold.env.HeapShare;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.CutLog;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.store.TileStore;
@@ -26,6 +27,7 @@ final class Follower {
   private static final long FOLD_NANOS = 180 * Tuning.MILLIS;
 
   private static final long CURRENT_NANOS = 100 * Tuning.MILLIS;
+  private static final long NONE = Long.MAX_VALUE;
   private static final int LEAST_BYTES_A_ROW = 18;
 
   /**
@@ -37,6 +39,7 @@ final class Follower {
       BooleanSupplier hasRoom,
       Consumer<Follower> adding,
       Bundler bundler,
+      BacklogRoom backlogRoom,
       Runnable progress,
       LongConsumer lagTimer) {
     void onApplied() {
@@ -54,6 +57,7 @@ final class Follower {
   final Consumer<DamagedFileException> onDamage;
 
   private final Context context;
+  private final int tile;
   private final Host host;
   private final Versions versions = new Versions();
   private final MergeLag mergeLag;
@@ -65,6 +69,10 @@ final class Follower {
   /** Whether the store holds some rows of the backlog's first cut. */
   private boolean partway;
 
+  /** The first cut that the backlog had no room for. It and later ones are read from the ledger. */
+  private long unlistedCut = NONE;
+
+  private long unlistedAtNanos;
   private long spareBytes;
   private long addingBytes;
   private long lastTouch;
@@ -76,11 +84,13 @@ final class Follower {
   /** Takes a store that durably holds exactly the tile's rows at {@code baseCut}. */
   Follower(
       Context context,
+      int tile,
       Host host,
       TileStore store,
       long baseCut,
       Consumer<DamagedFileException> onDamage) {
     this.context = context;
+    this.tile = tile;
     this.host = host;
     this.store = store;
     this.onDamage = onDamage;
@@ -101,8 +111,46 @@ final class Follower {
       cleanThrough = cut - 1;
       dirtySinceNanos = context.nowNanos();
     }
+    if (unlistedCut == NONE && cut != lastTouch && !host.backlogRoom.allowsMore(backlog)) {
+      unlistedCut = cut;
+      unlistedAtNanos = context.nowNanos();
+    }
     lastTouch = cut;
-    backlog.add(cut, chunk, context.nowNanos());
+    if (unlistedCut == NONE) {
+      list(cut, chunk, context.nowNanos());
+    }
+  }
+
+  private void list(long cut, ChunkRef chunk, long seenAtNanos) {
+    int before = backlog.size();
+    backlog.add(cut, chunk, seenAtNanos);
+    host.backlogRoom.add(backlog.size() - before);
+  }
+
+  /**
+   * Lists the cuts that there now is room for. If some are trimmed, this is about to be dropped.
+   */
+  private void listMore() {
+    if (unlistedCut == NONE || unlistedCut <= context.cuts().trimmedTouch(tile)) {
+      return;
+    }
+    for (CutLog.Cut cut : context.cuts().after(unlistedCut - 1)) {
+      if (cut.number() > lastTouch) {
+        break;
+      }
+      var chunks = cut.chunks().stream().filter(chunk -> chunk.tiles().contains(tile)).toList();
+      if (!chunks.isEmpty() && !host.backlogRoom.allowsMore(backlog)) {
+        unlistedCut = cut.number();
+        return;
+      }
+      chunks.forEach(chunk -> list(cut.number(), chunk, unlistedAtNanos));
+    }
+    unlistedCut = NONE;
+  }
+
+  /** The first cut that it has yet to take from the buffer, if any. */
+  long firstNeededCut() {
+    return backlog.first() instanceof Backlog.Need first ? first.cut : unlistedCut;
   }
 
   /** The last cut that this has heard of, among those that touch the tile. */
@@ -120,8 +168,7 @@ final class Follower {
   }
 
   private long firstUnappliedCut() {
-    Backlog.Need first = backlog.first();
-    return applying != null ? applying.cut() : first == null ? Long.MAX_VALUE : first.cut;
+    return applying != null ? applying.cut() : firstNeededCut();
   }
 
   /** The version at a cut that it has reached, or null if that is no longer kept. */
@@ -237,8 +284,11 @@ final class Follower {
         || !host.hasRoom.getAsBoolean()) {
       return;
     }
+    int listed = backlog.size();
     List<Backlog.Step> steps = backlog.take(context.tuning().pageBytes() / 4, pieceBytes());
     if (!steps.isEmpty()) {
+      host.backlogRoom.add(backlog.size() - listed);
+      listMore();
       applying = steps.getFirst();
       addingBytes = steps.stream().mapToLong(Backlog.Step::bytes).sum();
       spareBytes = store.spareBytes(addingBytes / LEAST_BYTES_A_ROW);
@@ -255,6 +305,9 @@ final class Follower {
 
   /** Applies no more, closes the store, and then runs the task. */
   void stop(Runnable stopped) {
+    if (onStopped == null) {
+      host.backlogRoom.add(-backlog.size());
+    }
     onStopped = stopped;
     if (applying == null) {
       context.loop().after(store.close(), _ -> stopped.run());

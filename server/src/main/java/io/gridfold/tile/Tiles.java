@@ -9,6 +9,7 @@ import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
+import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Tile;
 import io.gridfold.merge.MergeWorker;
 import io.gridfold.reading.Box;
@@ -45,6 +46,7 @@ public final class Tiles {
   final DiskReserve reserve;
 
   private final Context context;
+  private final Stores stores;
   private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
   private final BitSet ids = new BitSet();
 
@@ -74,6 +76,7 @@ public final class Tiles {
       DiskReserve reserve,
       RowSource rowSource) {
     this.context = context;
+    this.stores = stores;
     this.reserve = reserve;
 
     puller = new Puller(context, this, worker);
@@ -99,6 +102,7 @@ public final class Tiles {
               pace.onAdding(follower.addingBytes());
             },
             new Bundler(context.env()),
+            new BacklogRoom(context),
             this::onApplied,
             lagTimer);
   }
@@ -141,6 +145,7 @@ public final class Tiles {
       }
     }
     seenCut = context.view().cut();
+    followFeatures();
     reconcile();
     context.loop().every(TICK_NANOS, this::tick);
   }
@@ -301,7 +306,7 @@ public final class Tiles {
    */
   void follow(
       Replica replica, TileStore store, long baseCut, Consumer<DamagedFileException> onDamage) {
-    var follower = new Follower(context, host, store, baseCut, onDamage);
+    var follower = new Follower(context, replica.id(), host, store, baseCut, onDamage);
     replica.busy = false;
     replica.follower = follower;
     if (replica.retired
@@ -441,8 +446,7 @@ public final class Tiles {
       return;
     }
     long trimmedTouch = context.cuts().trimmedTouch(tile.id());
-    if (follower.lastTouch() < trimmedTouch
-        || (follower.backlog.first() instanceof Backlog.Need first && first.cut <= trimmedTouch)) {
+    if (follower.lastTouch() < trimmedTouch || follower.firstNeededCut() <= trimmedTouch) {
       LOG.info(
           "tile {} fell behind the buffer, and will be copied from another replica", tile.id());
       drop(replica);
@@ -457,7 +461,12 @@ public final class Tiles {
     progressListeners.forEach(Runnable::run);
   }
 
+  private void followFeatures() {
+    stores.allowRegrouping(context.map().has(Feature.REGROUPED_HOURS));
+  }
+
   private void tick() {
+    followFeatures();
     checkpointer.tick();
     if (!acquirer.isOpening()) {
       scrubber.tick();

@@ -170,4 +170,31 @@ class RegroupingTest {
       assertNoStrayFiles(rig);
     }
   }
+
+  @Example
+  void nothingIsWrittenInTheNewFormatUntilThatIsAllowed() {
+    Rig rig = withOneHour(1);
+    rig.stores.allowRegrouping(false);
+    age(rig);
+    rig.settle();
+    assertTrue(rig.store.durable().files().stream().noneMatch(file -> file.run().hasPeriod()));
+    rig.stores.allowRegrouping(true);
+    age(rig);
+    rig.settle();
+    assertEquals(1, rig.counters.get(DONE));
+  }
+
+  @Example
+  void aSmallerNodeLeavesALargerOnesSegmentsAsTheyAre() {
+    Rig rig = withOneHour(1);
+    List<String> files = rig.disk.list("tile");
+    var smaller = new StoreSettings(4, 64, 3, 64, 64, HOUR, 0, 0);
+    rig.store =
+        new NodeStores(rig.disk, rig.tasks::add, rig.counters, smaller)
+            .open("tile", rig.damage::add);
+    age(rig);
+    rig.settle();
+    assertTrue(rig.disk.list("tile").containsAll(files));
+    rig.verify();
+  }
 }

@@ -71,4 +71,25 @@ class SpillTest {
     restart();
     rig.verify();
   }
+
+  /** A full disk may keep its checkpoint from ever coming, unless a retention makes room. */
+  @Property(tries = 20)
+  void expiredSegmentsGoMeanwhile(@ForAll long seed, @ForAll boolean finished) {
+    rig = new Rig(StoreSettings.tiny(), Feed.Kind.TRAFFIC, seed);
+    rig.add(List.of(new Reading("old", 0, 0, 0, 1)));
+    cutBefore = rig.checkpoint().cut();
+    var late = new Reading("new", 1_000, 0, 0, 1);
+    rig.store.addSome(cutBefore + 1, List.of(Reading.rows(List.of(late))));
+    rig.checkpoint();
+    rig.store.retain(Box.ALL.during(500, Box.FOREVER));
+    rig.settle();
+    assertEquals(List.of("2.segment", "manifest"), rig.disk.list("tile"));
+    if (finished) {
+      rig.store.add(cutBefore + 1, List.of());
+      rig.checkpoint();
+    }
+    restart();
+    assertEquals(cutBefore + (finished ? 1 : 0), rig.store.durable().cut());
+    assertEquals(finished ? 1 : 0, rig.store.size().rows());
+  }
 }

@@ -87,7 +87,6 @@ final class KnownDiskIssuesTest {
     scene.rig.history().check();
   }
 
-
   @Test
   @ExpectedToFail("writes are left in doubt")
   void moreThanSlowDisksTakeGets429() {

@@ -1,12 +1,12 @@
 package io.gridfold.sim;
 
-import io.gridfold.ledger.LedgerView;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.ledger.LedgerView;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
@@ -64,8 +64,17 @@ class TwoFullDisksTest {
       assertTrue(i < 600, "no layer is planned");
       scene.feed(scene.rig.anyNode(), 50 * MILLIS);
     }
-    List<Host> full = ledger.map().plannedTiles().stream().flatMap(tile -> tile.replicas().stream()).limit(2)
-.map(id -> scene.nodes().stream().map(Member::host).filter(host -> host.id().equals(id)).findAny().orElseThrow()).toList();
+    List<Host> full =
+        ledger.map().plannedTiles().stream()
+            .flatMap(tile -> tile.replicas().stream())
+            .limit(2)
+            .map(id ->
+                scene.nodes().stream()
+                    .map(Member::host)
+                    .filter(host -> host.id().equals(id))
+                    .findAny()
+                    .orElseThrow())
+            .toList();
     full.forEach(host -> host.disk().fill(RESERVE_BYTES / 2));
     scene.swallow((to, message) -> full.contains(to) && message instanceof TileMessage.ScanPage);
     scene.feed(scene.rig.anyNode(), 10 * SECONDS);
@@ -76,12 +85,16 @@ class TwoFullDisksTest {
   /** The ledger as one node sees it, which is restarted for that. */
   private LedgerView watchLedger() {
     var views = new ArrayList<LedgerView>();
-    scene.rig.cluster().watch(new Member.Watcher() {
-      @Override
-      public void onLedger(LedgerView view) {
-        views.add(view);
-      }
-    });
+    scene
+        .rig
+        .cluster()
+        .watch(
+            new Member.Watcher() {
+              @Override
+              public void onLedger(LedgerView view) {
+                views.add(view);
+              }
+            });
     scene.nodes().getLast().host().crash();
     scene.rig.health().await();
     return views.getLast();
@@ -96,7 +109,10 @@ class TwoFullDisksTest {
   private void assertTakesWrites(Member gateway) {
     var outcomes = new ArrayList<Boolean>();
     for (int i = 0; i < 20; i++) {
-      scene.rig.client().write(gateway, scene.dataset.newBatch(scene.newReadings(1)), outcomes::add);
+      scene
+          .rig
+          .client()
+          .write(gateway, scene.dataset.newBatch(scene.newReadings(1)), outcomes::add);
       scene.world.runFor(250 * MILLIS);
     }
     assertEquals(Collections.nCopies(20, true), outcomes);

@@ -1,9 +1,9 @@
 package io.gridfold.cli.recover;
 
-import io.gridfold.env.DamagedFileException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;

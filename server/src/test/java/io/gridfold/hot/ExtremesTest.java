@@ -1,0 +1,19 @@
+package io.gridfold.hot;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
+class ExtremesTest {
+  @Test
+  void aBinThatIsTriedAgainTakesNoMoreBlocks() {
+    var blocks = new Blocks(new Readers(new BlockPool(32 << 20)));
+    var extremes = new Extremes(4);
+    for (int bin = 0; bin <= Extremes.GROUP_BINS; bin++) {
+      extremes.allocate(bin, blocks);
+      long bytes = blocks.bytes();
+      extremes.allocate(bin, blocks);
+      assertEquals(bytes, blocks.bytes());
+    }
+  }
+}
