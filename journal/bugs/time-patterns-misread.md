@@ -16,3 +16,6 @@ taken as 00:00.
 
 **Follow-up.** An independent test found `HH MM` and `YYYY-'w'ww` misread in the same ways. `MM` after the hour is now a slip behind any text, if something else in the pattern gives the month, so `HH MM/dd/yyyy` still loads.
 The `W` may be in either case.
+
+Another found that `ss:n` read `:123` as nanoseconds, and that `tz` silently overrode a quoted `'UTC'` anywhere but at the pattern's end, or an optional `['Z']`. The first is now a slip behind any mark. A quoted name of UTC
+counts anywhere in a pattern with no zone of its own, and an optional one puts just the times that have it in UTC.

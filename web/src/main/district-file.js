@@ -49,7 +49,7 @@ export async function readDistricts(file) {
       ? [top.features].flat()
       : [top.type === "Feature" ? top : { type: "Feature", properties: {}, geometry: top }];
   await requireDegrees([top, ...all]);
-  const features = all.filter((feature) => feature !== null).filter((feature) => feature?.geometry);
+  const features = all.filter((feature) => feature !== null).filter(hasPlace);
   if (features.length === 0) throw new Error("it has no feature with a geometry");
 
   const key = namingProperty(features);
@@ -69,6 +69,18 @@ export async function readDistricts(file) {
       : "",
   ];
   return { name: file.name, districts, note: notes.join(" ").trim() };
+}
+
+/**
+ * An empty geometry, as GDAL and PostGIS write one, counts as none.
+ * @param {GeoJSON.Feature | undefined} feature
+ */
+function hasPlace(feature) {
+  const geometry = /** @type {{coordinates?: unknown, geometries?: unknown} | undefined} */ (
+    feature?.geometry
+  );
+  const parts = geometry?.coordinates ?? geometry?.geometries;
+  return Boolean(geometry) && !(Array.isArray(parts) && parts.flat(3).length === 0);
 }
 
 /**

@@ -123,6 +123,8 @@ export function testDistricts() {
       ],
       ['{"type": "FeatureCollection", "crs": "EPSG:4674", "features": [null, 7]}', "no feature"],
       ['{"type": "Polygon", "crs": "EPSG:4230"}', "in EPSG:4230"],
+      ['{"type": "MultiPolygon", "coordinates": []}', "no feature"],
+      ['{"type": "Polygon", "crs": "EPSG:4277"}', "in EPSG:4277"],
       ['{"type": "FeatureCollection", "features": [null, 7]}', "no feature"],
       ['{"type": "Polygon", "coordinates": [[[13, 52], [13, 5820000], [14, 52]]]}', "latitude"],
     ])) {

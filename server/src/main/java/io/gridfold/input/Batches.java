@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Gathers one input's good and bad rows, and hands them on in batches. One thread uses it. */
 final class Batches {
@@ -19,6 +20,8 @@ final class Batches {
   private final Consumer<Parsed> sink;
   private final List<Parsed.BadRow> errors = new ArrayList<>();
   private RowsBuilder rows;
+  private LongConsumer headerListener = _ -> {};
+  private long handedOn;
   private long rejected;
   private long rejectedInAll;
   private long brokenLines;
@@ -72,8 +75,18 @@ final class Batches {
     }
   }
 
+  void onHeader(LongConsumer listener) {
+    headerListener = listener;
+  }
+
+  /** Takes a header that is repeated among the rows. */
+  void repeatHeader() {
+    headerListener.accept(handedOn + rows.size() + doubts.waitingRows());
+  }
+
   void handOnIfFull() {
     if (rows.size() >= batchRows) {
+      handedOn += rows.size();
       sink.accept(current());
       rows = new RowsBuilder(expectedRows);
       rejected = 0;

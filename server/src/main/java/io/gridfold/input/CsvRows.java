@@ -142,7 +142,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
       laterHeader.passData();
       draft.end(line);
     } else if (laterHeader.repeatsHeader(line, cells, draft.sensor())) {
-      draft.discard();
+      draft.endHeader();
     } else if (wrongWidth) {
       draft.reject(line, widthFault());
     } else {

@@ -57,6 +57,10 @@ final class Doubts {
     presumedMark = '.';
   }
 
+  int waitingRows() {
+    return waiting.size();
+  }
+
   boolean holdsRows() {
     return !waiting.isEmpty();
   }

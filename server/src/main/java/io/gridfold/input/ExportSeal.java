@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -109,44 +108,57 @@ public final class ExportSeal {
 
   /** Follows the rows of an export, or of several that are joined. One thread uses it. */
   public static final class Reader {
-    private final long[] hashes = new long[OPENING_ROWS + NAMING_ROWS];
-    private int size;
-    private boolean open;
+    private final int leadRows;
+    private final long[] latest = new long[OPENING_ROWS];
 
-    /** How many rows the open export has, or 0 if it names its last. */
-    private int count;
+    /** A row in front may rise with the opening rows by chance, so there may be several. */
+    private final List<Opened> open = new ArrayList<>();
 
+    /** The rows since the last header or export, and the most with which an opening may end. */
+    private long size;
+
+    private long searchUntil;
+    private boolean broken;
     private boolean endsByCount;
-    private long opened;
-
-    /** The rows so far, and those up to the end of the latest export. */
+    private boolean hasOpened;
     private long rowsSeen;
+    private long rowsOfFirst = -1;
 
-    private long rowsInExports;
+    /** For an input in which an export begins only at the start, a header or another's end. */
+    public Reader() {
+      this(false);
+    }
+
+    /**
+     * Prepares for an input.
+     *
+     * @param lacksHeaders whether an export too small for a seal may stand unseen before another
+     */
+    public Reader(boolean lacksHeaders) {
+      leadRows = lacksHeaders ? OPENING_ROWS - 1 : 0;
+      restart();
+    }
 
     public void add(Rows rows) {
-      for (int row = 0; row < rows.size() && (open || size < OPENING_ROWS); row++) {
-        long hash = hash(rows, row);
-        rowsSeen++;
-        boolean named = count == 0 && size == hashes.length;
-        if (size < hashes.length) {
-          hashes[size] = hash;
-        }
-        if (!named && ++size == OPENING_ROWS) {
-          tryToOpen();
-        }
-        endsByCount = open && size == count;
-        if (endsByCount || (named && rise(OPENING_ROWS, hashes.length, hash))) {
-          size = 0;
-          open = false;
-          rowsInExports = rowsSeen;
-        }
+      add(rows, 0, rows.size());
+    }
+
+    public void add(Rows rows, int from, int until) {
+      for (int row = from; row < until && (!open.isEmpty() || size < searchUntil); row++) {
+        add(hash(rows, row));
       }
+    }
+
+    /** Takes a further header, which ends what is above it. */
+    public void addHeader() {
+      broken |= !open.isEmpty();
+      endsByCount = false;
+      restart();
     }
 
     /** Whether an export has begun, and its last row has not come. */
     public boolean isOpen() {
-      return open;
+      return broken || !open.isEmpty();
     }
 
     /**
@@ -156,25 +168,71 @@ public final class ExportSeal {
       return endsByCount;
     }
 
-    private void tryToOpen() {
-      // Other files may repeat a row.
-      if (Arrays.stream(hashes, 0, OPENING_ROWS).distinct().count() == OPENING_ROWS) {
-        OptionalInt seed =
-            IntStream.concat(IntStream.of(0), IntStream.rangeClosed(OPENING_ROWS, SEALING_ROWS))
-                .filter(candidate -> rise(0, OPENING_ROWS, candidate))
-                .findFirst();
-        open = seed.isPresent();
-        opened += open ? 1 : 0;
-        count = seed.orElse(0);
+    private void add(long hash) {
+      rowsSeen++;
+      size++;
+      for (Opened export : open) {
+        export.add(hash);
+      }
+      if (size <= searchUntil) {
+        System.arraycopy(latest, 1, latest, 0, OPENING_ROWS - 1);
+        latest[OPENING_ROWS - 1] = hash;
+        tryToOpen();
+      }
+      endsByCount = false;
+      for (Opened export : open) {
+        if (export.ended) {
+          endsByCount = export.count > 0;
+          rowsOfFirst = rowsOfFirst < 0 ? rowsSeen : rowsOfFirst;
+          restart();
+          return;
+        }
       }
     }
 
-    private boolean rise(int from, int until, long seed) {
-      int at = from + 1;
-      while (at < until && mix(seed, hashes[at - 1]) <= mix(seed, hashes[at])) {
-        at++;
+    private void tryToOpen() {
+      // Other files may repeat a row.
+      if (size >= OPENING_ROWS && Arrays.stream(latest).distinct().count() == OPENING_ROWS) {
+        IntStream.concat(IntStream.of(0), IntStream.rangeClosed(OPENING_ROWS, SEALING_ROWS))
+            .filter(seed -> rise(latest, seed))
+            .findFirst()
+            .ifPresent(count -> {
+              open.add(new Opened(count));
+              hasOpened = true;
+              searchUntil = size + OPENING_ROWS - 1;
+            });
       }
-      return at == until;
+    }
+
+    private void restart() {
+      open.clear();
+      size = 0;
+      searchUntil = (long) OPENING_ROWS + leadRows;
+    }
+  }
+
+  /** An export whose opening rows have passed. */
+  private static final class Opened {
+    /** How many rows it has, or 0 if it names its last. */
+    final int count;
+
+    boolean ended;
+    private final long[] naming = new long[NAMING_ROWS];
+    private int size;
+
+    Opened(int count) {
+      this.count = count;
+      ended = count == OPENING_ROWS;
+    }
+
+    void add(long hash) {
+      if (count > 0) {
+        ended = OPENING_ROWS + ++size == count;
+      } else if (size < NAMING_ROWS) {
+        naming[size++] = hash;
+      } else {
+        ended = rise(naming, hash);
+      }
     }
   }
 
@@ -196,11 +254,11 @@ public final class ExportSeal {
 
     /** If not, it is an export from before 0.4.1, a tiny one, or one whose first rows changed. */
     public boolean opensAsExport() {
-      return reader.opened > 0;
+      return reader.hasOpened;
     }
 
     public boolean isUnchanged() {
-      if (size >= OPENING_ROWS && (reader.opened != 1 || reader.rowsInExports != size)) {
+      if (size >= OPENING_ROWS && reader.rowsOfFirst != size) {
         return false;
       }
       boolean named = size > SEALING_ROWS;
@@ -213,6 +271,14 @@ public final class ExportSeal {
     private long rank(long row) {
       return mix(sum, latest[(int) (row % latest.length)]);
     }
+  }
+
+  private static boolean rise(long[] hashes, long seed) {
+    int at = 1;
+    while (at < hashes.length && mix(seed, hashes[at - 1]) <= mix(seed, hashes[at])) {
+      at++;
+    }
+    return at == hashes.length;
   }
 
   private static long hash(Rows rows, int row) {

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -79,8 +80,27 @@ public final class Input {
       int batchRows,
       Consumer<Parsed> sink)
       throws IOException {
+    stream(format, options, in, clockMillis, batchRows, sink, _ -> {});
+  }
+
+  /**
+   * The same, for inputs that may have been joined.
+   *
+   * @param headers told how many rows are above each repeated header, before any below it is handed
+   *     on
+   */
+  public static void stream(
+      InputFormat format,
+      InputOptions options,
+      InputStream in,
+      LongSupplier clockMillis,
+      int batchRows,
+      Consumer<Parsed> sink,
+      LongConsumer headers)
+      throws IOException {
     options.requireSuit(format);
     var batches = new Batches(format, options, batchRows, batchRows, sink);
+    batches.onHeader(headers);
     var whole = new PushbackInputStream(in, OtherFormats.HEAD_BYTES);
     byte[] head = whole.readNBytes(OtherFormats.HEAD_BYTES);
     OtherFormats.refuse(format, head);

@@ -199,6 +199,12 @@ final class RowDraft {
     batches.reject(line, reason);
   }
 
+  /** Ends a row that repeats the header. */
+  void endHeader() {
+    discard();
+    batches.repeatHeader();
+  }
+
   /** Ends a row that is no reading, and no fault either. */
   void discard() {
     faultyFields = 0;

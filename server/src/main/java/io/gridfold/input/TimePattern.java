@@ -30,11 +30,14 @@ final class TimePattern {
   private static final Pattern QUOTED = Pattern.compile("'[^']*'");
   private static final Pattern ZONE_LETTERS = Pattern.compile("z+|v+|VV");
 
-  private static final Pattern ENDS_IN_UTC = Pattern.compile("' ?(Z|UTC|GMT)'$");
+  /** A quoted text that names UTC, as a pattern's author may write in place of a zone's letter. */
+  private static final Pattern QUOTED_UTC = Pattern.compile("'([ (\\[]*)(?:Z|UTC|GMT)([ )\\]]*)'");
+
+  private static final Pattern GIVES_ZONE = Pattern.compile("[XxZOzvV]");
 
   /** A month where minutes belong, and a count of nanoseconds where a fraction belongs. */
   private static final Pattern SLIP =
-      Pattern.compile("[Hh](:M|([-._]|''')?MM?(?!M))|s[.,]\\[?n{1,8}(?!n)");
+      Pattern.compile("[Hh](:M|([-._]|''')?MM?(?!M))|s[^A-Za-z]+n{1,8}(?!n)");
 
   /** This is a month only if nothing else in the pattern gives one. */
   private static final Pattern MONTH_AFTER_HOUR = Pattern.compile("[Hh][^A-Za-z\\[\\]]*MM?(?!M)");
@@ -49,17 +52,29 @@ final class TimePattern {
   private final DateTimeFormatter withoutZoneName;
   private final @Nullable DateTimeFormatter beforeZoneName;
 
-  TimePattern(String pattern, @Nullable ZoneId zone) {
-    this.pattern = pattern;
-    boolean saysUtc = ENDS_IN_UTC.matcher(pattern).find();
+  TimePattern(String given, @Nullable ZoneId zone) {
+    this.pattern = given;
+    if (given.length() > MAX_CHARS) {
+      throw new BadInputException("time_format may have " + MAX_CHARS + " characters");
+    }
+    String pattern = given;
+    String letters = letters(given);
+    Matcher utc = quotedUtc(given, letters);
+    boolean saysUtc = utc != null && !isOptional(letters, utc.start());
     if (saysUtc && zone != null && !zone.normalized().equals(ZoneOffset.UTC)) {
       throw wrong("says that the times are in UTC, but tz= names another zone; leave tz= out");
     }
     this.zone = saysUtc ? ZoneOffset.UTC : zone;
-    if (pattern.length() > MAX_CHARS) {
-      throw new BadInputException("time_format may have " + MAX_CHARS + " characters");
+    if (utc != null && !saysUtc) {
+      // Only the times that have it are in UTC, so it is read as a zone's name.
+      pattern =
+          given.substring(0, utc.start())
+              + quoted(utc.group(1))
+              + "z"
+              + quoted(utc.group(2))
+              + given.substring(utc.end());
+      letters = letters(pattern);
     }
-    String letters = QUOTED.matcher(pattern).replaceAll(text -> "'".repeat(text.group().length()));
     Matcher month = MONTH_AFTER_HOUR.matcher(letters);
     if (SLIP.matcher(letters).find()
         || (month.find() && GIVES_MONTH.matcher(month.replaceFirst("")).find())) {
@@ -78,6 +93,34 @@ final class TimePattern {
     if (name.find()) {
       throw wrong("names the zone twice");
     }
+  }
+
+  /** The pattern with all quoted text blanked out by quotes. */
+  private static String letters(String pattern) {
+    return QUOTED.matcher(pattern).replaceAll(text -> "'".repeat(text.group().length()));
+  }
+
+  /** Before an offset, as in {@code 'GMT'xx}, such a text says nothing. */
+  private static @Nullable Matcher quotedUtc(String pattern, String letters) {
+    if (!GIVES_ZONE.matcher(letters).find()) {
+      for (Matcher text = QUOTED.matcher(pattern); text.find(); ) {
+        Matcher utc = QUOTED_UTC.matcher(pattern).region(text.start(), text.end());
+        if (utc.matches()
+            && !pattern.startsWith("+", text.end())
+            && !pattern.startsWith("-0", text.end())) {
+          return utc;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean isOptional(String letters, int at) {
+    return letters.chars().limit(at).map(c -> c == '[' ? 1 : c == ']' ? -1 : 0).sum() > 0;
+  }
+
+  private static String quoted(String text) {
+    return text.isEmpty() ? "" : "'" + text + "'";
   }
 
   /** Epoch milliseconds, {@link Times#NO_ZONE}, or {@link BadInputException}. */

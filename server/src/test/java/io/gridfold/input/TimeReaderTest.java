@@ -60,6 +60,11 @@ class TimeReaderTest {
           2027-01-05T08:00:00Z | 08 01/05/2027 || UTC | HH MM/dd/yyyy
           2027-06-02T07:15:00Z | 2027-06-02T09:15+02:00[Europe/Paris] ||| yyyy-MM-dd'T'HH:mmXXX'['VV']'
           2027-06-02T09:15:00Z | 2.6.27 9:15 (UTC) ||| d.M.yy H:mm '('z')'
+          2027-06-02T09:15:00Z | 2.6.27 9:15Z || Europe/Oslo | d.M.yy H:mm['Z']
+          2027-06-02T07:15:00Z | 2.6.27 9:15 || Europe/Oslo | d.M.yy H:mm['Z']
+          2027-06-02T09:15:00Z | 2.6.27 9:15 (UTC) || Europe/Oslo | d.M.yy H:mm[' (UTC)']
+          2027-06-02T09:15:00Z | Jun 2 09:15 UTC 2027 ||| MMM d HH:mm 'UTC' yyyy
+          2027-06-02T08:15:00Z | 2.6.27 9:15 GMT+0100 || Europe/Oslo | d.M.yy H:mm 'GMT'xx
           2027-01-05T08:00:00Z | 08 on Jan 5 2027 || UTC | HH' on 'MMM d yyyy
           2027-01-05T15:00:00Z | 2027-01-05T07:00-08:00 || Europe/Berlin |
           2027-01-05T19:00:00Z | 2027-01-05 14:00-05:00 |||
@@ -98,6 +103,8 @@ class TimeReaderTest {
           minutes are mm | 2027-06-02 09h06 || UTC | yyyy-MM-dd HH'h'MM
           minutes are mm | 2027-06-02 09 06 || UTC | yyyy-MM-dd HH MM
           minutes are mm | 09 h 06 2 Jun 2027 || UTC | HH' h 'MM d MMM yyyy
+          leave tz= out | Jun 2 09:15 UTC 2027 || Europe/Oslo | MMM d HH:mm 'UTC' yyyy
+          fraction | 2027-06-02 09:06:00:123 || UTC | yyyy-MM-dd HH:mm:ss:n
           interval | 2027-01-05 07:00-07:15 |||
           interval | 2027-01-05 07:00-08:00 |||
           interval | 2027-01-05 23:00-00:00 |||

@@ -11,6 +11,7 @@ import io.gridfold.reading.Rows;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ final class ImportReader {
   private final Settings settings;
   private final boolean sealed;
   private Rows held = Rows.NONE;
+
+  /** The number of rows above each repeated header that the seal has yet to be shown. */
+  private final ArrayDeque<Long> headers = new ArrayDeque<>();
+
+  private long followedRows;
 
   ImportReader(BufferedInputStream content, boolean piped, Settings settings) throws IOException {
     this.piped = piped;
@@ -79,8 +85,7 @@ final class ImportReader {
 
   /** Hands on batches of readings, and tells of each batch as it is read, with its bad rows. */
   void read(Consumer<Parsed> listener, Consumer<Rows> sink) throws IOException {
-    var seal = new ExportSeal.Reader();
-    boolean needsEnd = sealed && !settings.partial;
+    var seal = new ExportSeal.Reader(format == InputFormat.NDJSON);
     var whole = new WholeInput(in, piped || (sealed && settings.partial));
     Input.stream(
         format,
@@ -90,13 +95,20 @@ final class ImportReader {
         Uploader.BATCH_ROWS,
         batch -> {
           listener.accept(batch);
-          if (!needsEnd) {
+          if (settings.partial) {
             sink.accept(batch.rows());
           } else if (batch.rows().size() > 0) {
-            // The last row of a part may have lost digits, so its batch waits.
-            seal.add(batch.rows());
+            follow(seal, batch.rows());
             sink.accept(held);
-            held = batch.rows();
+            // The last row of a part may have lost digits, so its batch waits.
+            boolean waits = seal.isOpen() || seal.endsByCount();
+            held = waits ? batch.rows() : Rows.NONE;
+            sink.accept(waits ? Rows.NONE : batch.rows());
+          }
+        },
+        rowsAbove -> {
+          if (!settings.partial && !Long.valueOf(rowsAbove).equals(headers.peekLast())) {
+            headers.add(rowsAbove);
           }
         });
     // The other formats close each row themselves.
@@ -106,5 +118,17 @@ final class ImportReader {
               + " again, or give --partial if it was edited on purpose");
     }
     sink.accept(held);
+  }
+
+  private void follow(ExportSeal.Reader seal, Rows rows) {
+    int from = 0;
+    while (!headers.isEmpty() && headers.element() < followedRows + rows.size()) {
+      int until = (int) Math.max(from, headers.remove() - followedRows);
+      seal.add(rows, from, until);
+      seal.addHeader();
+      from = until;
+    }
+    seal.add(rows, from, rows.size());
+    followedRows += rows.size();
   }
 }

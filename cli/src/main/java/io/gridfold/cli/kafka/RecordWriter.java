@@ -20,6 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class RecordWriter implements AutoCloseable {
   private static final int FORBIDDEN = 403;
 
+  /** Only its words tell a refusal of rows from one of the token, in nodes of 0.4.0 too. */
+  private static final String OUTSIDE_AREA = "inside this token's area";
+
   /** What became of the rows since the last flush, which are numbered from 0. Thread-safe. */
   static final class Outcome {
     private final AtomicLong stored = new AtomicLong();
@@ -93,16 +96,17 @@ final class RecordWriter implements AutoCloseable {
     try {
       result = post(rows);
     } catch (GridfoldException e) {
-      if (e.status() != FORBIDDEN || rows.size() == 0) {
+      if (e.status() != FORBIDDEN
+          || rows.size() == 0
+          || !String.valueOf(e.getMessage()).contains(OUTSIDE_AREA)) {
         throw e;
       }
       // One row outside the token's area refuses its whole request.
       int half = rows.size() / 2;
-      write(slice(rows, 0, half), first, shared);
       if (half == 0) {
-        // An empty write was just allowed, so the row is at fault and not the token.
         shared.refusals.put(first, String.valueOf(e.getMessage()));
       } else {
+        write(slice(rows, 0, half), first, shared);
         write(slice(rows, half, rows.size()), first + half, shared);
       }
       return;

@@ -73,6 +73,29 @@ class CutExportTest {
     assertEquals(20, load(firstLines(small, 21), false, true));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "JSON", mode = EnumSource.Mode.EXCLUDE)
+  void aTinyExportHidesNoSealBehindIt(ExportFormat format) throws IOException {
+    for (int trial = 0; trial < 100; trial++) {
+      int size = trial < 60 ? 1 : trial % 12;
+      String tiny = export(format, 1000 * trial, size);
+      String large = export(format, 1000 * trial + 100, ROWS);
+      assertEquals(2 * (size + ROWS), load(tiny + large + tiny + large, false, false));
+      String below = format == ExportFormat.NDJSON ? large : large.split("\n", 2)[1];
+      assertEquals(size + ROWS, load(tiny + below, false, false));
+      assertRefused(tiny + firstLines(large, 40), false);
+      assertRefused(large + tiny + firstLines(large, 40), false);
+    }
+  }
+
+  @Test
+  void eachHeaderMayBeginAnExport() throws IOException {
+    String large = export(ExportFormat.CSV, 100, ROWS);
+    assertEquals(50 + ROWS, load(plain(50) + large, false, false));
+    assertRefused(plain(50) + large.substring(0, large.length() - 3), false);
+    assertRefused(firstLines(export(ExportFormat.CSV, 0, 30), 21) + large, false);
+  }
+
   @Test
   void anExportOfAnySizeKeepsItsLines() throws IOException {
     for (int size = 0; size < 150; size++) {
