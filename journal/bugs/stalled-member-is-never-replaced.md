@@ -6,10 +6,13 @@
 
 **Cause.** Heartbeats and rounds run on the main loop, and need no disk. Raft's loop was stuck in a sync, or asleep, and answered no roll call.
 
-**Fix.** `control.Isolation` also watches the consensus loop of a voter. After `down` without a sign of life the node is unready, and after five times that it withholds its heartbeats. The leader then drops or replaces it
+**Fix.** `control.Isolation` also watches the consensus loop of a voter. After `down` without a sign of life the node is unready, and withholds its heartbeats. The leader then drops or replaces it
 as it does any silent node. A full node must keep its heartbeats, since they steer the writes, so `VoterChoice` replaces a voter that is full and has long lacked its share.
 
+At first it withheld them only after five times `down`, as a node that is cut off does. It was then replaced 15 s after `give-up`, and the case still failed.
+
 **What is left.** On three machines a member with no byte left has no replacement, and is not dropped, so a restart of another waits until room is made. The status names it.
+`KnownOutagesTest.aMemberMayRestartWhileAnothersDiskIsFull` is expected to fail.
 The reserve keeps the ledger's log writable unless something else fills the disk.
 
 **Cost.** One empty task on a voter's consensus loop for each heartbeat.

@@ -35,7 +35,7 @@ final class Isolation {
   }
 
   boolean isCutOff() {
-    return cutOff || stalledNanos > PATIENCE_DOWNS * context.tuning().downNanos();
+    return cutOff || isStalled();
   }
 
   boolean isStalled() {

@@ -67,6 +67,16 @@ final class KnownOutagesTest {
 
   @Test
   @ExpectedToFail(UNSERVED)
+  void aMemberMayRestartWhileAnothersDiskIsFull() {
+    scene.write(leader, scene.newReadings(20));
+    third.host().disk().fill(0);
+    scene.feed(leader, 20 * SECONDS);
+    other.host().crash();
+    assertServes(other);
+  }
+
+  @Test
+  @ExpectedToFail(UNSERVED)
   void aDroppedMemberThatReturnsStandsInForALostOne() {
     scene.write(leader, scene.newReadings(20));
     stop(third);
