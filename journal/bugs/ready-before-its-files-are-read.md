@@ -6,7 +6,7 @@
 
 **Cause.** A start reads only manifests. The status withheld `healthy` until the files were read, but `/readyz`, which says that the next node may be touched, did not.
 
-**Fix.** `node.FileCheck`. While the ledger is a pair, a starting node stays unready until it has read all its files and has copied again what was damaged. It serves meanwhile.
+**Fix.** `node.FirstScrub`. While the ledger is a pair, a starting node stays unready until it has read all its files and has copied again what was damaged. It serves meanwhile.
 It asks a member whether that has been ready since its own start, and ends its wait if not. Asking whether it is ready just now failed: it never is while its only fellow restarts.
 
 | option | why not |

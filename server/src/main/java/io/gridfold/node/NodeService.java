@@ -89,7 +89,7 @@ final class NodeService implements Service {
               }
               checkedAtNanos = env.loop().nanoTime();
               boolean warm = serves && whileWarming == null;
-              ready = warm && started.roles.fileCheck.isOver();
+              ready = warm && started.roles.firstScrub.isOver();
               started.roles.setReady(ready);
               whyUnready =
                   !level ? started.whyUnready() : warm ? CHECKING : "this node is warming up";

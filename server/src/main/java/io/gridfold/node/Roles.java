@@ -60,7 +60,7 @@ final class Roles {
   final ProgressReports progress;
   final CopyServer copies;
   final Rehearsal rehearsal;
-  final FileCheck fileCheck;
+  final FirstScrub firstScrub;
 
   /** Whether the node has told its clients that it is ready. */
   private boolean ready;
@@ -94,7 +94,7 @@ final class Roles {
     writes = new WriteGateway(context, commands, sampler, memory, tiles.batchGap(), clock);
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
-    fileCheck = new FileCheck(context, tiles);
+    firstScrub = new FirstScrub(context, tiles);
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
     heart =

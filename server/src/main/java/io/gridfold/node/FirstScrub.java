@@ -15,13 +15,13 @@ import java.util.List;
  * mended them, since the only other copy may be the next to go. It serves meanwhile. If no other
  * member is ready it does not wait, or a balancer would have no node left. Owned by the main loop.
  */
-final class FileCheck {
+final class FirstScrub {
   private final Context context;
   private final Tiles tiles;
   private boolean asking;
   private boolean over;
 
-  FileCheck(Context context, Tiles tiles) {
+  FirstScrub(Context context, Tiles tiles) {
     this.context = context;
     this.tiles = tiles;
   }
