@@ -18,6 +18,8 @@
 Without an entry no start is registered, so nothing is answered. It goes on when all have answered, when one has a round that has just ended, or a second after the first of them has answered, which it does once it has read its folder.
 It holds for good if one knows more. A sole member stops instead, since nobody can have deposed it.
 
+A leader that hears none of them for two seconds hands over to the next member. At first it did not, and an independent test found that the cluster then waited for good if they had new addresses that only a seed knew.
+
 It needs no answer where the cluster must heal without one: if the nodes outside are all on one machine, or the folder is a copy at new addresses.
 
 | option | why not |

@@ -249,6 +249,9 @@ public final class AdminCommands {
     }
     if (creates ? !isShown(one) : change != null && !concerns(change, one)) {
       one.command = one.command.after(context.view().cut());
+      if (refuseIfBlocked(one)) {
+        return true;
+      }
       send(one);
       return false;
     }

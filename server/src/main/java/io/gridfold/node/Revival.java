@@ -42,6 +42,7 @@ final class Revival {
   private final Pacer asker;
   private List<NodeId> voters = List.of();
   private boolean leads;
+  private long allAsks;
   private @Nullable Inventory found;
   private @Nullable Inquiry inquiry;
 
@@ -162,7 +163,11 @@ final class Revival {
       }
     }
     open.patientAsks += mayDoWithoutTheRest(open) ? 1 : 0;
-    if (++open.asks % ASKS_PER_WARNING == 3 * PATIENT_ASKS) {
+    if (++open.asks % (2 * PATIENT_ASKS) == 0 && open.patientAsks == 0 && open.reading.isEmpty()) {
+      // The others may reach only another member, or have given their new addresses only to it.
+      consensus.handOver(List.of(voters.get((voters.indexOf(context.self()) + 1) % voters.size())));
+    }
+    if (++allAsks % ASKS_PER_WARNING == 3 * PATIENT_ASKS) {
       LOG.warn("The ledger writes nothing: {}.", whyWaiting());
     }
     review(open);
@@ -194,6 +199,7 @@ final class Revival {
     boolean outdated = open.knowsMore != null || context.view().cut() > machine.appliedCut();
     if (enough && !outdated) {
       inquiry = null;
+      allAsks = 0;
       sequencer.onGroup(context.self(), voters);
     }
   }

@@ -90,6 +90,14 @@ class AdminCommandsTest {
   }
 
   @Test
+  void noEntryOfARefusedCommandComesAfterItsReply() {
+    assertTrue(await(quick, node -> node.delete("ozone")).isCompletedExceptionally());
+    long seen = quick.service().orElseThrow().adminCut();
+    world.runFor(SECONDS);
+    await(quick, node -> node.sentAfter(seen).create("ozone", 0)).join();
+  }
+
+  @Test
   void aCommandThatWasOvertakenIsNotSentAgain() {
     delayCommands(SECONDS);
     var first = slow.service().orElseThrow().setRetention("noise", 60_000);

@@ -66,6 +66,22 @@ final class RevivalTest {
     scene.finish();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void thoughTheOthersReachOnlyOneOfThem(int reached) {
+    scene = new Scene(1, Scene.oneTile(), 5);
+    var outsiders = scene.nodes().subList(3, 5).stream().map(Member::host).toList();
+    Member member = scene.nodes().get(reached);
+    scene
+        .world
+        .network()
+        .setFilter((from, to, _) ->
+            outsiders.contains(from) == outsiders.contains(to)
+                || List.of(from, to).contains(member.host()));
+    scene.nodes().forEach(node -> node.host().losePower());
+    assertTrue(scene.world.runUntil(member::isReady, 20 * SECONDS));
+  }
+
   @Test
   void andNoneIfAllOfThoseAreOnOneMachine() {
     scene = new Scene(1, Scene.oneTile(), 4);
