@@ -6,7 +6,7 @@
 
 **Cause.** Heartbeats and rounds run on the main loop, and need no disk. Raft's loop was stuck in a sync, or asleep, and answered no roll call.
 
-**Fix.** `control.Isolation` also watches the consensus loop of a voter. After `down` without a sign of life the node is unready, and withholds its heartbeats. The leader then drops or replaces it
+**Fix.** `control.Isolation` also watches the consensus loop, by the scrub that it is given each second. After `down` without a sign of life the node is unready, and withholds its heartbeats. The leader then drops or replaces it
 as it does any silent node. A full node must keep its heartbeats, since they steer the writes, so `VoterChoice` replaces a voter that is full and has long lacked its share.
 
 At first it withheld them only after five times `down`, as a node that is cut off does. It was then replaced 15 s after `give-up`, and the case still failed.
@@ -15,6 +15,6 @@ At first it withheld them only after five times `down`, as a node that is cut of
 `KnownOutagesTest.aMemberMayRestartWhileAnothersDiskIsFull` is expected to fail.
 The reserve keeps the ledger's log writable unless something else fills the disk.
 
-**Cost.** One empty task on a voter's consensus loop for each heartbeat.
+**Cost.** None. An empty task for each heartbeat was tried first. It changed the order of every simulated run, and two cases of `DistantMachineTest` then had one write refused each, for a cause that was not looked into.
 
 **Tests.** `StalledMemberTest`.

@@ -101,6 +101,9 @@ public interface Consensus {
    */
   void scrub();
 
+  /** Whether the consensus loop has yet to begin the last {@link #scrub}, as when a sync hangs. */
+  boolean isBusy();
+
   /** Takes a message from a peer's consensus. */
   void receive(NodeId from, ConsensusMessage message);
 

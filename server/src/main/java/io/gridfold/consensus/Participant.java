@@ -39,6 +39,7 @@ final class Participant implements Consensus {
   private boolean waitingForRoom;
   private long failedWakes;
   private volatile boolean hasLog;
+  private volatile boolean scrubDue;
   private volatile boolean settled;
   private volatile Group known = Group.founding(List.of());
 
@@ -154,10 +155,17 @@ final class Participant implements Consensus {
 
   @Override
   public void scrub() {
+    scrubDue = true;
     env.consensusLoop().execute(this::scrubFile);
   }
 
+  @Override
+  public boolean isBusy() {
+    return scrubDue;
+  }
+
   private void scrubFile() {
+    scrubDue = false;
     RaftLogFile scrubbed = file;
     try {
       // After a write that found no room, the file may end in part of it.

@@ -53,7 +53,8 @@ public final class Heart {
       Tiles tiles,
       TrafficSampler sampler,
       DiskReserve reserve,
-      BooleanSupplier othersCaughtUp) {
+      BooleanSupplier othersCaughtUp,
+      BooleanSupplier raftIsBusy) {
     this.context = context;
     this.relays = relays;
     this.tiles = tiles;
@@ -62,7 +63,7 @@ public final class Heart {
     beater = new Pacer(context.loop(), () -> periodNanos(context), this::beat);
     passer = new Pacer(context.loop(), () -> PASS_ON_NANOS, this::passOn);
     this.reserve = reserve;
-    isolation = new Isolation(context);
+    isolation = new Isolation(context, raftIsBusy);
   }
 
   static long periodNanos(Context context) {
@@ -81,7 +82,7 @@ public final class Heart {
     return caughtUp;
   }
 
-  /** Whether this node is a voter whose Raft member has long stood still. */
+  /** Whether this node's Raft member has long stood still. */
   public boolean isStalled() {
     return isolation.isStalled();
   }

@@ -5,6 +5,7 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Voters;
 import io.gridfold.peer.PeerMessage.Ping;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ final class Isolation {
   private static final int PATIENCE_DOWNS = 5;
 
   private final Context context;
+  private final BooleanSupplier raftIsBusy;
 
   /** Counted in steps, so that this node's own pause adds nothing. */
   private long outOfTouchNanos;
@@ -27,10 +29,10 @@ final class Isolation {
   /** Since the consensus loop was given a task that it has not run, counted likewise. */
   private long stalledNanos;
 
-  private volatile boolean awaitsRaft;
   private boolean cutOff;
 
-  Isolation(Context context) {
+  Isolation(Context context, BooleanSupplier raftIsBusy) {
+    this.raftIsBusy = raftIsBusy;
     this.context = context;
   }
 
@@ -44,13 +46,9 @@ final class Isolation {
 
   private void watchRaft(long nanos) {
     boolean was = isStalled();
-    stalledNanos = awaitsRaft ? stalledNanos + nanos : 0;
+    stalledNanos = raftIsBusy.getAsBoolean() ? stalledNanos + nanos : 0;
     if (isStalled() && !was) {
       LOG.warn("{} takes no part in the ledger, because its disk stands still", context.self());
-    }
-    if (!awaitsRaft && context.map().header().voters().contains(context.self())) {
-      awaitsRaft = true;
-      context.env().consensusLoop().execute(() -> awaitsRaft = false);
     }
   }
 

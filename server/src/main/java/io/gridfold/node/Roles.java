@@ -71,7 +71,12 @@ final class Roles {
   private final DiskReserve reserve;
 
   /** {@code ledgerCaughtUp} says whether this node's disk holds what it should of the ledger. */
-  Roles(Context context, StoreSettings settings, Relays relays, BooleanSupplier ledgerCaughtUp) {
+  Roles(
+      Context context,
+      StoreSettings settings,
+      Relays relays,
+      BooleanSupplier ledgerCaughtUp,
+      BooleanSupplier raftIsBusy) {
     this.context = context;
     var sampler = new TrafficSampler(context);
     var memory = new WriteMemory(context.tuning());
@@ -104,7 +109,8 @@ final class Roles {
             tiles,
             sampler,
             reserve,
-            () -> intake.isWhole() && ledgerCaughtUp.getAsBoolean());
+            () -> intake.isWhole() && ledgerCaughtUp.getAsBoolean(),
+            raftIsBusy);
   }
 
   void start(List<TileFolders.Found> folders) {

@@ -86,7 +86,7 @@ final class RunningNode {
     view.onAdvance(this::advance);
     keeper = new FolderKeeper(context, consensus);
     witness = new Witness(context, consensus, machine);
-    roles = new Roles(context, settings, relays, witness::hasCaughtUp);
+    roles = new Roles(context, settings, relays, witness::hasCaughtUp, consensus::isBusy);
     sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
     revival = new Revival(context, machine, admission, keeper, sequencer::onGroup, config.absent());
     statusDesk = new StatusDesk(context, sequencer);
