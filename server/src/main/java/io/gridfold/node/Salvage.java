@@ -147,7 +147,7 @@ public final class Salvage {
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
     var chunks = new HashSet<ChunkKey>();
     // Other horizons may be from before a longer retention, and would drop readings that count.
-    boolean current = ledger != null && ledger.cut() >= highestCut() && !ledger.isDamaged();
+    boolean current = doubt().isEmpty();
     folders.forEach((name, disk) -> {
       Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
       for (TileFolders.Found tile : TileFolders.list(disk)) {
@@ -183,7 +183,7 @@ public final class Salvage {
     doubt().map(Loss::uncounted).ifPresent(losses);
   }
 
-  /** Why the ledger that is here may not know of every acknowledged write. */
+  /** Why no ledger here is sound, and as new as the rest of the folders. */
   private Optional<String> doubt() {
     if (ledger == null || ledger.cut() < highestCut()) {
       return Optional.of(
@@ -194,11 +194,23 @@ public final class Salvage {
           "the ledger is damaged after cut %d, so it cannot say which later writes are missing"
               .formatted(ledger.cut()));
     }
+    return Optional.empty();
+  }
+
+  /**
+   * What {@link #read} cannot see even by a sound ledger: the writes of a majority of members whose
+   * folders are not here.
+   */
+  public Optional<Loss> unseen() {
+    if (ledger == null || doubt().isPresent()) {
+      return Optional.empty();
+    }
     int voters = ledger.group().voters().size();
     return voters - witnesses > voters / 2
         ? Optional.of(
-            "the ledger here ends at cut %d, and its %d other members may have gone on without it"
-                .formatted(ledger.cut(), voters - witnesses))
+            Loss.uncounted(
+                "the ledger here ends at cut %d, and its %d other members may have gone on without it"
+                    .formatted(ledger.cut(), voters - witnesses)))
         : Optional.empty();
   }
 

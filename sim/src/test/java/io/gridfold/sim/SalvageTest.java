@@ -233,6 +233,7 @@ class SalvageTest {
           }
         },
         loss -> losses.add(loss.what()));
+    salvage.unseen().ifPresent(loss -> losses.add(loss.what()));
     return salvage;
   }
 

@@ -76,6 +76,7 @@ public final class RecoverCommand implements Callable<Integer> {
         catalog.datasets().stream().map(Service.DatasetInfo::name).toList());
     confirmation.require(WARNING);
     write(salvage);
+    salvage.unseen().ifPresent(losses::add);
     timesByDataset.forEach((dataset, times) ->
         System.out.printf(
             "%s: %d readings, repeats included%s%n",
