@@ -59,7 +59,7 @@ final class Dispatcher {
   }
 
   /** A flow's last batch that was committed. */
-  private record Commit(int stream, long sentAtNanos, long tookNanos) {}
+  private record Commit(int stream, NodeId writer, long sentAtNanos, long tookNanos) {}
 
   private static final class Flight {
     final Batch batch;
@@ -189,7 +189,8 @@ final class Dispatcher {
       if (present) {
         long tookNanos = context.nowNanos() - flight.sentAtNanos;
         lastCommits.put(
-            flight.batch.flow(), new Commit(appended.stream(), flight.sentAtNanos, tookNanos));
+            flight.batch.flow(),
+            new Commit(appended.stream(), writer, flight.sentAtNanos, tookNanos));
         prefixes(flight).onPrompt(appended.stream(), flight.sentAtNanos);
       }
       long earliestCut = flight.deliveries.earliestCut(appended.batch(), cut);
@@ -338,7 +339,9 @@ final class Dispatcher {
       prefixes(flight).onSlow(stream);
       reassign(flight);
     } else if (waitedNanos > flight.timeoutNanos + 2 * slownessNanos) {
-      if (isStuck(flight, stream, waitedNanos)) {
+      // One whose rows have not gone there yet can leave at no cost.
+      if (!flight.holders.containsKey(flight.ids.getLast())
+          || isStuck(flight, stream, waitedNanos)) {
         prefixes(flight).onSlow(stream);
         reassign(flight);
       } else {
@@ -374,8 +377,8 @@ final class Dispatcher {
    */
   private boolean othersMayBeQuick(Flight flight, StreamInfo stream, long waitedNanos) {
     return (lastCommits.get(flight.batch.flow()) instanceof Commit last
-            && last.stream != stream.id())
-        ? 4 * last.tookNanos < waitedNanos
+            && context.map().failApart(last.writer, stream.writer()))
+        ? 2 * last.tookNanos < waitedNanos
         : flights.stream()
             .allMatch(other ->
                 other.stream == null
