@@ -6,7 +6,10 @@
 
 **Cause.** A ledger passed for current if no checkpoint beside it was newer. One folder of three cannot know that.
 
-**Fix.** Status 0 needs enough sound ledgers of the same members that the rest are no majority. Otherwise `Left out` says where the ledger ends. Each dataset's line names its newest reading, which is where to send the feed from.
+**Fix.** Status 0 needs enough sound ledgers of the same members that the rest are no majority. Otherwise `Left out` says where the ledger ends. The feed is to be sent from before those folders' nodes stopped.
+
+An independent test broke the first form of this fix twice. It counted folders, so a drained node's, or a copy, passed for a second member: each now counts by the name in its `lock`.
+And it named the newest reading as the time to send the feed from, which one sensor's wrong clock put in the future.
 
 Better words alone would have left a script with a false success.
 

@@ -2,8 +2,10 @@ package io.gridfold.node;
 
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
+import io.gridfold.consensus.Group;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
+import io.gridfold.env.NodeId;
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.LogFile;
 import io.gridfold.intake.LogScan;
@@ -41,8 +43,8 @@ public final class Salvage {
   private final Identity newest;
   private final @Nullable StoredLedger ledger;
 
-  /** How many members of that ledger have a sound copy of it here. */
-  private final long witnesses;
+  /** For each folder with a sound ledger, the members that it knows. */
+  private final Map<String, Group> groups = new HashMap<>();
 
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
 
@@ -65,6 +67,9 @@ public final class Salvage {
         throw new IllegalArgumentException(folder.getKey() + " holds no data of a Gridfold node");
       }
       ledgers.add(stored);
+      if (stored.cut() > 0 && !stored.isDamaged()) {
+        groups.put(folder.getKey(), stored.group());
+      }
       identities.addAll(known);
       if (inFile != null) {
         filed.add(inFile);
@@ -88,14 +93,6 @@ public final class Salvage {
                 Comparator.comparingLong(StoredLedger::cut)
                     .thenComparing(each -> !each.isDamaged()))
             .orElse(null);
-    witnesses =
-        ledgers.stream()
-            .filter(each ->
-                ledger != null
-                    && each.cut() > 0
-                    && !each.isDamaged()
-                    && each.group().equals(ledger.group()))
-            .count();
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
     for (Disk disk : folders.values()) {
       for (TileFolders.Found tile : TileFolders.list(disk)) {
@@ -200,17 +197,26 @@ public final class Salvage {
   /**
    * What {@link #read} cannot see even by a sound ledger: the writes of a majority of members whose
    * folders are not here.
+   *
+   * @param owners the node of each folder, where that is known
    */
-  public Optional<Loss> unseen() {
+  public Optional<Loss> unseen(Map<String, NodeId> owners) {
     if (ledger == null || doubt().isPresent()) {
       return Optional.empty();
     }
-    int voters = ledger.group().voters().size();
-    return voters - witnesses > voters / 2
+    Group group = ledger.group();
+    var missing = new HashSet<>(group.voters());
+    groups.forEach((folder, known) -> {
+      if (known.equals(group)) {
+        missing.remove(owners.get(folder));
+      }
+    });
+    int voters = group.voters().size();
+    return voters > 1 && missing.size() > voters / 2
         ? Optional.of(
             Loss.uncounted(
                 "the ledger here ends at cut %d, and its %d other members may have gone on without it"
-                    .formatted(ledger.cut(), voters - witnesses)))
+                    .formatted(ledger.cut(), missing.size())))
         : Optional.empty();
   }
 

@@ -6,9 +6,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.gridfold.env.Checksums;
+import io.gridfold.env.NodeId;
 import io.gridfold.env.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +63,33 @@ public final class FolderLock implements Closeable {
   public static Closeable toRead(Path folder) throws IOException {
     Path lock = folder.resolve(NAME);
     return Files.exists(lock) ? new FolderLock(folder, FileChannel.open(lock), true) : () -> {};
+  }
+
+  /** How a folder's owner is recorded. */
+  public static String owner(String node, String cluster) {
+    return "node " + node + " of cluster " + cluster;
+  }
+
+  /** The node whose folder this is, if it says so. Calling it releases this process's lock. */
+  public static Optional<NodeId> nodeOf(Path folder) throws IOException {
+    Path lock = folder.resolve(NAME);
+    if (!Files.exists(lock)) {
+      return Optional.empty();
+    }
+    try (var in = Files.newInputStream(lock)) {
+      return ownerIn(in)
+          .map(owner -> owner.split(" ", 3))
+          .filter(words -> words.length == 3)
+          .map(words -> new NodeId(words[1]));
+    }
+  }
+
+  private static Optional<String> ownerIn(InputStream file) throws IOException {
+    String found = new String(file.readNBytes(4096), UTF_8);
+    String[] parts = found.strip().split(" ", 3);
+    return parts.length == 3 && found.equals(line(parts[2]))
+        ? Optional.of(parts[2])
+        : Optional.empty();
   }
 
   private static FileChannel openToWrite(Path folder) throws IOException {
@@ -120,12 +150,11 @@ public final class FolderLock implements Closeable {
 
   private void record(String owner) throws IOException {
     // Opening the file a second time, and closing that, would release the lock.
-    String found = new String(Channels.newInputStream(file.position(0)).readNBytes(4096), UTF_8);
-    String[] parts = found.strip().split(" ", 3);
-    if (parts.length < 3 || !found.equals(line(parts[2]))) {
+    Optional<String> found = ownerIn(Channels.newInputStream(file.position(0)));
+    if (found.isEmpty()) {
       file.truncate(0).write(ByteBuffer.wrap(line(owner).getBytes(UTF_8)), 0);
-    } else if (!parts[2].equals(owner)) {
-      throw new IOException(folder + " belongs to " + parts[2] + ", not to " + owner);
+    } else if (!found.orElseThrow().equals(owner)) {
+      throw new IOException(folder + " belongs to " + found.orElseThrow() + ", not to " + owner);
     }
     file.force(false);
   }

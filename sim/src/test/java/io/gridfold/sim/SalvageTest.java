@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Disk;
+import io.gridfold.env.NodeId;
 import io.gridfold.node.Salvage;
 import io.gridfold.runtime.FileDisk;
 import io.gridfold.sim.check.Batch;
@@ -22,8 +23,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -46,6 +49,7 @@ class SalvageTest {
   @TempDir Path dir;
   private final Set<Integer> saved = new HashSet<>();
   private final List<String> losses = new ArrayList<>();
+  private final Map<String, NodeId> owners = new HashMap<>();
   private Rig rig;
   private int written;
 
@@ -125,6 +129,12 @@ class SalvageTest {
 
     salvage("early");
     assertEquals(BATCHES, saved.size());
+    assertOnlyLoss("2 other members may have gone on");
+    copy(members.getFirst(), "again", path -> path);
+    salvage("early", "again");
+    assertOnlyLoss("2 other members may have gone on");
+    owners.put("again", new NodeId("drained"));
+    salvage("early", "again");
     assertOnlyLoss("2 other members may have gone on");
     salvage("early", "late");
     assertEquals(written, saved.size());
@@ -208,6 +218,7 @@ class SalvageTest {
 
   /** Copies the node's files under the names that are given them, and skips those given none. */
   private void copy(Member node, String folder, UnaryOperator<String> naming) throws IOException {
+    owners.put(folder, node.host().id());
     SimDisk disk = node.host().disk();
     for (String path : disk.paths()) {
       if (naming.apply(path) instanceof String name) {
@@ -233,7 +244,7 @@ class SalvageTest {
           }
         },
         loss -> losses.add(loss.what()));
-    salvage.unseen().ifPresent(loss -> losses.add(loss.what()));
+    salvage.unseen(owners).ifPresent(loss -> losses.add(loss.what()));
     return salvage;
   }
 

@@ -55,7 +55,7 @@ final class NodeProcess {
     HttpSettings httpSettings = httpSettings(scheduler);
     PeerSettings peerSettings = peerSettings();
     try (var lock = new FolderLock(options.dir)) {
-      lock.claim("node " + options.name + " of cluster " + options.cluster);
+      lock.claim(FolderLock.owner(options.name, options.cluster));
       Env env = RealEnv.start(options.dir, scheduler, peerSettings, meters);
       env.disk().deleteIfRoom(WarmUp.NAME);
       var node = new Node(env, config, thresholds.tuning(), thresholds.store());

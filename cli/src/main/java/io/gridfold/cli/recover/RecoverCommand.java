@@ -5,6 +5,7 @@ import io.gridfold.cli.admin.Confirmation;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
+import io.gridfold.env.NodeId;
 import io.gridfold.input.BackupWriter;
 import io.gridfold.node.Salvage;
 import io.gridfold.runtime.FileDisk;
@@ -14,13 +15,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -48,8 +47,8 @@ public final class RecoverCommand implements Callable<Integer> {
         - Writes that were never acknowledged may be included, some of them in part.
         - Datasets that were made or deleted, and retention that was set, in the last moments
           may be as they were before. Without a current ledger, dropped readings may be back.
-      After the restore, send your feed again from some minutes before the newest reading that
-      is named below. Repeats count once.\
+      After the restore, send your feed again from some minutes before these folders' nodes
+      stopped. Repeats count once.\
       """;
 
   @Parameters(arity = "1..*", paramLabel = "FOLDER", description = "A surviving node's --dir.")
@@ -61,7 +60,8 @@ public final class RecoverCommand implements Callable<Integer> {
   @Mixin private Confirmation confirmation = new Confirmation();
 
   private final List<Closeable> locks = new ArrayList<>();
-  private final Map<String, LongSummaryStatistics> timesByDataset = new TreeMap<>();
+  private final Map<String, Long> rowsByDataset = new TreeMap<>();
+  private final Map<String, NodeId> owners = new HashMap<>();
   private final List<Loss> losses = new ArrayList<>();
 
   @Override
@@ -76,13 +76,9 @@ public final class RecoverCommand implements Callable<Integer> {
         catalog.datasets().stream().map(Service.DatasetInfo::name).toList());
     confirmation.require(WARNING);
     write(salvage);
-    salvage.unseen().ifPresent(losses::add);
-    timesByDataset.forEach((dataset, times) ->
-        System.out.printf(
-            "%s: %d readings, repeats included%s%n",
-            dataset,
-            times.getCount(),
-            times.getCount() == 0 ? "" : ", up to " + Instant.ofEpochMilli(times.getMax())));
+    salvage.unseen(owners).ifPresent(losses::add);
+    rowsByDataset.forEach(
+        (dataset, rows) -> System.out.printf("%s: %d readings, repeats included%n", dataset, rows));
     for (Loss loss : losses) {
       String rows = loss.rows() > 0 ? loss.rows() + " readings" : "an unknown number of readings";
       System.out.printf("Left out: %s, since %s%n", rows, loss.what());
@@ -118,6 +114,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     var disks = new LinkedHashMap<String, Disk>();
     for (Path folder : real) {
+      FolderLock.nodeOf(folder).ifPresent(node -> owners.put(folder.toString(), node));
       locks.add(FolderLock.toRead(folder));
       disks.put(folder.toString(), new FailingDisk(new FileDisk(folder)));
     }
@@ -132,10 +129,7 @@ public final class RecoverCommand implements Callable<Integer> {
       out.append(ByteBuffer.wrap(writer.start()));
       salvage.read(
           page -> {
-            Arrays.stream(page.rows().timeMillis(), 0, page.rows().size())
-                .forEach(
-                    timesByDataset.computeIfAbsent(
-                        page.dataset(), _ -> new LongSummaryStatistics()));
+            rowsByDataset.merge(page.dataset(), (long) page.rows().size(), Long::sum);
             if (page.rows().size() > 0) {
               out.append(ByteBuffer.wrap(writer.page(page.dataset(), page.rows())));
             }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
 import io.gridfold.cli.fixture.TestCluster;
+import io.gridfold.ledger.StoredLedger;
+import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +75,8 @@ class RecoveryIT {
         Gridfold.run(
             withoutWriting(last, Gridfold.command("recover", last, "--output", backup)), "yes\n");
     // Only if the ledger had dropped the absent member does one folder know of every write.
+    int voters = new StoredLedger(new FileDisk(last)).group().voters().size();
+    assertEquals(voters == 3 ? 1 : 0, alone.status(), alone.err());
     List<String> leftOut = alone.out().lines().filter(line -> line.contains("Left out")).toList();
     assertTrue(leftOut.stream().allMatch(line -> line.contains("may have gone on")), alone.out());
     assertEquals(leftOut.size(), alone.status(), alone.err());
