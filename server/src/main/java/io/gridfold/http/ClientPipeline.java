@@ -148,10 +148,10 @@ final class ClientPipeline {
     }
   }
 
-  /** Closes for another's sake, from any thread. The reset frees the kernel's buffers too. */
-  static void evict(Channel channel) {
+  /** Closes with no more words, from any thread. The reset frees the kernel's buffers too. */
+  static void reset(Channel channel) {
     if (!channel.eventLoop().inEventLoop()) {
-      channel.eventLoop().execute(() -> evict(channel));
+      channel.eventLoop().execute(() -> reset(channel));
     } else if (channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       drop(channel);

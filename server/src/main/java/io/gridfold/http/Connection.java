@@ -10,9 +10,11 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -69,6 +71,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean hasWaited;
   private boolean resuming;
   private boolean closing;
+  private boolean evicted;
   private boolean holding;
   private boolean inputEnded;
   private int requestsThisTurn;
@@ -113,6 +116,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
     } else if (parked.isEmpty() && wantsInput() && takeTurn((HttpObject) message)) {
       handle((HttpObject) message);
+    } else if (closing) {
+      ReferenceCountUtil.release(message);
     } else {
       // Reading stays on until now so that a client's leaving is noticed.
       channel.config().setAutoRead(false);
@@ -141,7 +146,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 && message instanceof HttpRequest request
                 && StatusEndpoints.isProbe(request.uri()));
     hasWaited = false;
-    if (free || shared.strangersRate.admit(System.nanoTime()) == 0) {
+    if (closing || free || shared.strangersRate.admit(System.nanoTime()) == 0) {
       return !closing;
     }
     hasWaited = true;
@@ -150,6 +155,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean pause(Duration time) {
     paused = true;
+    if (current != null) {
+      current.excuse(time);
+    }
     allow(shared.limits.timeout().plus(time));
     channel.eventLoop().schedule(this::endPause, time.toNanos(), TimeUnit.NANOSECONDS);
     return false;
@@ -196,7 +204,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         pipeline.setFrugal(client.isStranger());
         current = new Exchange(this, channel, shared, request, client);
         headBytes = ClientPipeline.heapBytes(request);
-        if (overLimit) {
+        // A proxy would put another's request behind a stranger's body, which is read slowly.
+        if (overLimit || (client.isStranger() && mayHaveBody(request))) {
           current.closeAfterReply();
         }
       }
@@ -216,6 +225,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       ReferenceCountUtil.release(message);
     }
+  }
+
+  private static boolean mayHaveBody(HttpRequest request) {
+    return HttpUtil.isTransferEncodingChunked(request)
+        || !request.headers().get(HttpHeaderNames.CONTENT_LENGTH, "0").equals("0");
   }
 
   private static HttpError malformed(Throwable cause) {
@@ -314,8 +328,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (closing) {
       return;
     }
-    closing = true;
-    pipeline.discardInput();
+    dropInput();
     allow(shared.limits.timeout().dividedBy(5));
     if (last.length == 0) {
       channel.close();
@@ -327,11 +340,72 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** No further request is served. */
+  private void dropInput() {
+    closing = true;
+    paused = false;
+    pipeline.discardInput();
+    parked.forEach(ReferenceCountUtil::release);
+    parked.clear();
+    parkedBytes = 0;
+  }
+
+  /**
+   * Closes for another's sake. Unless a reply is half sent, the client is told why: a proxy takes a
+   * close with no reply for a dead node, and passes that node over for all its clients.
+   */
+  private void giveWay(Eviction why) {
+    if (evicted || !channel.isOpen()) {
+      return;
+    }
+    evicted = true;
+    boolean waitsForNode = paused || (current != null && current.isRead() && !current.hasReplied());
+    if (why == Eviction.BUFFERS && !waitsForNode) {
+      shared.meters.slowClients.accept(1);
+    }
+    if (current != null && current.isReplying()) {
+      ClientPipeline.reset(channel);
+      return;
+    }
+    shared.connectionLimit.letLeave(channel, client);
+    ScheduledFuture<?> end =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> ClientPipeline.reset(channel),
+                HttpLimits.LEAVING_TIME.toNanos(),
+                TimeUnit.NANOSECONDS);
+    channel.closeFuture().addListener(_ -> end.cancel(false));
+    turnAway(why.refusal(shared.limits));
+    countBuffers();
+  }
+
+  /** Refuses the request that is served, waits or may be on its way, and closes. */
+  private void turnAway(HttpError refusal) {
+    if (closing) {
+      return;
+    }
+    if (current != null && current.invitesNext()) {
+      current.end();
+      current = null;
+    }
+    if (current == null) {
+      HttpRequest next =
+          parked.peek() instanceof HttpRequest head
+              ? head
+              : new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+      current = new Exchange(this, channel, shared, next, client);
+    }
+    dropInput();
+    // A TLS handshake may have to end before the reply can go.
+    channel.config().setAutoRead(true);
+    current.abandon(refusal);
+  }
+
   /** Closing with input unread would reset the connection, and the reply could be lost. */
   private void linger() {
-    closing = true;
     betweenRequests = false;
-    pipeline.discardInput();
+    dropInput();
     if (inputEnded) {
       channel.close();
       return;
@@ -357,15 +431,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Reports what waits for this client, and drops the slowest clients if that is too much. */
   void countBuffers() {
     long bytes =
-        channel.isActive()
+        channel.isActive() && !evicted
             ? parkedBytes + replyBytes + pipeline.heldBytes(current == null ? 0 : headBytes)
             : 0;
     if (bytes > 0 || holding) {
       holding = bytes > 0;
-      for (Channel slow : shared.buffers.hold(channel, client, bytes)) {
-        shared.meters.slowClients.accept(1);
-        ClientPipeline.evict(slow);
-      }
+      shared.buffers.hold(channel, client, bytes).forEach(Eviction.BUFFERS::of);
     }
   }
 
@@ -390,11 +461,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.close();
       return;
     }
-    if (current == null) {
-      var unread = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
-      current = new Exchange(this, channel, shared, unread, client);
-    }
-    current.abandon(
+    turnAway(
         new HttpError(
             HttpError.Code.TIMEOUT,
             "the request came too slowly: it may stall for "
@@ -406,8 +473,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == Event.SHUTDOWN) {
-      if (current == null) {
+    if (event instanceof Eviction why) {
+      giveWay(why);
+    } else if (event == Event.SHUTDOWN) {
+      if (current == null && !parked.isEmpty()) {
+        turnAway(new HttpError(HttpError.Code.UNAVAILABLE, "this node is stopping"));
+      } else if (current == null) {
         channel.close();
       } else if (current.isStreaming()) {
         current.breakOff();
@@ -440,10 +511,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void closed(ScheduledFuture<?> timer) {
-    closing = true;
+    dropInput();
     timer.cancel(false);
-    parked.forEach(ReferenceCountUtil::release);
-    parked.clear();
     shared.connectionLimit.release(channel);
     countBuffers();
     if (current != null) {

@@ -16,6 +16,7 @@ final class ConnectionLimit {
   private final int limit;
   private final FairShares<Channel> admitted = new FairShares<>();
   private final FairShares<Channel> strangers = new FairShares<>();
+  private final FairShares<Channel> leaving = new FairShares<>();
 
   ConnectionLimit(int limit) {
     this.limit = limit;
@@ -42,13 +43,28 @@ final class ConnectionLimit {
       surplus = strangers.trimTo(limit - admitted.total() + HttpLimits.EXCESS_CONNECTIONS);
     }
     if (taken) {
-      evicted.forEach(ClientPipeline::evict);
+      evicted.forEach(Eviction.CONNECTIONS::of);
     }
-    surplus.forEach(ClientPipeline::evict);
+    surplus.forEach(Eviction.CONNECTIONS::of);
     return taken;
   }
 
+  /**
+   * Lets an evicted connection stay until its client has read why. Only so many may, or clients
+   * that never close would keep new ones from being accepted.
+   */
+  void letLeave(Channel channel, Client client) {
+    List<Channel> surplus;
+    synchronized (this) {
+      release(channel);
+      leaving.put(channel, client, 1);
+      surplus = leaving.trimTo(HttpLimits.LEAVING_CONNECTIONS);
+    }
+    surplus.forEach(ClientPipeline::reset);
+  }
+
   synchronized void release(Channel channel) {
+    leaving.remove(channel);
     admitted.remove(channel);
     strangers.remove(channel);
   }

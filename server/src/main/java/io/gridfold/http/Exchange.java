@@ -68,12 +68,14 @@ final class Exchange {
   private HttpError.@Nullable Code error;
   private byte[] brokenEnd = new byte[0];
   private long arrivedAtNanos = startNanos;
+  private long pausedNanos;
   private long bodyBytes;
   private boolean keepAlive;
   private boolean read;
   private boolean replied;
   private boolean streaming;
   private boolean written;
+  private boolean abandoned;
   private boolean ended;
 
   Exchange(
@@ -115,7 +117,7 @@ final class Exchange {
     future.handleAsync(
         (result, failure) -> {
           awaited = null;
-          if (ended) {
+          if (ended || abandoned) {
             lease.resize(0);
           } else if (failure != null) {
             fail(failure);
@@ -336,13 +338,20 @@ final class Exchange {
     }
   }
 
-  /** Refuses a request whose end cannot be found, and closes the connection. */
+  /**
+   * Refuses a request at whatever step it is, and closes the connection. A change that is under way
+   * gets 503, since any 4xx says that nothing was done.
+   */
   void abandon(HttpError error) {
     stopReading();
+    abandoned = true;
     if (written) {
       finishIfDone();
-    } else if (awaited != null) {
-      channel.close();
+    } else if (awaited != null && !changesNothing()) {
+      fail(
+          new HttpError(
+              HttpError.Code.UNAVAILABLE,
+              "the request was broken off, and may still take effect: " + error.getMessage()));
     } else {
       fail(error);
     }
@@ -363,7 +372,7 @@ final class Exchange {
       Duration timeout = shared.limits.timeout();
       long aheadNanos =
           TimeUnit.SECONDS.toNanos(bodyBytes) / HttpLimits.MIN_BODY_BYTES_PER_SECOND
-              - (System.nanoTime() - startNanos);
+              - (System.nanoTime() - startNanos - pausedNanos);
       connection.allow(timeout.plusNanos(Math.min(0, aheadNanos)));
     } else if (replied && !streaming) {
       connection.allow(shared.limits.replyTimeout());
@@ -378,6 +387,11 @@ final class Exchange {
       abandon(Body.tooLarge(HttpLimits.BODY_BYTES));
     }
     finishIfDone();
+  }
+
+  /** The node reads nothing for so long, which does not count against the body's speed. */
+  void excuse(Duration pause) {
+    pausedNanos += pause.toNanos();
   }
 
   private void finishIfDone() {
@@ -424,6 +438,16 @@ final class Exchange {
 
   boolean hasReplied() {
     return replied;
+  }
+
+  /** Whether the reply has begun, and the socket has not taken its end. */
+  boolean isReplying() {
+    return replied && !written;
+  }
+
+  /** Whether the client may have sent its next request, though this one's body is not read yet. */
+  boolean invitesNext() {
+    return written && keepAlive;
   }
 
   boolean isStreaming() {

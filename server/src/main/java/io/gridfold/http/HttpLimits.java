@@ -39,6 +39,11 @@ record HttpLimits(
   /** Strangers may have so many connections past the limit. */
   static final int EXCESS_CONNECTIONS = 128;
 
+  /** So many evicted connections may wait for their clients to read the refusal, for so long. */
+  static final int LEAVING_CONNECTIONS = EXCESS_CONNECTIONS / 2;
+
+  static final Duration LEAVING_TIME = Duration.ofSeconds(2);
+
   /** The least limit on open files at which clients' sockets fit in half of them. */
   private static final int LEAST_FILES = 1024;
 

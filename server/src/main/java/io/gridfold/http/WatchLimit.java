@@ -45,7 +45,7 @@ final class WatchLimit {
     }
     evicted.stream()
         .filter(other -> !other.equals(watch))
-        .forEach(other -> ClientPipeline.evict(other.channel));
+        .forEach(other -> Eviction.WATCHES.of(other.channel));
     if (evicted.contains(watch)) {
       throw HttpError.overloaded(whenFull);
     }
