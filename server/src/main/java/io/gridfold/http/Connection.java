@@ -413,8 +413,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     allow(shared.limits.timeout().dividedBy(5));
     channel.config().setAutoRead(true);
     var tls = channel.pipeline().get(SslHandler.class);
-    (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
-        .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+    if (channel instanceof DuplexChannel socket) {
+      (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+          .addListener(_ -> socket.shutdownOutput());
+    }
   }
 
   @Override

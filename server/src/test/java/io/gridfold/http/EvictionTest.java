@@ -70,7 +70,13 @@ class EvictionTest {
   }
 
   private static String head(String token, String request, String headers) {
-    return request + " HTTP/1.1\r\nAuthorization: Bearer " + token + PAD + "\r\n" + headers + "\r\n";
+    return request
+        + " HTTP/1.1\r\nAuthorization: Bearer "
+        + token
+        + PAD
+        + "\r\n"
+        + headers
+        + "\r\n";
   }
 
   /** Sends a request, and waits until the service holds it. */
@@ -186,8 +192,7 @@ class EvictionTest {
 
   private EmbeddedChannel stranger(Shared shared, String input) {
     var router =
-        new Router(
-            new Authenticator(TOKENS, Origins.of(List.of()), null, shared.audit), List.of());
+        new Router(new Authenticator(TOKENS, Origins.of(List.of()), null, shared.audit), List.of());
     var channel = new EmbeddedChannel();
     channels.add(channel);
     channel.freezeTime();

@@ -48,7 +48,7 @@ class ProxyTest {
     String site =
         settings
             .replace("127.0.0.1:8080", "unix:" + folder.resolve("socket"))
-            .replaceAll("127.0.0.1:840([01]);", "unix:" + folder.resolve("down") + "$1;")
+            .replaceAll("127.0.0.1:840([01])\\b", "unix:" + folder.resolve("down") + "$1")
             .replace("127.0.0.1:8402", "127.0.0.1:" + node.server.port());
     var http = new StringBuilder("access_log off;\n");
     for (String use : List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")) {
@@ -192,7 +192,7 @@ class ProxyTest {
   @ValueSource(ints = {1, 3})
   void theExampleUsesUnreadyNodesIfThereAreNoOthers(int running) throws Exception {
     String site = Files.readString(Path.of("../deploy/nginx.conf"));
-    startProxy(running == 1 ? site : site.replaceAll(":840[01];", ":8402;"));
+    startProxy(running == 1 ? site : site.replaceAll(":840[01]\\b", ":8402"));
     node.server.setObstacle("unready");
     for (int i = 0; i < 3; i++) {
       assertEquals("200", writeStatus());
@@ -202,13 +202,32 @@ class ProxyTest {
     }
   }
 
+  /** All three addresses lead to the one node, which cannot be reached at first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "PUT"})
+  void theExampleGives503WhileNoNodeAnswersAndNoLonger(String method) throws Exception {
+    Path link = folder.resolve("node");
+    startProxy(
+        Files.readString(Path.of("../deploy/nginx.conf"))
+                .replaceAll("127.0.0.1:840[012]", "unix:" + link)
+            + "server { listen unix:%s; location / { proxy_pass http://127.0.0.1:8402; } }"
+                .formatted(folder.resolve("relay")));
+    node.write(ROW).ok();
+    String path = method.equals("GET") ? SPEED + "/aggregate" : SPEED;
+    for (int i = 0; i < 2; i++) {
+      assertEquals("503", status(method, path));
+    }
+    Files.createSymbolicLink(link, folder.resolve("relay"));
+    assertEquals("200", status(method, path));
+  }
+
   @Test
   void norDoesItRepeatOneThatReachedANodeAfterAllHadDeclined() throws Exception {
     try (var paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       startProxy(
           Files.readString(Path.of("../deploy/nginx.conf"))
               .replaceFirst("(?s)(gridfold_any.*?):8400", "$1:" + paused.getLocalPort())
-              .replaceAll(":840[01];", ":8402;")
+              .replaceAll(":840[01]\\b", ":8402")
               .replace("proxy_connect_timeout", "proxy_read_timeout 1s; proxy_connect_timeout"));
       node.server.setObstacle("unready");
       assertEquals("503", status("PUT", SPEED));
@@ -220,7 +239,8 @@ class ProxyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theExampleDoesNotRepeatAChangeThatGot503(boolean ready) throws Exception {
-    startProxy(Files.readString(Path.of("../deploy/nginx.conf")).replaceAll(":840[01];", ":8402;"));
+    startProxy(
+        Files.readString(Path.of("../deploy/nginx.conf")).replaceAll(":840[01]\\b", ":8402"));
     node.server.setObstacle(ready ? null : "unready");
     node.service.gate =
         CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, "in doubt"));
