@@ -9,16 +9,16 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers one request to each node once, or again if it came outdated, until one answers. The next
+ * Offers one request to each node once, or again if it came outdated or may be lost, until one answers. The next
  * node is asked when an attempt fails, or alongside it when its {@link Hedge} says so. After a
  * refusal that takes from the budget. The calling thread owns it.
  */
@@ -49,9 +49,10 @@ final class Round {
   private final Attempts attempts;
   private final Deque<URI> untried;
   private final List<Attempt> open = new ArrayList<>();
-  private final BlockingQueue<Attempt> ended;
+  private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
   private GridfoldException failure = new GridfoldException(0, "no node was asked", null);
   private int outdated;
+  private int copies;
 
   /** Whether the next attempt takes the place of one that has ended, and so is no hedge. */
   private boolean replacing;
@@ -77,7 +78,6 @@ final class Round {
     this.budget = budget;
     this.attempts = attempts;
     untried = nodes.order(request);
-    ended = new ArrayBlockingQueue<>(untried.size());
   }
 
   Body run() throws InterruptedException {
@@ -107,6 +107,7 @@ final class Round {
       throw failure;
     } finally {
       open.forEach(Round::abandon);
+      transport.uplink().ended(this);
     }
   }
 
@@ -115,13 +116,30 @@ final class Round {
       return;
     }
     if (mayBeUnderWay(attempt) || open.stream().anyMatch(one -> one.reply().isDone())) {
-      attempt.traffic().touch();
+      attempt.traffic().excuse();
+      copyIfInDoubt(attempt.node());
       return;
     }
     open.remove(attempt);
     abandon(attempt);
     transport.uplink().forget();
     failed(attempt.node(), new HttpTimeoutException("no answer in time"));
+  }
+
+  /**
+   * A lost connection looks just like a body that drains slowly. So the attempts stay open, and a
+   * copy on another connection may overtake them. Each further copy waits twice as long.
+   */
+  private void copyIfInDoubt(URI node) {
+    long doubtNanos = transport.uplink().doubtNanos() << copies;
+    if (hedge != null
+        && open.size() < MAX_OPEN
+        && ended.isEmpty()
+        && open.stream().allMatch(one -> one.traffic().stillNanos() >= doubtNanos)
+        && transport.uplink().letsCopy(this)) {
+      copies++;
+      start(untried.isEmpty() ? node : untried.remove(), System.nanoTime());
+    }
   }
 
   /** Whether its body may still be draining from some buffer, towards a node that lives. */
@@ -154,7 +172,7 @@ final class Round {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // the queue has room for every node
+  @SuppressWarnings("FutureReturnValueIgnored") // the queue always has room
   private void start(URI node, long now) {
     var traffic = new Traffic();
     var attempt = new Attempt(node, now, traffic, transport.send(node, request, traffic));

@@ -12,13 +12,25 @@ import java.util.concurrent.Flow;
 /** When one attempt last sent or received a part of a body. Thread-safe. */
 final class Traffic {
   private volatile long lastNanos = System.nanoTime();
+  private volatile long movedNanos = lastNanos;
 
+  /** When it last moved, or was excused. */
   long lastNanos() {
     return lastNanos;
   }
 
-  void touch() {
+  long stillNanos() {
+    return System.nanoTime() - movedNanos;
+  }
+
+  /** Takes it that the body moves where nobody sees it. */
+  void excuse() {
     lastNanos = System.nanoTime();
+  }
+
+  private void touch() {
+    movedNanos = System.nanoTime();
+    excuse();
   }
 
   /** The HTTP client reads on only when the socket has taken what it read before. */

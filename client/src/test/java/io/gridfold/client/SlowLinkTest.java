@@ -42,6 +42,7 @@ class SlowLinkTest {
             SlowLinkTest::aBodyMayLieInBuffers,
             SlowLinkTest::aReplyMayTrickle,
             SlowLinkTest::aPausedNodeIsGivenUp,
+            SlowLinkTest::aLostConnectionOnAnUnknownLinkIsOvertaken,
             SlowLinkTest::aLostConnectionOnAQuickLinkIsGivenUp)) {
       var running =
           threads.submit(() -> {
@@ -101,6 +102,16 @@ class SlowLinkTest {
       write(client);
       write(client);
       assertEquals(2, write(client).attempts());
+    }
+  }
+
+  private static void aLostConnectionOnAnUnknownLinkIsOvertaken() throws IOException {
+    var writes = new AtomicInteger();
+    StubNode.Script losesTheFirst =
+        (exchange, request) ->
+            (writes.incrementAndGet() == 1 ? StubNode.PAUSED : ACCEPT).answer(exchange, request);
+    try (var node = new StubNode(living(losesTheFirst))) {
+      assertEquals(2, write(client(node).build()).attempts());
     }
   }
 
