@@ -1,7 +1,9 @@
 package io.gridfold.input;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -16,6 +18,7 @@ final class ByteLines {
   private int end = -1;
   private long number;
   private boolean afterReturn;
+  private boolean tooLong;
 
   ByteLines(InputStream in, int bufferBytes, long linesBefore) {
     this.in = in;
@@ -43,10 +46,11 @@ final class ByteLines {
   }
 
   private boolean fill() throws IOException {
-    limit -= start;
-    if (limit > Input.MAX_LINE_CHARS) {
+    tooLong = limit - start > Input.MAX_LINE_CHARS;
+    if (tooLong) {
       throw new BadInputException(InputFormat.NDJSON, number, Input.LINE_TOO_LONG);
     }
+    limit -= start;
     if (start > 0) {
       System.arraycopy(buffer, start, buffer, 0, limit);
     } else if (limit == buffer.length) {
@@ -57,6 +61,20 @@ final class ByteLines {
     int read = in.read(buffer, limit, buffer.length - limit);
     limit += Math.max(read, 0);
     return read > 0;
+  }
+
+  /** Whether that is why {@link #next} has failed. */
+  boolean isTooLong() {
+    return tooLong;
+  }
+
+  /** The input from this line's start on. No line may be read after this. */
+  InputStream rest() {
+    return new SequenceInputStream(new ByteArrayInputStream(buffer, start, limit - start), in);
+  }
+
+  boolean contains(String ascii) {
+    return new String(buffer, start, length(), StandardCharsets.ISO_8859_1).contains(ascii);
   }
 
   /** The line's first byte after a UTF-8 byte-order mark and blanks, or -1 if it has none. */

@@ -3,6 +3,7 @@ package io.gridfold.input;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What each column of a CSV input holds.
@@ -76,6 +77,14 @@ record CsvLayout(
       return position < cells.size() && PAIR.matcher(cells.get(position)).matches();
     }
     return isNumber(cells, column(Field.LAT)) && isNumber(cells, column(Field.LON));
+  }
+
+  /** Whether cells could be a row's first ones: no word or date is where a number belongs. */
+  boolean mayStartWith(List<String> cells) {
+    return Stream.of(Field.LAT, Field.LON, Field.VALUE)
+        .map(this::column)
+        .filter(column -> column >= 0 && column < cells.size() && !cells.get(column).isBlank())
+        .allMatch(column -> isNumber(cells, column));
   }
 
   private static boolean isNumber(List<String> cells, int column) {

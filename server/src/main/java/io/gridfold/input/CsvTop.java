@@ -116,7 +116,8 @@ final class CsvTop {
     }
     for (int i = 0; found == null && i < passed.size(); i++) {
       // With no row below them, such lines are no notes on rows.
-      if (CsvLines.isLikeRow(passed.get(i), 2)) {
+      String line = passed.get(i);
+      if (CsvLines.isLikeRow(line, mayStartRow(line) ? 2 : 4)) {
         throw fatal(i, "this is a row with too few cells, or a comment with no row below it");
       }
     }
@@ -261,12 +262,38 @@ final class CsvTop {
   private boolean isLikeRow(String line) {
     // A time and a number behind a word such as #17 are the start of a row that was cut short.
     boolean cutShort =
-        !line.startsWith("# ")
+        mayStartRow(line)
             && CsvLines.holdsTime(line)
             && CsvLines.pieces(line).stream()
                 .anyMatch(cell -> CsvLines.isNumber(cell) && !CsvLines.holdsTime(cell));
+    boolean note =
+        CsvLines.pieces(line).size() < expected().named()
+            && CsvLines.numbers(line) < 2
+            && !suitsColumns(line);
     return cutShort
-        || CsvLines.isLikeRow(line, Math.min(4, Integer.bitCount(options.neededFields())));
+        || (!note
+            && CsvLines.isLikeRow(line, Math.min(4, Integer.bitCount(options.neededFields()))));
+  }
+
+  private boolean mayStartRow(String line) {
+    return !line.startsWith("# ") && suitsColumns(line);
+  }
+
+  private boolean suitsColumns(String line) {
+    CsvLayout columns = expected();
+    return CsvLines.SEPARATORS
+        .chars()
+        .filter(separator -> line.indexOf(separator) >= 0)
+        .limit(1)
+        .allMatch(separator -> columns.mayStartWith(cells(line, (char) separator)));
+  }
+
+  /** The columns that a row would have, by what is known so far. */
+  private CsvLayout expected() {
+    if (options.columns != null) {
+      return CsvLayout.of(',', options.columns, options);
+    }
+    return commented != null ? commented : USUAL;
   }
 
   private void miss(int missing, String fault, String line) {

@@ -4,7 +4,10 @@ import static io.gridfold.input.BadInputException.quote;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -19,6 +22,9 @@ final class JsonInput {
   private static final String NAME_THE_ARRAY =
       "name the array inside an outer object with rows=NAME";
 
+  /** The end of a line, which is broken unless the next line goes on with it. */
+  private record Unfinished(byte[] bytes, String fault) {}
+
   private final InputFormat format;
   private final PlainText text;
   private final InputOptions options;
@@ -31,7 +37,6 @@ final class JsonInput {
   /** The number of the row that is read next. */
   private long element = 1;
 
-  private boolean inCollection;
   private boolean byLines;
 
   JsonInput(PlainText text, InputOptions options, LongSupplier clockMillis, Batches batches) {
@@ -48,7 +53,11 @@ final class JsonInput {
 
   /** Past a syntax error nobody can tell where elements start, so on_error=skip cannot go on. */
   void readDocuments() throws IOException {
-    try (JsonParser parser = tokens.parser()) {
+    readDocuments(tokens);
+  }
+
+  private void readDocuments(JsonTokens source) throws IOException {
+    try (JsonParser parser = source.parser()) {
       while (parser.nextToken() != null) {
         if (format == InputFormat.GEOJSON) {
           readGeoJson(parser);
@@ -65,27 +74,82 @@ final class JsonInput {
     }
   }
 
-  /** Reads GeoJSON that has a feature on each line, so that a broken line spoils no other. */
+  /**
+   * Reads GeoJSON that has a feature on each line, so that a broken line spoils no other. From the
+   * first object that spans lines, the rest is read as documents.
+   */
   void readFeatureLines() throws IOException {
     byLines = true;
-    for (var lines = new ByteLines(text.rest(""), text.bytes.length, 0); lines.next(); ) {
-      if (lines.firstVisible() != '{') {
-        if (lines.firstVisible() >= 0) {
+    if (readWhileLinesStandAlone() instanceof InputStream rest) {
+      readDocuments(new JsonTokens(new PlainText(rest, Integer.MAX_VALUE)));
+    }
+  }
+
+  private @Nullable InputStream readWhileLinesStandAlone() throws IOException {
+    var lines = new ByteLines(text.rest(""), text.bytes.length, 0);
+    Unfinished above = null;
+    try {
+      while (lines.next()) {
+        int first = lines.firstVisible();
+        if (first < 0) {
+          continue;
+        }
+        if (above != null && first == '"') {
+          return new SequenceInputStream(new ByteArrayInputStream(above.bytes()), lines.rest());
+        }
+        reject(above);
+        above = null;
+        // A collection's features must never be read without its crs.
+        if (lines.contains("\"features\"") && !isWhole(lines)) {
+          return lines.rest();
+        } else if (first == '{') {
+          above = readFeatures(lines);
+        } else {
           end(element++, "each line must be one feature, as the first is");
         }
-        continue;
       }
-      try (JsonParser parser = JsonTokens.parserOf(lines)) {
-        while (parser.nextToken() != null) {
-          readGeoJson(parser);
-        }
-      } catch (JacksonException e) {
-        if (inCollection) {
-          throw new BadInputException(format, element, JsonTokens.reason(e));
-        }
-        batches.countBroken(element, JsonTokens.reason(e));
-        end(element++, JsonTokens.reason(e));
+    } catch (BadInputException e) {
+      if (!lines.isTooLong()) {
+        throw e;
       }
+      reject(above);
+      return lines.rest();
+    }
+    reject(above);
+    return null;
+  }
+
+  private @Nullable Unfinished readFeatures(ByteLines line) throws IOException {
+    int done = 0;
+    try (JsonParser parser = JsonTokens.parserOf(line)) {
+      while (parser.nextToken() != null) {
+        readGeoJson(parser);
+        done = Math.clamp(parser.currentLocation().getByteOffset(), 0, line.length());
+      }
+      return null;
+    } catch (JacksonException e) {
+      byte[] bytes =
+          Arrays.copyOfRange(line.buffer(), line.start() + done, line.start() + line.length() + 1);
+      bytes[bytes.length - 1] = '\n';
+      return new Unfinished(bytes, JsonTokens.reason(e));
+    }
+  }
+
+  private void reject(@Nullable Unfinished line) {
+    if (line != null) {
+      batches.countBroken(element, line.fault());
+      end(element++, line.fault());
+    }
+  }
+
+  private static boolean isWhole(ByteLines line) {
+    try (JsonParser parser = JsonTokens.parserOf(line)) {
+      while (parser.nextToken() != null) {
+        parser.skipChildren();
+      }
+      return true;
+    } catch (JacksonException _) {
+      return false;
     }
   }
 
@@ -168,9 +232,7 @@ final class JsonInput {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
         collection = true;
-        inCollection = true;
         readElements(parser);
-        inCollection = false;
       } else if (name.equals("crs")) {
         ReferenceSystem.requireWgs84(parser);
       } else {

@@ -31,7 +31,13 @@ final class TimeDoubts {
   /** A time whose sign is neither of the first two. */
   record Spelling(Sign sign, String text) {}
 
+  /** The times of day that one sensor has had before one end. */
+  private record Starts(byte[] sensor, Set<String> clocks) {}
+
   private static final long MINUTE_MILLIS = 60_000;
+
+  /** An interval, and a total that ends with it. */
+  private static final int MOST_STARTS = 2;
 
   private boolean hasFine;
   private boolean hasEightDigits;
@@ -41,7 +47,7 @@ final class TimeDoubts {
   private byte @Nullable [] oddSensor;
 
   private long oddMillis;
-  private final Map<String, String> firstStartByEnd = new HashMap<>(0);
+  private final Map<String, Starts> firstSensorByEnd = new HashMap<>(0);
   private final Set<String> offsets = new HashSet<>(0);
 
   void showFine() {
@@ -53,12 +59,27 @@ final class TimeDoubts {
       hasEightDigits = true;
       showEightDigits(sensor, millis);
     } else if (time.sign == Sign.OFFSET || time.sign == Sign.SLOT) {
-      // Intervals that start at different times of the day end at different ones.
-      String start = TimeSlots.start(time.text);
-      String end = TimeSlots.end(time.text);
-      if (!firstStartByEnd.computeIfAbsent(end, _ -> start).equals(start)) {
-        offsets.add(end);
-      }
+      showMinus(time, sensor);
+    }
+  }
+
+  /**
+   * Intervals may share their end, as when a counter starts late, or has totals beside its quarter
+   * hours. But none starts in the day and ends the next morning, and no sensor has many with one
+   * end.
+   */
+  private void showMinus(Spelling time, byte[] sensor) {
+    String end = TimeSlots.end(time.text);
+    if (offsets.contains(end)) {
+      return;
+    }
+    Starts first = firstSensorByEnd.computeIfAbsent(end, _ -> new Starts(sensor, new HashSet<>()));
+    if (Arrays.equals(first.sensor, sensor)) {
+      first.clocks.add(TimeSlots.start(time.text));
+    }
+    if (first.clocks.size() > MOST_STARTS
+        || (time.sign == Sign.OFFSET && !TimeSlots.startsInEvening(time.text))) {
+      offsets.add(end);
     }
   }
 

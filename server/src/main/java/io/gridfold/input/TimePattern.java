@@ -88,8 +88,10 @@ final class TimePattern {
     }
     String before = pattern.substring(0, name.start());
     beforeZoneName = formatter(before);
-    // The empty section keeps two quotes from meeting, which would stand for one.
-    withoutZoneName = formatter(before + "[]" + pattern.substring(name.end()));
+    String after = pattern.substring(name.end());
+    // Two quotes that met would stand for one. Between numbers, a section would hide their widths.
+    boolean quotesMeet = before.endsWith("'") && after.startsWith("'");
+    withoutZoneName = formatter(before + (quotesMeet ? "[]" : "") + after);
     if (name.find()) {
       throw wrong("names the zone twice");
     }

@@ -90,6 +90,10 @@ final class TimeSlots {
     return time.substring(MINUTE_CHARS - 5, MINUTE_CHARS);
   }
 
+  static boolean startsInEvening(String time) {
+    return Integer.parseInt(start(time), 0, 2, 10) >= EVENING_HOUR;
+  }
+
   /** The minus and what follows it. */
   static String end(String time) {
     return time.substring(MINUTE_CHARS);

@@ -216,7 +216,8 @@ class MisreadsTest {
         List.of(
             List.of("08:00"),
             List.of("22:07"),
-            List.of("22:00", "23:00"),
+            List.of("22:00", "23:00", "23:30"),
+ List.of("03:00", "03:01", "03:02"),
             List.of("03:00", "03:00", "09:00"),
             List.of("09:00", "22:00"))) {
       String[] rows =
@@ -260,6 +261,60 @@ class MisreadsTest {
     assertEquals(5, read(GEOJSON, mixed, "on_error=skip").size());
     assertRefused(
         3, "not valid JSON", GEOJSON, feature + collection.substring(0, 130), "on_error=skip");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "07:00-08:00 07:10-08:00",
+        "07:00-09:00 08:00-09:00",
+        "22:00-06:00 23:00-06:00",
+        "22:00-06:00 22:10-06:00"
+      })
+  void intervalsMayShareTheirEnd(String slots) {
+    String usual = "/2024-03-05 " + slots.split(" ")[0];
+    String late = "/2024-03-05 " + slots.split(" ")[1];
+    assertRefused(2, "interval", CSV, timed("a" + usual, "b" + usual, "c" + late));
+    assertRefused(2, "interval", CSV, timed("a" + usual, "a" + late));
+  }
+
+  @Test
+  void whatSpansLinesBelowAFeatureLineIsReadWhole() {
+    String feature =
+        "{'type':'Feature','id':'a','geometry':{'coordinates':[2,1]},'properties':{'time':%s,'value':1}}"
+            .formatted(TIME)
+            .replace('\'', '"');
+    String crs = "\"crs\":{\"properties\":{\"name\":\"EPSG:4326\"}}";
+    String features = "\"features\":[\n" + feature + ",\n" + feature + "\n]";
+    for (String below :
+        List.of(
+            "{\n" + crs + ",\n" + features + "\n}\n",
+            "{" + crs + "," + features + "}",
+            "{\r\n" + features + ",\n" + crs + "}",
+            "{" + crs + "," + features.replace("\n", " ".repeat(Input.MAX_LINE_CHARS)) + "}",
+            feature + feature.replace(",\"", ",\n  \"").replaceFirst("}$", "," + crs + "}"))) {
+      String body = feature + "\n" + below;
+      Parsed parsed = parse(GEOJSON, utf8(body), "on_error=skip");
+      assertEquals(List.of(3L, 0L), List.of((long) parsed.rows().size(), parsed.rejected()));
+      byte[] foreign = utf8(body.replace("4326", "4806"));
+      assertThrows(BadInputException.class, () -> parse(GEOJSON, foreign, "on_error=skip"));
+    }
+  }
+
+  @Test
+  void aCommentWhoseCellsDoNotSuitTheColumnsIsNoRow() {
+    String columns = "columns=sensor,time,lat,lon,value";
+    String row = "a," + TIME + ",52.5,13.4,1\n";
+    String logger = "#logger,4711,2024-03-05 08:00:00\n";
+    for (String comment : List.of(logger, "#generated,2024-03-05T08:00:00Z,rows,2\n")) {
+      assertEquals(1, read(CSV, comment + row, columns).size());
+      assertEquals(1, read(CSV, "#" + HEADER + comment + row).size());
+    }
+    for (String comment : List.of(logger, "# exported,2024-03-05T08:00:00Z,2\n")) {
+      assertEquals(List.of(), read(CSV, comment + comment, columns));
+      assertEquals(List.of(), read(CSV, comment, columns));
+      assertEquals(List.of(), read(CSV, comment));
+    }
   }
 
   @Test

@@ -59,6 +59,7 @@ class TimeReaderTest {
           2027-01-05T00:00:00Z | 2027-w01-2 || UTC | YYYY-'w'ww-e
           2027-01-05T08:00:00Z | 08 01/05/2027 || UTC | HH MM/dd/yyyy
           2027-06-02T07:15:00Z | 2027-06-02T09:15+02:00[Europe/Paris] ||| yyyy-MM-dd'T'HH:mmXXX'['VV']'
+          2027-06-02T09:15:00Z | 20270602UTC0915 ||| yyyyMMddzHHmm
           2027-06-02T09:15:00Z | 2.6.27 9:15 (UTC) ||| d.M.yy H:mm '('z')'
           2027-06-02T09:15:00Z | 2.6.27 9:15Z || Europe/Oslo | d.M.yy H:mm['Z']
           2027-06-02T07:15:00Z | 2.6.27 9:15 || Europe/Oslo | d.M.yy H:mm['Z']
