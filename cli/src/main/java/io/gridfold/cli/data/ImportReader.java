@@ -86,7 +86,8 @@ final class ImportReader {
   /** Hands on batches of readings, and tells of each batch as it is read, with its bad rows. */
   void read(Consumer<Parsed> listener, Consumer<Rows> sink) throws IOException {
     var seal = new ExportSeal.Reader(format == InputFormat.NDJSON);
-    var whole = new WholeInput(in, piped || (sealed && settings.partial));
+    var whole = new WholeInput(in, piped);
+    var check = new ExportSeal.Check();
     Input.stream(
         format,
         settings.options,
@@ -95,8 +96,12 @@ final class ImportReader {
         Uploader.BATCH_ROWS,
         batch -> {
           listener.accept(batch);
-          if (settings.partial) {
+          if (settings.partial && !sealed) {
             sink.accept(batch.rows());
+          } else if (batch.rows().size() > 0 && settings.partial) {
+            check.add(batch.rows());
+            sink.accept(held);
+            held = batch.rows();
           } else if (batch.rows().size() > 0) {
             follow(seal, batch.rows());
             sink.accept(held);
@@ -111,6 +116,9 @@ final class ImportReader {
             headers.add(rowsAbove);
           }
         });
+    if (settings.partial && sealed && whole.mayBeCut() && !check.isUnchanged()) {
+      throw WholeInput.brokenOff();
+    }
     // The other formats close each row themselves.
     if (seal.isOpen() || (seal.endsByCount() && format == InputFormat.CSV && whole.endsInLine())) {
       throw new IOException(

@@ -63,10 +63,19 @@ final class WholeInput extends FilterInputStream {
     }
     if ((csv && ((piped && isLong) ? endsInLine() : last == ','))
         || (ndjson && last > ' ' && last != '}')) {
-      throw new IOException(
-          "it ends in the middle of a line, as an export does that broke off. Export it again, or"
-              + " end its last line if it is whole");
+      throw brokenOff();
     }
+  }
+
+  /** Whether it starts as a CSV export does, and its last value may have lost digits. */
+  boolean mayBeCut() {
+    return csv && isLong && endsInLine();
+  }
+
+  static IOException brokenOff() {
+    return new IOException(
+        "it ends in the middle of a line, as an export does that broke off. Export it again, or"
+            + " end its last line if it is whole");
   }
 
   private static String head(BufferedInputStream in) throws IOException {

@@ -63,6 +63,16 @@ class CutExportTest {
   }
 
   @Test
+  void withPartialAWholeExportNeedsNoLastLineEnd() throws IOException {
+    for (int size : new int[] {20, 32, ROWS}) {
+      String whole = export(ExportFormat.CSV, 0, size).strip();
+      assertEquals(size, load(whole, false, true));
+      assertThrows(
+          IOException.class, () -> load(whole.substring(0, whole.length() - 1), false, true));
+    }
+  }
+
+  @Test
   void shortExportsMayBeJoinedAndAddedTo() throws IOException {
     String small = export(ExportFormat.CSV, 100, 30);
     String large = export(ExportFormat.CSV, 0, ROWS);
