@@ -18,9 +18,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers one request to each node once, or again if it came outdated or may be lost, until one answers. The next
- * node is asked when an attempt fails, or alongside it when its {@link Hedge} says so. After a
- * refusal that takes from the budget. The calling thread owns it.
+ * Offers one request to each node once, or again if it came outdated or may be lost, until one
+ * answers. The next node is asked when an attempt fails, or alongside it when its {@link Hedge}
+ * says so. After a refusal that takes from the budget. The calling thread owns it.
  */
 final class Round {
   /** How long an attempt may get no further. */

@@ -217,7 +217,7 @@ class MisreadsTest {
             List.of("08:00"),
             List.of("22:07"),
             List.of("22:00", "23:00", "23:30"),
- List.of("03:00", "03:01", "03:02"),
+            List.of("03:00", "03:01", "03:02"),
             List.of("03:00", "03:00", "09:00"),
             List.of("09:00", "22:00"))) {
       String[] rows =
@@ -272,8 +272,8 @@ class MisreadsTest {
         "22:00-06:00 22:10-06:00"
       })
   void intervalsMayShareTheirEnd(String slots) {
-    String usual = "/2024-03-05 " + slots.split(" ")[0];
-    String late = "/2024-03-05 " + slots.split(" ")[1];
+    String usual = "/2024-03-05 " + slots.split(" ", -1)[0];
+    String late = "/2024-03-05 " + slots.split(" ", -1)[1];
     assertRefused(2, "interval", CSV, timed("a" + usual, "b" + usual, "c" + late));
     assertRefused(2, "interval", CSV, timed("a" + usual, "a" + late));
   }

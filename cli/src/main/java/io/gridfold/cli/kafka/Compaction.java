@@ -1,26 +1,18 @@
 package io.gridfold.cli.kafka;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Explains the offsets that a consumer is given no record for. Transactions leave such holes, but
  * their markers and aborted records are still in the log. What is not was taken by compaction, and
- * is a gap. One thread uses it.
+ * is a gap. A topic's policy says nothing of that, since it may have changed. One thread uses it.
  */
 final class Compaction {
-  /** A topic's policy may be changed at any time. */
-  private static final Duration POLICY_AGE = Duration.ofSeconds(10);
-
   /**
    * What one fetch showed of a log.
    *
@@ -40,8 +32,6 @@ final class Compaction {
   private final Logs logs;
   private final Gaps gaps;
   private final GroupOffsets group;
-  private final Map<String, Boolean> policies = new HashMap<>();
-  private final Errand<Map<String, Boolean>> newPolicies = new Errand<>(POLICY_AGE);
   private @Nullable Stretch last;
 
   /** What was compacted before a group's first start was never its to read. */
@@ -57,7 +47,7 @@ final class Compaction {
    */
   void passedOver(TopicPartition partition, String topicId, long from, long until) {
     long at = from < until ? Math.max(from, group.owedFrom(partition, topicId)) : until;
-    while (at < until && mayCompact(partition.topic())) {
+    while (at < until) {
       Stretch stretch = last;
       if (stretch == null || !stretch.covers(partition, topicId, at)) {
         stretch = fetch(partition, topicId, at, until);
@@ -87,23 +77,5 @@ final class Compaction {
       }
     }
     return new Stretch(partition, topicId, from, until, transactional);
-  }
-
-  /** This only spares other topics a second fetch. */
-  private boolean mayCompact(String topic) {
-    newPolicies.take().ifPresent(policies::putAll);
-    if (newPolicies.isDue()) {
-      List<String> topics = List.copyOf(policies.keySet());
-      newPolicies.start(() -> topics.stream().collect(Collectors.toMap(name -> name, this::ask)));
-    }
-    return policies.computeIfAbsent(topic, this::ask);
-  }
-
-  private boolean ask(String topic) {
-    try {
-      return logs.brokers().isCompacted(topic);
-    } catch (ApiException notTold) {
-      return true;
-    }
   }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -114,16 +115,14 @@ final class DeadLetters {
       recent.clear();
       recentBytes = 0;
     } else {
-      var lines = new ByteArrayOutputStream();
-      recent.forEach(written -> lines.writeBytes(written.lines));
-      write(lines.toByteArray());
+      write(new byte[0]);
     }
   }
 
   private boolean isInFolder(@Nullable Object wanted) throws IOException {
     try (var files = Files.newDirectoryStream(folder())) {
       for (Path other : files) {
-        if (Objects.equals(wanted, identity(other))) {
+        if (Objects.equals(wanted, identity(other, LinkOption.NOFOLLOW_LINKS))) {
           return true;
         }
       }
@@ -131,15 +130,22 @@ final class DeadLetters {
     return false;
   }
 
+  /** The file may be moved at any step of this, so any other file gets the recent lines too. */
   private void write(byte[] lines) throws IOException {
-    // The file may be moved between its opening and the write, too.
-    Object written;
-    do {
+    for (boolean again = false; ; again = true) {
       pin(open());
-      written = identity(file);
-      append(lines);
-    } while (written == null || !written.equals(identity(file)));
-    recentFile = written;
+      Object written = identity(file);
+      var all = new ByteArrayOutputStream();
+      if (again || !Objects.equals(written, recentFile)) {
+        recent.forEach(earlier -> all.writeBytes(earlier.lines));
+      }
+      all.writeBytes(lines);
+      append(all.toByteArray());
+      if (written != null && written.equals(identity(file))) {
+        recentFile = written;
+        return;
+      }
+    }
   }
 
   private void pin(@Nullable FileChannel channel) throws IOException {
@@ -155,9 +161,9 @@ final class DeadLetters {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
-  private static @Nullable Object identity(Path file) throws IOException {
+  private static @Nullable Object identity(Path file, LinkOption... links) throws IOException {
     try {
-      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+      return Files.readAttributes(file, BasicFileAttributes.class, links).fileKey();
     } catch (NoSuchFileException moved) {
       return null;
     }

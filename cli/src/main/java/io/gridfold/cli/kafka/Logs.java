@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
@@ -40,7 +41,7 @@ final class Logs {
   private final LeaderCalls calls;
 
   /** They are asked for again only after a failure, since that question may go to any broker. */
-  private Map<TopicPartition, Node> leaders = Map.of();
+  private Map<TopicPartition, Node> leaders = new HashMap<>();
 
   Logs(Brokers brokers, LeaderCalls calls) {
     this.brokers = brokers;
@@ -51,9 +52,18 @@ final class Logs {
     return brokers;
   }
 
+  /** Takes the leaders that a consumer reads from. An earlier one may be silent, and not fail. */
+  void learn(List<PartitionInfo> partitions) {
+    for (PartitionInfo one : partitions) {
+      if (one.leader() != null && !one.leader().isEmpty()) {
+        leaders.put(new TopicPartition(one.topic(), one.partition()), one.leader());
+      }
+    }
+  }
+
   /** As {@link #parted}, for those partitions that have a leader just now. */
   Map<TopicPartition, OffsetAndMetadata> partedWhereLed(Map<TopicPartition, Position> positions) {
-    leaders = brokers.leaders();
+    leaders = new HashMap<>(brokers.leaders());
     var led = new HashMap<>(positions);
     led.keySet().retainAll(leaders.keySet());
     return parted(led);
@@ -165,10 +175,10 @@ final class Logs {
       try {
         return question.apply(leaders);
       } catch (RetriableException moved) {
-        leaders = Map.of();
+        leaders.clear();
       }
     }
-    leaders = brokers.leaders();
+    leaders = new HashMap<>(brokers.leaders());
     var others = new HashSet<>(partitions);
     others.removeAll(leaders.keySet());
     if (!others.isEmpty()) {

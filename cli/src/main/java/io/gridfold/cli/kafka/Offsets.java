@@ -3,6 +3,7 @@ package io.gridfold.cli.kafka;
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -146,6 +147,10 @@ final class Offsets implements ConsumerRebalanceListener {
    * @throws LogTruncationException if they come from another log, as after unclean elections
    */
   void advance(ConsumerRecords<?, ?> polled) {
+    polled.nextOffsets().keySet().stream()
+        .map(TopicPartition::topic)
+        .distinct()
+        .forEach(this::learnLeaders);
     var parted = new HashMap<TopicPartition, OffsetAndMetadata>();
     polled
         .nextOffsets()
@@ -178,6 +183,14 @@ final class Offsets implements ConsumerRebalanceListener {
           }
         });
     requireNone(parted);
+  }
+
+  private void learnLeaders(String topic) {
+    try {
+      logs.learn(consumer.partitionsFor(topic, Duration.ZERO));
+    } catch (RetriableException notKnownJustNow) {
+      // The brokers are asked if need be.
+    }
   }
 
   /**

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -20,6 +22,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,6 +219,36 @@ class KafkaGapsIT extends KafkaFixture {
     // Nor is what the group had passed before Kafka forgot it.
     admin.deleteConsumerGroups(List.of("new")).all().get();
     toEnd(live, "keyed", "--group=new").succeeded();
+  }
+
+  @Test
+  void compactionIsAGapThoughItHasBeenSwitchedOff() throws Exception {
+    var settings =
+        Map.of("cleanup.policy", "compact", "segment.ms", "1000", "min.cleanable.dirty.ratio", "0");
+    admin.createTopics(List.of(new NewTopic("mended", 1, (short) 1).configs(settings))).all().get();
+    var text = new StringSerializer();
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.address()), text, text)) {
+      long old = System.currentTimeMillis() - 60_000;
+      producer.send(new ProducerRecord<>("mended", 0, old, "first", Samples.json(0))).get();
+      toEnd(live, "mended").succeeded();
+      for (int n : new int[] {100, 101, 102, 1}) {
+        producer.send(new ProducerRecord<>("mended", 0, old, "same", Samples.json(n))).get();
+      }
+      producer.send(new ProducerRecord<>("mended", "last", Samples.json(2))).get();
+    }
+    Gridfold.await(
+        "the compaction",
+        () ->
+            Files.readString(dir.resolve("kafka/data/cleaner-offset-checkpoint"))
+                .contains("mended 0 5"));
+    var delete =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, "mended");
+    admin.incrementalAlterConfigs(Map.of(topic, List.of(delete))).all().get();
+    assertFails("deleted up to 3 records", toEnd(live, "mended"));
+    Samples.assertHolds(3, live, 0, "mended");
   }
 
   @Test
