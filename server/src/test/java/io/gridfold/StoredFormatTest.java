@@ -30,6 +30,7 @@ class StoredFormatTest {
       Map.of(
           "io.gridfold.node.Identity", "identity",
           "io.gridfold.identity.Start$Newest", "starts",
+          "io.gridfold.identity.SpareSeeds$Saved", "seeds",
           "io.gridfold.store.Manifest", "manifest",
           "io.gridfold.intake.Chunk", "chunk",
           "io.gridfold.consensus.RaftLogFile$Frame", "raft",

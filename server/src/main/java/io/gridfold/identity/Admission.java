@@ -32,7 +32,7 @@ public final class Admission {
    *
    * @param clusterId 0 if it names none
    */
-  public record Remembered(long clusterId, List<Start> starts) {
+  public record Remembered(long clusterId, List<Start> starts, SpareSeeds.Saved seeds) {
     /** The id as clients see it. */
     public @Nullable String shownClusterId() {
       return clusterId == 0 ? null : OwnCluster.show(clusterId);

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +23,9 @@ final class Sightings {
   private static final long PERIOD_NANOS = 500 * Tuning.MILLIS;
   private static final long KEEP_NANOS = 10 * Tuning.SECONDS;
 
+  /** After so many periods with no ledger, a node's own contacts seem unable to give it one. */
+  private static final int PATIENT_TICKS = 4;
+
   private record Seen(String address, long atNanos) {}
 
   private final Context context;
@@ -31,6 +35,11 @@ final class Sightings {
   private final Addresses addresses;
   private final Supplier<List<NodeId>> members;
   private final Map<NodeId, Seen> seen = new LinkedHashMap<>();
+
+  /** Those of the nodes seen that a peer takes for members. */
+  private final Set<NodeId> reputed = new LinkedHashSet<>();
+
+  private long ticks;
 
   Sightings(
       Context context,
@@ -62,18 +71,21 @@ final class Sightings {
           (known, told) -> told.atNanos - known.atNanos > 0 ? told : known);
     }
     seen.remove(context.self());
+    news.wanted().stream().filter(seen::containsKey).forEach(reputed::add);
     if (news.wantsReply()) {
       var wanted = new LinkedHashSet<>(news.wanted());
-      wanted.addAll(members.get());
+      wanted.addAll(sought());
       context.send(from, whereabouts(List.copyOf(wanted), false));
     }
   }
 
   private void tick() {
     seen.values().removeIf(one -> context.nowNanos() - one.atNanos > KEEP_NANOS);
+    reputed.retainAll(seen.keySet());
+    ticks++;
     var found = new LinkedHashMap<NodeId, String>();
     if (!context.freshness().canCommit() && name.waitsFor() == null) {
-      List<NodeId> wanted = members.get();
+      List<NodeId> wanted = sought();
       for (NodeId member : wanted) {
         if (seen.get(member) instanceof Seen one) {
           found.put(member, one.address);
@@ -86,6 +98,15 @@ final class Sightings {
       peers.forEach(peer -> context.send(peer, news));
     }
     addresses.setSighted(found);
+  }
+
+  /** A node with no ledger may not know the members, which may be waiting to hear from it. */
+  private List<NodeId> sought() {
+    var sought = new LinkedHashSet<>(members.get());
+    if (context.view().cut() == 0 && ticks > PATIENT_TICKS) {
+      sought.addAll(reputed);
+    }
+    return List.copyOf(sought);
   }
 
   /** Each hop adds to an age, or two nodes could keep a dead process's address fresh. */

@@ -8,6 +8,7 @@ import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
 import io.gridfold.identity.IdentityMessage;
+import io.gridfold.identity.SpareSeeds;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
@@ -96,7 +97,9 @@ public final class Node {
     env.disk().syncFolder("");
     Identity identity = Identity.read(env.disk());
     return new Admission.Remembered(
-        identity == null ? 0 : identity.clusterId(), Start.read(env.disk()));
+        identity == null ? 0 : identity.clusterId(),
+        Start.read(env.disk()),
+        SpareSeeds.Saved.read(env.disk()));
   }
 
   /**

@@ -7,6 +7,8 @@ import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
+import io.gridfold.identity.Contacts;
+import io.gridfold.identity.SpareSeeds;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
@@ -41,6 +43,7 @@ final class RunningNode {
   private final NodeConfig config;
   private final Witness witness;
   private final FolderKeeper keeper;
+  private final SpareSeeds spareSeeds;
   private final Revival revival;
   private final LongConsumer cutGauge;
   private final LongConsumer bufferGauge;
@@ -57,7 +60,8 @@ final class RunningNode {
     this.config = config;
     var peers = new Peers(config.self(), env);
     var view = new LedgerView(config.self(), env.network().process(), tuning);
-    var relays = new Relays(peers, view, tuning.fanOut(), config.contacts().all());
+    Contacts contacts = remembered.seeds().addTo(config.contacts());
+    var relays = new Relays(peers, view, tuning.fanOut(), contacts.all());
     var feed = new EntryFeed(env, peers, view, relays);
     context =
         new Context(
@@ -78,13 +82,14 @@ final class RunningNode {
     admission =
         new Admission(
             context,
-            config.contacts(),
+            contacts,
             config.address(),
             remembered,
             send -> Consensus.start(env, options, machine, send));
     Consensus consensus = admission.consensus();
     view.onAdvance(this::advance);
     keeper = new FolderKeeper(context, consensus);
+    spareSeeds = new SpareSeeds(context, config.contacts(), remembered.seeds());
     witness = new Witness(context, consensus, machine);
     roles = new Roles(context, settings, relays, witness::hasCaughtUp, consensus::isBusy);
     sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
@@ -162,6 +167,9 @@ final class RunningNode {
       serving = true;
       roles.start(found.tiles());
       context.freshness().fresh(_ -> {});
+    }
+    if (serving) {
+      spareSeeds.wake();
     }
     witness.wake();
     if (registrar != null) {

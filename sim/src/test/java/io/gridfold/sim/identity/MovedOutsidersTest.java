@@ -1,0 +1,130 @@
+package io.gridfold.sim.identity;
+
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.env.NodeId;
+import io.gridfold.identity.Contacts;
+import io.gridfold.sim.ExpectedToFail;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.world.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All restart, and the nodes outside the ledger have new addresses and no member as a seed. */
+final class MovedOutsidersTest {
+  private final Scene scene = new Scene(1, 3);
+  private Member first;
+  private Member second;
+
+  @Test
+  void theirSeedsHaveMovedToo() {
+    join();
+    stopAll();
+    assertServe(scene.copy(first, "m", seed("n4")), scene.copy(second, "m", seed("n3")));
+  }
+
+  @Test
+  void theirSeedHasLeftTheCluster() {
+    Member gone = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
+    joinThrough(gone);
+    drain(gone);
+    scene.rig.cluster().remove(gone);
+    scene.rig.health().await(() -> scene.rig.health().of(gone).isEmpty(), "it is not forgotten");
+    List.of(first, second).forEach(node -> node.host().crash());
+    scene.rig.health().await();
+    stopAll();
+    assertServe(scene.copy(first, "m", seed("n3")), scene.copy(second, "m", seed("n3")));
+  }
+
+  /** Their folders may be empty, or from a release that kept no spare seeds. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theirSeedIsDrained(boolean withoutSpareSeeds) {
+    Member drained = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
+    joinThrough(drained);
+    drain(drained);
+    stopAll();
+    if (withoutSpareSeeds) {
+      List.of(first, second).forEach(node -> node.host().disk().loseFile("seeds"));
+    }
+    scene.rig.cluster().release(drained);
+    assertServe(scene.copy(first, "m", seed("n3")), scene.copy(second, "m", seed("n3")));
+  }
+
+  @Test
+  void copiesThatAreGivenOnlyEachOtherNeverReachTheLiveCluster() {
+    join();
+    List<Host> live = List.copyOf(scene.world.hosts());
+    var crossings = new ArrayList<String>();
+    scene
+        .world
+        .network()
+        .setFilter((from, to, message) ->
+            live.contains(from) == live.contains(to)
+                || crossings.add(from + " to " + to + ": " + message));
+    scene.copy(first, "m", seed("n4m"));
+    scene.copy(second, "m", seed("n3m"));
+    scene.world.runFor(15 * SECONDS);
+    assertEquals(List.of(), crossings.stream().limit(3).toList());
+  }
+
+  /** The two cannot tell this from the test above, nor the members from having old disks. */
+  @Test
+  @ExpectedToFail("the members wait")
+  void membersServeThoughTheOthersAreGivenOnlyEachOther() {
+    join();
+    stopAll();
+    scene.copy(first, "m", seed("n4m"));
+    scene.copy(second, "m", seed("n3m"));
+    awaitTheMembers();
+  }
+
+  /** Once both have joined, each is the other's only seed. */
+  private void join() {
+    first = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
+    second = scene.rig.cluster().join("m4", List.of(first.host().id()));
+    scene.rig.health().await();
+    scene.rig.cluster().remove(first);
+    first = scene.rig.cluster().start(first.host(), first.machine(), seed("n4"));
+    assertTrue(scene.world.runUntil(first::isReady, 10 * SECONDS));
+    scene.world.runFor(SECONDS);
+  }
+
+  private void joinThrough(Member seed) {
+    first = scene.rig.cluster().join("m4", List.of(seed.host().id()));
+    second = scene.rig.cluster().join("m5", List.of(seed.host().id()));
+    scene.rig.health().await();
+  }
+
+  private void drain(Member node) {
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(first, node, outcome));
+    scene.rig.health().await(() -> scene.rig.health().shows(node, "drained"), "the drain goes on");
+  }
+
+  private void stopAll() {
+    scene.stop(first);
+    scene.rig.cluster().members().forEach(scene::stop);
+    scene.founders.forEach(scene.rig.cluster()::release);
+  }
+
+  private void awaitTheMembers() {
+    assertTrue(
+        scene.world.runUntil(() -> scene.founders.stream().allMatch(Member::isReady), 30 * SECONDS),
+        "the members wait");
+  }
+
+  private void assertServe(Member... moved) {
+    awaitTheMembers();
+    scene.assertServe(List.of(moved));
+  }
+
+  private static Contacts seed(String host) {
+    return new Contacts(Map.of(), List.of(Host.addressOf(new NodeId(host))));
+  }
+}
