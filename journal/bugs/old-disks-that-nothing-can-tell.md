@@ -27,7 +27,7 @@ A mark outside the folder would only move the question to a copy of the whole ma
 
 In a cluster that has grown from it, three gaps remain:
 
-- The founder goes on once one other node has answered. If that one had missed the newest writes, and the node that has them starts only after the founder has written as many cuts again, nobody notices.
+- The founder goes on once one other node has answered. If that one had missed the newest writes, the founder answers without them until [the node that has them returns](late-node-joined-a-second-history.md).
   Waiting for every node would close this, but one lost node would then stop the cluster at each start. An independent test showed it on real nodes.
 - A folder from before the growth names nobody, and is that of a lone node. The founder answers until another node speaks to it, which a running one does twice a second.
-- Other nodes store a cut only with a checkpoint. If all restart, and the folder is newer than their last ones, they hold only chunks that the ledger does not know. So do they after any crash amid a write.
+- Other nodes store a cut once a second. If all restart, and the folder is newer than their last ones, they hold only chunks that the ledger does not know. So do they after any crash amid a write.

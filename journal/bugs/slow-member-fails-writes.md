@@ -8,6 +8,7 @@
 
 **Fix.** After 1.4 s the batch also leaves if the gateway's last commit on another machine was twice as quick, or if it knows of none and has no batch elsewhere.
 One that has only asked for credit leaves after 0.7 s. Without that, and with four times for twice, a few writes still failed where the sound links had 50 ms of delay, or the machine had two writers.
+Two cases of `DistantMachineTest` showed that when an unrelated task shifted the schedule: a batch kept asking the slow machine for credit, and got 429 after a denial that took 2.1 s, or 503 after a grant that took 1 s.
 A batch that moves avoids the machine that it has left, also after a refusal of credit. It had often drawn the same stream again.
 
 **Cost.** Such a write takes 1.4 s, and has an `earliest_cut`. Where every commit takes over 1.4 s, a lone client's batch is sometimes stored twice, and still counts once.

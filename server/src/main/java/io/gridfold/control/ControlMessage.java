@@ -34,6 +34,11 @@ public sealed interface ControlMessage extends Message {
   record TellSeen(long clusterId, long cut, long groupIndex, boolean complete, boolean inTouch)
       implements ControlMessage {}
 
+  /**
+   * Tells a lone founder which of its starts was registered at a cut that the sender has stored.
+   */
+  record TellLineage(long clusterId, long cut, long bootNonce) implements ControlMessage {}
+
   /** A node that has yet to read its files asks whether another can take the clients meanwhile. */
   record AskReady(long call) implements ControlMessage {}
 

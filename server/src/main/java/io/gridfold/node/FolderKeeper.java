@@ -28,6 +28,7 @@ final class FolderKeeper {
   private final Disk disk;
   private final DamageReports reports;
   private final Pacer writer;
+  private final LineageKeeper lineages;
   private boolean busy;
   private @Nullable Identity written;
   private long writtenCatalogCut = -1;
@@ -38,6 +39,7 @@ final class FolderKeeper {
     disk = context.env().disk();
     reports = new DamageReports(context.env().meters());
     writer = new Pacer(context.loop(), () -> RETRY_NANOS, this::write);
+    lineages = new LineageKeeper(context, this::condemn);
   }
 
   /** Takes the highest stream in the buffer, and whether no other node can have the ledger. */
@@ -59,6 +61,10 @@ final class FolderKeeper {
    * returns false and the node soon stops.
    */
   boolean start(Inventory found) {
+    if (found.lineage() instanceof Lineage lineage && lineage.contradicts(context.view())) {
+      lineages.object(lineage);
+      return false;
+    }
     Optional<String> unknown = found.beyond(context.view());
     if (unknown.isPresent()) {
       condemn("this folder has " + unknown.orElseThrow());
@@ -85,6 +91,7 @@ final class FolderKeeper {
     if (writtenCatalogCut != context.map().header().catalogCut()) {
       writer.soon();
     }
+    lineages.wake();
   }
 
   private void write() {

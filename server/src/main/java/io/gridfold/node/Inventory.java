@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param stream the highest stream that has a chunk in the buffer
  */
 record Inventory(
-    @Nullable Identity identity, List<TileFolders.Found> tiles, long tileCut, int stream) {
+    @Nullable Identity identity,
+    @Nullable Lineage lineage,
+    List<TileFolders.Found> tiles,
+    long tileCut,
+    int stream) {
   /**
    * Every start adds cuts to a short ledger, so after enough of them it would seem long enough.
    * This file keeps the first verdict.
@@ -49,12 +53,13 @@ record Inventory(
     List<TileFolders.Found> tiles = TileFolders.list(disk);
     long tileCut =
         tiles.stream().mapToLong(tile -> new StoredTile(disk, tile.folder()).cut()).max().orElse(0);
-    return new Inventory(identity, tiles, tileCut, stream);
+    return new Inventory(identity, Lineage.read(disk), tiles, tileCut, stream);
   }
 
   /** The newest cut that the folder showed. */
   long cut() {
-    return Math.max(tileCut, identity == null ? 0 : identity.cut());
+    long identityCut = identity == null ? 0 : identity.cut();
+    return Math.max(Math.max(tileCut, identityCut), lineage == null ? 0 : lineage.cut());
   }
 
   /** Something that the ledger does not know of, if there is any. The start must be registered. */

@@ -60,6 +60,7 @@ record MessageRouter(
       case ControlMessage.AskReady ask -> roles.onAskReady(from, ask);
       case ControlMessage.AskSeen _ -> revival.onAsk(from);
       case ControlMessage.TellSeen seen -> revival.onTell(from, seen);
+      case ControlMessage.TellLineage told -> revival.onLineage(from, Lineage.of(told));
       case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);
       case ControlMessage.Heartbeats beats when !beats.passOn() -> {
         if (registered) {

@@ -126,6 +126,13 @@ final class Revival {
     }
   }
 
+  /** A node that was away during the inquiry may still show that this is a second history. */
+  void onLineage(NodeId from, Lineage lineage) {
+    if (isSole() && context.view().isRegistered() && lineage.contradicts(context.view())) {
+      keeper.condemn("node " + from + " has another cut " + lineage.cut());
+    }
+  }
+
   /** Why this node, which leads, writes no entry, or null if it does. */
   @Nullable String whyWaiting() {
     if (!(inquiry instanceof Inquiry open)) {

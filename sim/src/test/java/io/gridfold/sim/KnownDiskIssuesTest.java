@@ -48,6 +48,30 @@ final class KnownDiskIssuesTest {
     assertShowsNoFewerThan(12, node);
   }
 
+  /** Once that node is back, see {@link RevivalTest}. */
+  @Test
+  @ExpectedToFail(STALE)
+  void norDoesAFounderWhileTheNodeThatKnowsBetterIsAway() {
+    var fork = new LostHistory();
+    scene = fork.scene;
+    scene.nodes().forEach(node -> node.host().disk().allowStops(_ -> {}));
+    fork.goOnWithoutTheLateNode(0);
+    assertShowsNoFewerThan(12, fork.founder);
+  }
+
+  @Test
+  @ExpectedToFail(STALE)
+  void norOneThatHasOutrunThatNodeAndRestarted() {
+    var fork = new LostHistory();
+    scene = fork.scene;
+    scene.nodes().forEach(node -> node.host().disk().allowStops(_ -> {}));
+    fork.goOnWithoutTheLateNode(100);
+    fork.founder.host().crash();
+    scene.world.runFor(5 * SECONDS);
+    scene.rig.cluster().release(fork.late);
+    assertShowsNoFewerThan(12, fork.founder);
+  }
+
   @Test
   void aReadyNodeOfAPairHasASoundCopy() {
     damageOneOfAPairAndEmptyTheOther(false);

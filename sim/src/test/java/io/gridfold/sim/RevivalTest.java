@@ -108,6 +108,34 @@ final class RevivalTest {
     assertTrue(stops.getFirst().contains("lost its newest entries: node "), stops::toString);
   }
 
+  /** The node that answers its start had missed the newest writes too. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void itStopsOnceALateNodeShowsAnotherHistory(int cutsMeanwhile) {
+    var fork = new LostHistory();
+    scene = fork.scene;
+    scene.nodes().forEach(node -> node.host().disk().allowStops(stops::add));
+    fork.goOnWithoutTheLateNode(cutsMeanwhile);
+    scene.rig.cluster().release(fork.late);
+    scene.world.runFor(5 * SECONDS);
+    assertTrue(fork.founder.host().disk().paths().contains("stopped"), "the founder goes on");
+    assertTrue(fork.late.host().disk().paths().contains("stopped"), "the late node goes on");
+    assertRefuse(scene.nodes());
+  }
+
+  @Test
+  void butNotForOneThatHasOnlyMissedItsRestart() {
+    foundAlone();
+    grow();
+    Member late = scene.nodes().getLast();
+    scene.passCuts(founder, 40);
+    stop(late);
+    founder.host().losePower();
+    scene.export(founder);
+    scene.passCuts(founder, 40);
+    scene.finish();
+  }
+
   @Test
   void itWaitsWhileTheOthersReadTheirFolders() {
     foundAlone();
