@@ -11,6 +11,9 @@ One that has only asked for credit leaves after 0.7 s. Without that, and with fo
 Two cases of `DistantMachineTest` showed that when an unrelated task shifted the schedule: a batch kept asking the slow machine for credit, and got 429 after a denial that took 2.1 s, or 503 after a grant that took 1 s.
 A batch that moves avoids the machine that it has left, also after a refusal of credit. It had often drawn the same stream again.
 
+**What is left.** While a leader whose links have grown slow still leads, sound nodes' writes can be refused: one or two were in 18 seeds of 30. In one seed of 142, one timed out over ten seconds after the delay began.
+`noWriteIsRefusedUntilASlowLeaderIsReplaced` is expected to fail.
+
 **Cost.** Such a write takes 1.4 s, and has an `earliest_cut`. Where every commit takes over 1.4 s, a lone client's batch is sometimes stored twice, and still counts once.
 
 **Test.** `DistantMachineTest.clientsThatWaitForEachReplyAreNotRefused`.

@@ -36,6 +36,21 @@ final class DistantMachineTest {
     assertFalse(scene.rig.health().inLedger("leader").contains(leader));
   }
 
+  @Test
+  @ExpectedToFail("refused beside")
+  void noWriteIsRefusedUntilASlowLeaderIsReplaced() {
+    // It shows in over half of the seeds.
+    for (long seed = 1; seed <= 12; seed++) {
+      scene = new Scene(seed, Feed.settings(), 3);
+      delay(List.of(), 50, 0, 1);
+      scene.world.runFor(5 * SECONDS);
+      List<Member> leader = scene.rig.health().inLedger("leader");
+      writeBeside(leader);
+      delay(leader, 50, 1000, 10);
+      assertNoneIsRefusedFor(20);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 1000", "3, 700", "3, 2000", "6, 1000", "9, 1000"})
   void clientsThatWaitForEachReplyAreNotRefused(int nodes, long addedMillis) {
