@@ -129,7 +129,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /**
    * Finds out whose the next message is, and says whether to handle it now. If not, it is tried
-   * again after a pause. A probe on a new connection never waits.
+   * again after a pause.
    */
   private boolean takeTurn(HttpObject message) {
     if (message instanceof HttpRequest request) {
@@ -142,15 +142,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         !client.isStranger()
             || hasWaited
             || message instanceof LastHttpContent
-            || (!hasServed
-                && message instanceof HttpRequest request
-                && StatusEndpoints.isProbe(request.uri()));
+            || (message instanceof HttpRequest request && neverWaits(request));
     hasWaited = false;
     if (closing || free || shared.strangersRate.admit(System.nanoTime()) == 0) {
       return !closing;
     }
     hasWaited = true;
     return pause(HttpLimits.STRANGERS_WAIT);
+  }
+
+  /** A preflight cannot carry the token of the request that waits for it. */
+  private boolean neverWaits(HttpRequest request) {
+    return router.isPreflight(request) || (!hasServed && StatusEndpoints.isProbe(request.uri()));
   }
 
   private boolean pause(Duration time) {

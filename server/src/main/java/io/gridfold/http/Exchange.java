@@ -139,7 +139,7 @@ final class Exchange {
 
   /** Parses or prints about so many bytes, on a thread that suits that size. */
   <T> void compute(long bytes, Supplier<T> work, Consumer<T> next) {
-    Executor pool = shared.poolFor(bytes);
+    Executor pool = shared.poolFor(client, bytes);
     if (pool == null) {
       next.accept(work.get());
     } else {

@@ -3,6 +3,7 @@ package io.gridfold.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Set;
@@ -47,6 +48,13 @@ public final class Origins {
     return !allowed.isEmpty() && allowed.contains(request.get(HttpHeaderNames.ORIGIN, ""));
   }
 
+  /** Whether an allowed page asks if it may send a request. */
+  boolean isPreflight(HttpRequest request) {
+    return request.method().equals(HttpMethod.OPTIONS)
+        && request.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD)
+        && allows(request.headers());
+  }
+
   /**
    * Lets an allowed page read the reply, be it a refusal. Returns whether the request was a
    * preflight, which carries no token and is answered here.
@@ -61,8 +69,7 @@ public final class Origins {
       return false;
     }
     reply.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, request.get(HttpHeaderNames.ORIGIN));
-    if (!exchange.request.method().equals(HttpMethod.OPTIONS)
-        || !request.contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD)) {
+    if (!isPreflight(exchange.request)) {
       // The wildcards hold since no request may carry cookies. They leave out Authorization.
       reply.set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
       return false;

@@ -50,6 +50,10 @@ final class Router {
     return Client.of(needsToken ? authenticator.find(request) : null, channel, request);
   }
 
+  boolean isPreflight(HttpRequest request) {
+    return authenticator.origins.isPreflight(request);
+  }
+
   void route(Exchange exchange) {
     HttpRequest request = exchange.request;
     if (authenticator.origins.answersPreflight(exchange)) {

@@ -30,8 +30,8 @@ final class Shared {
   final WatchLimit watches;
   final RateLimit strangersRate =
       new RateLimit(HttpLimits.STRANGERS_REQUESTS_A_SECOND, System.nanoTime());
-  private final Executor quickWork;
-  private final Executor bulkWork;
+  private final FairWork quickWork;
+  private final FairWork bulkWork;
 
   Shared(HttpSettings settings, Meters recorder, HttpLimits limits, Service service) {
     cluster = new ClusterHeader(service);
@@ -45,12 +45,12 @@ final class Shared {
     meters = new HttpMeters(recorder);
     audit = new Audit(recorder, settings.log());
     stranger = new Account(Set.of(), Grant.UNLIMITED, null, audit.of(Audit.UNKNOWN));
-    quickWork = settings.quickWork();
-    bulkWork = settings.bulkWork();
+    quickWork = new FairWork(settings.quickWork());
+    bulkWork = new FairWork(settings.bulkWork());
   }
 
   /** Where to parse or print so many bytes: null for on the event loop itself. */
-  @Nullable Executor poolFor(long bytes) {
-    return bytes <= LOOP_BYTES ? null : bytes <= BULK_BYTES ? quickWork : bulkWork;
+  @Nullable Executor poolFor(Client client, long bytes) {
+    return bytes <= LOOP_BYTES ? null : (bytes <= BULK_BYTES ? quickWork : bulkWork).of(client);
   }
 }

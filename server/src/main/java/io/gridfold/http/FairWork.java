@@ -1,0 +1,80 @@
+package io.gridfold.http;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands clients' work to a pool, a few tasks at a time, so that the pool's other users never wait
+ * behind a crowd. The rest wait here, where the {@link Client#groups} take turns at each level. Any
+ * thread may call.
+ */
+final class FairWork {
+  /** A group with tasks that wait: its members, the next first, or a client's own tasks. */
+  private static final class Group {
+    final LinkedHashMap<Client, Group> members = new LinkedHashMap<>();
+    final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
+
+    void add(List<Client> keys, Runnable task) {
+      Group group = this;
+      for (Client key : keys) {
+        group = group.members.computeIfAbsent(key, _ -> new Group());
+      }
+      group.tasks.add(task);
+    }
+
+    @Nullable Runnable take() {
+      if (members.isEmpty()) {
+        return tasks.poll();
+      }
+      var next = Objects.requireNonNull(members.pollFirstEntry());
+      Group member = next.getValue();
+      Runnable task = member.take();
+      if (!member.members.isEmpty() || !member.tasks.isEmpty()) {
+        members.putLast(next.getKey(), member);
+      }
+      return task;
+    }
+  }
+
+  private final Executor pool;
+  private final Group waiting = new Group();
+
+  /** How many more tasks the pool may be given. One for each core keeps it busy. */
+  private int places = Runtime.getRuntime().availableProcessors();
+
+  FairWork(Executor pool) {
+    this.pool = pool;
+  }
+
+  Executor of(Client client) {
+    return task -> {
+      synchronized (this) {
+        waiting.add(client.groups(), task);
+      }
+      startNext(0);
+    };
+  }
+
+  private void startNext(int freed) {
+    Runnable task;
+    synchronized (this) {
+      places += freed;
+      task = places > 0 ? waiting.take() : null;
+      if (task == null) {
+        return;
+      }
+      places--;
+    }
+    pool.execute(() -> {
+      try {
+        task.run();
+      } finally {
+        startNext(1);
+      }
+    });
+  }
+}
