@@ -23,6 +23,8 @@ nginx's second group ends in backups that are never passed over, and a count of 
 | only answer the request that is served or paused | 49 of 59 still got 503: cause 2 |
 | all of the node's part, without nginx's | the case passed. But 2,500 writers on nodes with 256 connections, short of CPU, got 39 of 56 a 503: handshakes timed out or were reset |
 
+With both parts that overload left the good client 20 of 20 answers. nginx still logged about 440 closes with no reply among 30,000 writes, probably of connections past the 64.
+
 **Cost.** A refused feed makes a new connection for each write. Evicted connections may hold about 6 MB uncounted. An evicted idle connection counts as a 429 in the metrics.
 While all nodes are unreachable nginx tries four connections for each request, of up to 2 s each, where it refused at once.
 

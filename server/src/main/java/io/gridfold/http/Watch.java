@@ -103,7 +103,9 @@ final class Watch {
     } catch (HttpError refusal) {
       asked = CompletableFuture.failedFuture(refusal);
     }
-    Executor printer = Objects.requireNonNullElse(shared.poolFor(audience.getFirst().client, query.textBytes()), key.loop());
+    Executor printer =
+        Objects.requireNonNullElse(
+            shared.poolFor(audience.getFirst().client, query.textBytes()), key.loop());
     asked
         .thenApplyAsync(permit::searched, key.loop())
         .thenApplyAsync(answer -> event("data: ", query.print(answer)), printer)
