@@ -6,8 +6,11 @@
 
 **Cause.** A leader of 0.4.0 ignores a creation's retention, and the gateway checked only that the dataset then existed. The same happened if a write made the dataset in that moment.
 
-**Fix.** If the dataset appears with no retention, the gateway sets it before it answers. A feature level would refuse the request for the whole upgrade, and would bar going back to 0.4.0.
+**Fix.** If the dataset appears with no retention, the request gets a 503 that says so, and to set it. A feature level would refuse the request for the whole upgrade, and would bar going back to 0.4.0.
 
-**Cost.** One more commit in that case. A node of 0.4.0 still ignores the parameter itself.
+The first fix set the retention then. An independent test showed that this lost readings: the gateway cannot tell its own creation from another client's, whose
+acknowledged rows the late retention dropped.
 
-**Test.** `AdminCommandsTest.aCreationKeepsItsRetentionUnderALeaderThatIgnoresIt`.
+**Cost.** A client that only sends the request again gets 200 for the dataset as it is; `restore` sets the retention itself. A node of 0.4.0 still ignores the parameter itself.
+
+**Test.** `AdminCommandsTest.aCreationDoesNotSucceedUnderALeaderThatIgnoresItsRetention` and `aCreationThatWasOvertakenGivesTheOtherDatasetNoRetention`.

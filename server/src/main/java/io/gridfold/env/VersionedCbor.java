@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
 import java.util.function.Supplier;
 import tools.jackson.core.util.ByteArrayBuilder;
+import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.dataformat.cbor.CBORMapper;
@@ -36,10 +37,12 @@ final class VersionedCbor {
   void write(int version, Object value, OutputStream bytes) {
     try {
       bytes.write(version);
+      mapper.writeValue(bytes, value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (DatabindException e) {
+      throw unwrapped(e);
     }
-    mapper.writeValue(bytes, value);
   }
 
   <T> T read(byte[] bytes, int from, Class<T> type) {
@@ -70,6 +73,18 @@ final class VersionedCbor {
     } catch (UnrecognizedPropertyException unknown) {
       throw UnusableFolderException.ofLaterRelease(
           "a stored record has the unknown field " + unknown.getPropertyName());
+    } catch (DatabindException e) {
+      throw unwrapped(e);
     }
+  }
+
+  /** Callers know a disk's troubles by their types, and Jackson wraps what a stream throws. */
+  private static RuntimeException unwrapped(DatabindException e) {
+    return switch (e.getCause()) {
+      case DiskFullException full -> full;
+      case DamagedFileException damage -> damage;
+      case UncheckedIOException failure -> failure;
+      case null, default -> e;
+    };
   }
 }

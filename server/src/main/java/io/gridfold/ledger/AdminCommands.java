@@ -240,12 +240,14 @@ public final class AdminCommands {
     Change change = context.view().change();
     boolean creates = one.command.kind() == AdminCommand.Kind.CREATE;
     if (creates && lacksItsRetention(one)) {
-      creates = false;
-      if (change != null) {
-        one.command = one.command.retaining(context.view().cut());
-        send(one);
-        return false;
-      }
+      // Setting it now could drop the readings of a client that made the dataset first.
+      one.done.completeExceptionally(
+          new Refusal(
+              Reason.UNAVAILABLE,
+              one.command.name()
+                  + " was made meanwhile without a retention, by another request or by a leader"
+                  + " that is not yet upgraded; check it, and set its retention"));
+      return true;
     }
     if (creates ? !isShown(one) : change != null && !concerns(change, one)) {
       one.command = one.command.after(context.view().cut());

@@ -46,10 +46,6 @@ public sealed interface LeaderMessage extends Message {
       CANCEL_DRAIN
     }
 
-    AdminCommand retaining(long cut) {
-      return new AdminCommand(Kind.RETAIN, name, retentionMillis, List.of(), cut);
-    }
-
     AdminCommand after(long cut) {
       return new AdminCommand(kind, name, retentionMillis, places, cut);
     }

@@ -75,18 +75,31 @@ class AdminCommandsTest {
   }
 
   @Test
-  void aCreationKeepsItsRetentionUnderALeaderThatIgnoresIt() {
+  void aCreationDoesNotSucceedUnderALeaderThatIgnoresItsRetention() {
     world
         .network()
         .setWrapper((_, message) ->
             message instanceof AdminCommand sent && sent.kind() == AdminCommand.Kind.CREATE
                 ? new AdminCommand(sent.kind(), sent.name(), 0, sent.places(), sent.seenCut())
                 : message);
-    await(quick, node -> node.create("ozone", 60_000)).join();
+    String refusal = await(quick, node -> node.create("ozone", 60_000)).exceptionNow().getMessage();
+    assertTrue(refusal.contains("without a retention"), refusal);
     await(quick, node -> node.create("noise", 60_000)).join();
-    var datasets = await(quick, Service::datasets).join().datasets();
-    assertEquals(
-        List.of(0L, 60_000L), datasets.stream().map(Service.DatasetInfo::retentionMillis).toList());
+    assertEquals(List.of(0L, 0L), retentionsLater());
+  }
+
+  @Test
+  void aCreationThatWasOvertakenGivesTheOtherDatasetNoRetention() {
+    delayCommands(SECONDS);
+    var late = slow.service().orElseThrow().create("ozone", 60_000);
+    world.runFor(300 * MILLIS);
+    await(quick, node -> node.create("ozone")).join();
+    assertEquals(List.of(0L, 0L), retentionsLater());
+    assertTrue(late.isCompletedExceptionally());
+  }
+
+  private List<Long> retentionsLater() {
+    return datasetsLater().stream().map(Service.DatasetInfo::retentionMillis).toList();
   }
 
   @Test
