@@ -8,6 +8,9 @@
 
 **Fix.** It goes by the middle one of three, as `now` does, or the earlier of two. One wrong clock can still not drop too much.
 
+An independent test then set two clocks ahead by 200 and 400 days. The middle one dropped every reading, unasked, since `now` had kept the right time. So it counts only if
+the latest agrees with it, and otherwise the earliest does (`norDoesItTrustAClockThatNoOtherAgreesWith`).
+
 **Cost.** Two clocks that are ahead alike are now trusted, where it took three.
 
 **Test.** `RetentionTest.aRetentionThatIsSetBesideOneWrongClockDropsJustWhatItShould`.

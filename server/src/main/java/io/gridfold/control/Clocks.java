@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlyMiddleMillis the middle one, or the earlier one if only two are up
  * @param middleMillis the same, or the later one of those two
  */
-record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
+record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis, long latestMillis) {
   /** Well above the age that the heartbeat of a node that is up can have. */
   private static final long OFF_MILLIS = 30_000;
 
@@ -32,9 +32,11 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
             .mapToLong(Heartbeat::wallMillis)
             .sorted()
             .toArray();
-    return clocks.length < Voters.majority(voters.size())
-        ? null
-        : new Clocks(clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
+    if (clocks.length < Voters.majority(voters.size())) {
+      return null;
+    }
+    long latest = clocks[clocks.length - 1];
+    return new Clocks(clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2], latest);
   }
 
   /** A node with a wrong clock goes by the cluster's, which a second wrong one could mislead. */
@@ -82,9 +84,10 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis) {
     return horizon(middleMillis, retentionMillis);
   }
 
-  /** Where a new retention puts it. Of two clocks, the later may be wrong, and expire too much. */
+  /** Where a new retention puts it. A clock that no later one agrees with may expire too much. */
   long agreedHorizon(long retentionMillis) {
-    return horizon(earlyMiddleMillis, retentionMillis);
+    boolean agreed = latestMillis - earlyMiddleMillis <= OFF_MILLIS;
+    return horizon(agreed ? earlyMiddleMillis : earliestMillis, retentionMillis);
   }
 
   private static long horizon(long nowMillis, long retentionMillis) {

@@ -138,6 +138,17 @@ class RetentionTest {
   }
 
   @Test
+  void norDoesItTrustAClockThatNoOtherAgreesWith() {
+    write(3, 0);
+    List<Member> members = rig.cluster().members();
+    members.get(1).host().skewWallClock(200 * DAY);
+    members.get(2).host().skewWallClock(400 * DAY);
+    world.runFor(2 * SECONDS);
+    retain(DAY);
+    assertEquals(1, count());
+  }
+
+  @Test
   void aHorizonThatWasSetByWrongClocksFallsWhenTheyComeBack() {
     skewAllClocks(365 * DAY);
     world.runFor(SECONDS);
