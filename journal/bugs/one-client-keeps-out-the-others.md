@@ -28,4 +28,6 @@ Pipelined requests that wait now have the smaller room of the held buffers, 17 M
 
 **What no fix here reaches.** A TLS handshake comes before the token, so a flood of them takes CPU from all.
 
-**Tests.** `FairnessTest`, each case of which failed before. With the fix the slowest request beside the 2,000 took 1.8 s, on a machine with a load of 50.
+**Tests.** `FairnessTest`, each case of which failed before. With the fix the slowest request beside the 2,000 took 1.8 s, on a busy machine.
+
+`ConnectionTest` had asserted that `/readyz` gives 503 at the limit, and that a connection which has only probed keeps its place. Both were this bug. It now fills the place with a request of the API.

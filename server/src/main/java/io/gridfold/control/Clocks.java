@@ -36,7 +36,8 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis, lo
       return null;
     }
     long latest = clocks[clocks.length - 1];
-    return new Clocks(clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2], latest);
+    return new Clocks(
+        clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2], latest);
   }
 
   /** A node with a wrong clock goes by the cluster's, which a second wrong one could mislead. */

@@ -226,12 +226,12 @@ final class RevivalTest {
 
   private void assertRefuse(List<Member> some) {
     var answered = new ArrayList<Boolean>();
-    for (int i = 0; i < 60; i++) {
+    for (int i = 0; i < 130; i++) {
       some.forEach(node -> scene.rig.client().exportAll(node, answered::add));
       scene.world.runFor(SECONDS / 4);
     }
     scene.world.runFor(5 * SECONDS);
-    assertEquals(60 * some.size(), answered.size());
+    assertEquals(130 * some.size(), answered.size());
     assertFalse(answered.contains(true), "an outdated ledger answers");
   }
 

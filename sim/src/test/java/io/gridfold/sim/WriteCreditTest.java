@@ -211,6 +211,10 @@ class WriteCreditTest {
     // The writes that had waited for the restart must not hide that later ones fall behind.
     assertTrue(
         feed.acknowledgedRows() - earlyRows >= 1.97 * Feed.USUAL_ROWS_PER_SECOND, feed::toString);
+    long endNanos = scene.world.nowNanos();
+    feed.stop();
+    assertTrue(scene.world.nowNanos() - endNanos < 20 * MILLIS, "the last writes waited");
+    assertEquals(0, feed.refused(), feed::toString);
   }
 
   /** To be level within five minutes, it must go at three times its usual rate. */

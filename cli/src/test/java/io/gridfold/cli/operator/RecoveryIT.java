@@ -89,6 +89,10 @@ class RecoveryIT {
       String status = Gridfold.run("status", "--url", cluster.urls()).succeeded();
       assertTrue(status.contains(" 1 tile, "), status);
       assertTrue(Files.readString(cluster.log(0)).contains("began to restore a backup"));
+
+      Gridfold.run("delete", "speed", "--yes", "--url", cluster.urls()).succeeded();
+      Gridfold.run("restore", dir.resolve("both"), "--url", cluster.urls()).succeeded();
+      readings.assertAllIn(cluster.totals(0, "speed"));
     }
   }
 
