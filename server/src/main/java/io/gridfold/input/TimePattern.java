@@ -13,9 +13,13 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.JulianFields;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,8 +34,16 @@ final class TimePattern {
   private static final Pattern QUOTED = Pattern.compile("'[^']*'");
   private static final Pattern ZONE_LETTERS = Pattern.compile("z+|v+|VV");
 
-  /** A quoted text that names UTC, as a pattern's author may write in place of a zone's letter. */
-  private static final Pattern QUOTED_UTC = Pattern.compile("'([ (\\[]*)(?:Z|UTC|GMT)([ )\\]]*)'");
+  /** Text that names UTC, as a pattern's author may write in place of a zone's letter. */
+  private static final Pattern NAMES_UTC =
+      Pattern.compile(
+          "(?<![A-Za-z])(?:Z|(?i:UTC|GMT))"
+              // Neither UTC-5 nor GMT Daylight Time does.
+              + "(?![A-Za-z/]| \\w+ Time|(?:[ '(\\[]*|[ '\\]]*)(?:\\+|[-−][ ']*\\d))"
+              + "|\\+00?(?::?00)?(?![\\d:.])");
+
+  /** No letter gives this field, so it can show that a parse has passed a place in the pattern. */
+  private static final TemporalField MARK = JulianFields.RATA_DIE;
 
   private static final Pattern GIVES_ZONE = Pattern.compile("[XxZOzvV]");
 
@@ -52,49 +64,45 @@ final class TimePattern {
   private final DateTimeFormatter withoutZoneName;
   private final @Nullable DateTimeFormatter beforeZoneName;
 
-  TimePattern(String given, @Nullable ZoneId zone) {
-    this.pattern = given;
-    if (given.length() > MAX_CHARS) {
+  /** Null unless just some of the times may have a text that names UTC. */
+  private final @Nullable DateTimeFormatter markingUtc;
+
+  TimePattern(String pattern, @Nullable ZoneId zone) {
+    this.pattern = pattern;
+    if (pattern.length() > MAX_CHARS) {
       throw new BadInputException("time_format may have " + MAX_CHARS + " characters");
     }
-    String pattern = given;
-    String letters = letters(given);
-    Matcher utc = quotedUtc(given, letters);
-    boolean saysUtc = utc != null && !isOptional(letters, utc.start());
+    String letters = letters(pattern);
+    boolean saysUtc =
+        !GIVES_ZONE.matcher(letters).find()
+            && endsOfUtc(pattern).stream().anyMatch(end -> !isOptional(letters, end));
     if (saysUtc && zone != null && !zone.normalized().equals(ZoneOffset.UTC)) {
       throw wrong("says that the times are in UTC, but tz= names another zone; leave tz= out");
     }
     this.zone = saysUtc ? ZoneOffset.UTC : zone;
-    if (utc != null && !saysUtc) {
-      // Only the times that have it are in UTC, so it is read as a zone's name.
-      pattern =
-          given.substring(0, utc.start())
-              + quoted(utc.group(1))
-              + "z"
-              + quoted(utc.group(2))
-              + given.substring(utc.end());
-      letters = letters(pattern);
-    }
     Matcher month = MONTH_AFTER_HOUR.matcher(letters);
     if (SLIP.matcher(letters).find()
         || (month.find() && GIVES_MONTH.matcher(month.replaceFirst("")).find())) {
       throw wrong("would misread the time; minutes are mm, and a fraction of a second is SSS");
     }
     Matcher name = ZONE_LETTERS.matcher(letters);
-    if (!name.find()) {
-      beforeZoneName = null;
-      withoutZoneName = formatter(pattern);
-      return;
-    }
-    String before = pattern.substring(0, name.start());
-    beforeZoneName = formatter(before);
-    String after = pattern.substring(name.end());
-    // Two quotes that met would stand for one. Between numbers, a section would hide their widths.
-    boolean quotesMeet = before.endsWith("'") && after.startsWith("'");
-    withoutZoneName = formatter(before + (quotesMeet ? "[]" : "") + after);
+    String rest = pattern;
     if (name.find()) {
-      throw wrong("names the zone twice");
+      String before = pattern.substring(0, name.start());
+      beforeZoneName = formatter(before, List.of(before.length()));
+      String after = pattern.substring(name.end());
+      // Two quotes that met would stand for one. Between numbers, a section would hide their widths.
+      boolean quotesMeet = before.endsWith("'") && after.startsWith("'");
+      rest = before + (quotesMeet ? "[]" : "") + after;
+      if (name.find()) {
+        throw wrong("names the zone twice");
+      }
+    } else {
+      beforeZoneName = null;
     }
+    withoutZoneName = formatter(rest, List.of());
+    List<Integer> utc = endsOfUtc(rest);
+    markingUtc = saysUtc || utc.isEmpty() ? null : formatter(rest, utc);
   }
 
   /** The pattern with all quoted text blanked out by quotes. */
@@ -102,34 +110,38 @@ final class TimePattern {
     return QUOTED.matcher(pattern).replaceAll(text -> "'".repeat(text.group().length()));
   }
 
-  /** Before an offset, as in {@code 'GMT'xx}, such a text says nothing. */
-  private static @Nullable Matcher quotedUtc(String pattern, String letters) {
-    if (!GIVES_ZONE.matcher(letters).find()) {
-      for (Matcher text = QUOTED.matcher(pattern); text.find(); ) {
-        Matcher utc = QUOTED_UTC.matcher(pattern).region(text.start(), text.end());
-        if (utc.matches()
-            && !pattern.startsWith("+", text.end())
-            && !pattern.startsWith("-0", text.end())) {
-          return utc;
+  /** The place after each text that names UTC, and after its closing quote. */
+  private static List<Integer> endsOfUtc(String pattern) {
+    String letters = letters(pattern);
+    List<Integer> ends = new ArrayList<>();
+    for (Matcher utc = NAMES_UTC.matcher(pattern); utc.find(); ) {
+      if (!Character.isLetter(letters.charAt(utc.start()))) {
+        int end = utc.end();
+        while (letters.startsWith("'", end)) {
+          end++;
         }
+        ends.add(end);
       }
     }
-    return null;
+    return ends;
   }
 
   private static boolean isOptional(String letters, int at) {
     return letters.chars().limit(at).map(c -> c == '[' ? 1 : c == ']' ? -1 : 0).sum() > 0;
   }
 
-  private static String quoted(String text) {
-    return text.isEmpty() ? "" : "'" + text + "'";
+  /** A mark in an optional section counts only if that section matches. */
+  private static boolean passesMark(
+      @Nullable DateTimeFormatter marking, String text, ParsePosition position) {
+    TemporalAccessor parsed = marking == null ? null : marking.parseUnresolved(text, position);
+    return parsed != null && parsed.isSupported(MARK);
   }
 
   /** Epoch milliseconds, {@link Times#NO_ZONE}, or {@link BadInputException}. */
   long read(String text) {
     try {
       var start = new ParsePosition(0);
-      boolean named = beforeZoneName != null && beforeZoneName.parseUnresolved(text, start) != null;
+      boolean named = passesMark(beforeZoneName, text, start);
       int at = start.getIndex();
       String name = named ? ZoneNames.find(text, at) : "";
       TemporalAccessor parsed =
@@ -138,8 +150,10 @@ final class TimePattern {
       LocalDateTime local = local(parsed);
       boolean dateAlone = parsed.query(TemporalQueries.localTime()) == null;
       ZoneId stated = parsed.query(TemporalQueries.offset());
-      if (stated == null) {
-        stated = name.isEmpty() ? zone : ZoneNames.resolve(name, local, zone);
+      if (stated == null && !name.isEmpty()) {
+        stated = ZoneNames.resolve(name, local, zone);
+      } else if (stated == null) {
+        stated = passesMark(markingUtc, text, new ParsePosition(0)) ? ZoneOffset.UTC : zone;
       }
       if (stated == null) {
         return Times.NO_ZONE;
@@ -171,12 +185,17 @@ final class TimePattern {
         .anyMatch(field -> field.isTimeBased() && parsed.isSupported(field));
   }
 
-  private DateTimeFormatter formatter(String part) {
+  private DateTimeFormatter formatter(String part, List<Integer> marks) {
     try {
+      var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+      int from = 0;
+      for (int mark : marks) {
+        builder.appendPattern(part.substring(from, mark)).parseDefaulting(MARK, 0);
+        from = mark;
+      }
       // Strict, or February 30 would become February 28. Strict years need an era.
-      return new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .appendPattern(part)
+      return builder
+          .appendPattern(part.substring(from))
           .parseDefaulting(ChronoField.ERA, 1)
           .toFormatter(pattern.toLowerCase(Locale.ROOT).contains("w'w") ? ISO_WEEKS : Locale.US)
           .withResolverStyle(ResolverStyle.STRICT);

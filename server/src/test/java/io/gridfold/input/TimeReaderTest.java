@@ -66,6 +66,19 @@ class TimeReaderTest {
           2027-06-02T09:15:00Z | 2.6.27 9:15 (UTC) || Europe/Oslo | d.M.yy H:mm[' (UTC)']
           2027-06-02T09:15:00Z | Jun 2 09:15 UTC 2027 ||| MMM d HH:mm 'UTC' yyyy
           2027-06-02T08:15:00Z | 2.6.27 9:15 GMT+0100 || Europe/Oslo | d.M.yy H:mm 'GMT'xx
+          2027-06-02T09:15:00Z | 2.6.27 9:15:00Z || UTC | [d.M.yy H:mm'Z'][d.M.yy H:mm:ss'Z']
+          2027-06-02T09:15:00Z | Jun 2 27 9:15 || UTC | [d.M.yy H:mm'Z'][MMM d yy H:mm]
+          2027-06-02T09:15:00Z | Jun 2 27 9:15 || UTC | [d.M.yy H:mm z][MMM d yy H:mm]
+          2027-06-02T07:15:00Z | Jun 2 27 9:15 || Europe/Oslo | [d.M.yy H:mm'Z'][MMM d yy H:mm]
+          2027-06-02T07:15:00Z | 2.6.27 9:15 || Europe/Oslo | [d.M.yy H:mm'Z'ss][d.M.yy H:mm]
+          2027-06-02T09:15:00Z | 2.6.27 9:15Z || Europe/Oslo | [d.M.yy H:mm:ss'Z'][d.M.yy H:mm'Z']
+          2027-06-02T09:15:00Z | 2.6.27 9:15 UTC || Europe/Oslo | d.M.yy H:mm['Z'][' UTC']
+          2027-06-02T09:15:00Z | 2.6.27 9:15Z || Europe/Oslo | d.M.yy H:mm['Z'][XXX]
+          2027-06-02T08:15:00Z | 2.6.27 9:15 UTC+01:00 || Europe/Oslo | d.M.yy H:mm[' UTC'][XXX]
+          2027-06-02T09:15:00Z | 2.6.27 9:15:00Z ||| d.M.yy H:mm':00Z'
+          2027-06-02T14:15:00Z | 2.6.27 9:15 UTC-5 || -05:00 | d.M.yy H:mm 'UTC'-5
+          2027-06-02T08:15:00Z | 2.6.27 9:15 UTC +0100 || +01:00 | d.M.yy H:mm 'UTC' +0100
+          2027-06-02T08:15:00Z | 2.6.27 9:15 GMT Daylight Time || Europe/London | d.M.yy H:mm 'GMT Daylight Time'
           2027-01-05T08:00:00Z | 08 on Jan 5 2027 || UTC | HH' on 'MMM d yyyy
           2027-01-05T15:00:00Z | 2027-01-05T07:00-08:00 || Europe/Berlin |
           2027-01-05T19:00:00Z | 2027-01-05 14:00-05:00 |||
@@ -104,6 +117,11 @@ class TimeReaderTest {
           minutes are mm | 2027-06-02 09h06 || UTC | yyyy-MM-dd HH'h'MM
           minutes are mm | 2027-06-02 09 06 || UTC | yyyy-MM-dd HH MM
           minutes are mm | 09 h 06 2 Jun 2027 || UTC | HH' h 'MM d MMM yyyy
+          leave tz= out | 2.6.27 9:15:00.000Z || Europe/Oslo | d.M.yy H:mm:ss'.000Z'
+          leave tz= out | 2.6.27T00:00:00Z || Europe/Oslo | d.M.yy'T00:00:00Z'
+          leave tz= out | 2.6.27 9:15+00:00 || Europe/Oslo | d.M.yy H:mm'+00:00'
+          tz= | 2.6.27 9:15 UTC-5 ||| d.M.yy H:mm 'UTC'-5
+          tz= | 2.6.27 9:15 UTC +0100 ||| d.M.yy H:mm 'UTC' +0100
           leave tz= out | Jun 2 09:15 UTC 2027 || Europe/Oslo | MMM d HH:mm 'UTC' yyyy
           fraction | 2027-06-02 09:06:00:123 || UTC | yyyy-MM-dd HH:mm:ss:n
           interval | 2027-01-05 07:00-07:15 |||
