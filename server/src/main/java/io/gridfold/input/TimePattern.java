@@ -91,7 +91,8 @@ final class TimePattern {
       String before = pattern.substring(0, name.start());
       beforeZoneName = formatter(before, List.of(before.length()));
       String after = pattern.substring(name.end());
-      // Two quotes that met would stand for one. Between numbers, a section would hide their widths.
+      // Two quotes that met would stand for one. Between numbers, a section would hide their
+      // widths.
       boolean quotesMeet = before.endsWith("'") && after.startsWith("'");
       rest = before + (quotesMeet ? "[]" : "") + after;
       if (name.find()) {
