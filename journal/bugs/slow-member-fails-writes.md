@@ -6,9 +6,10 @@
 
 **Cause.** A gateway left a slow stream when a later batch overtook, or when the stream had committed nothing for 1.4 s. A lone client sends no later batch, and other gateways kept the stream moving.
 
-**Fix.** After 1.4 s the batch also leaves if the gateway's last commit on another machine was twice as quick, or if it knows of none and has no batch elsewhere.
-One that has only asked for credit leaves after 0.7 s. Without that, and with four times for twice, a few writes still failed where the sound links had 50 ms of delay, or the machine had two writers.
+**Fix.** After 1.4 s the batch also leaves if the gateway's last commit on another machine was four times as quick, or if it knows of none and has no batch elsewhere.
+One that has only asked for credit leaves after 0.7 s. Without that, a few writes still failed where the sound links had 50 ms of delay, or the machine had two writers.
 Two cases of `DistantMachineTest` showed that when an unrelated task shifted the schedule: a batch kept asking the slow machine for credit, and got 429 after a denial that took 2.1 s, or 503 after a grant that took 1 s.
+Twice in place of four times made batches leave streams that were no slower than the rest: `NewLayersTest`'s starved nodes fell under their feed on 3 seeds of 12, against none.
 A batch that moves avoids the machine that it has left, also after a refusal of credit. It had often drawn the same stream again.
 
 **What is left.** While a leader whose links have grown slow still leads, sound nodes' writes can be refused: one or two were in 18 seeds of 30. In one seed of 142, one timed out over ten seconds after the delay began.

@@ -378,7 +378,7 @@ final class Dispatcher {
   private boolean othersMayBeQuick(Flight flight, StreamInfo stream, long waitedNanos) {
     return (lastCommits.get(flight.batch.flow()) instanceof Commit last
             && context.map().failApart(last.writer, stream.writer()))
-        ? 2 * last.tookNanos < waitedNanos
+        ? 4 * last.tookNanos < waitedNanos
         : flights.stream()
             .allMatch(other ->
                 other.stream == null
