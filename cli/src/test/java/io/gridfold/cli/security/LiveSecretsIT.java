@@ -174,7 +174,10 @@ class LiveSecretsIT {
     Files.writeString(dir.resolve("hosts"), "");
     secrets = dir.resolve("other-secrets");
     init();
-    Gridfold.await("a warning", () -> log("a").contains("uses its last address, 127.0.0.1"));
+    // Of two nodes, the one that next has a message dials. So any one of them may never have to.
+    Gridfold.await(
+        "a warning",
+        () -> (log("a") + log("b") + log("c")).contains("uses its last address, 127.0.0.1"));
     awaitWrites();
   }
 
