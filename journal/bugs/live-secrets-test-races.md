@@ -2,7 +2,9 @@
 
 **Found by** a run of the integration tests.
 
-**Cause**, by reading, since the logs were not kept. The test waited for node a to say that it uses a peer's last address. A node looks a name up only to dial, and of two nodes
-the one that next has a message dials. In an idle cluster both peers may come first.
+**Likely cause**, by reading, since the logs were not kept. The test waited for node a to say that it uses a peer's last address. A node does so only when it dials.
+As a follower it need not, if the leader takes the new authority and dials before a's next heartbeat, and the other follower comes first too or needs no connection.
 
 **Fix.** Any of the three may give the warning. All must still be ready and take a write while no name resolves.
+
+**Left.** No test shows reliably that a node which has only accepted connections can dial once the names are gone.

@@ -10,6 +10,7 @@
 One that has only asked for credit leaves after 0.7 s. Without that, a few writes still failed where the sound links had 50 ms of delay, or the machine had two writers.
 Two cases of `DistantMachineTest` showed that when an unrelated task shifted the schedule: a batch kept asking the slow machine for credit, and got 429 after a denial that took 2.1 s, or 503 after a grant that took 1 s.
 Twice in place of four times made batches leave streams that were no slower than the rest: `NewLayersTest`'s starved nodes fell under their feed on 3 seeds of 12, against none.
+So where sound commits take 350 to 700 ms, a batch leaves only after 2.8 s. `DistantMachineTest` passes with four, on its own seeds; others were not tried.
 A batch that moves avoids the machine that it has left, also after a refusal of credit. It had often drawn the same stream again.
 
 **What is left.** While a leader whose links have grown slow still leads, sound nodes' writes can be refused: one or two were in 18 seeds of 30. In one seed of 142, one timed out over ten seconds after the delay began.
