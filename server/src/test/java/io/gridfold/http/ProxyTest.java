@@ -221,6 +221,25 @@ class ProxyTest {
     assertEquals("200", status(method, path));
   }
 
+  /** As many as a machine may run are down, and come first in both groups. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8, 12})
+  void theExampleNeverRunsOutOfStepsAmongManyNodesThatAreDown(int down) throws Exception {
+    String site = Files.readString(Path.of("../deploy/nginx.conf"));
+    startProxy(site.replaceAll("(  server 127.0.0.1:8400.*\n)", "$1".repeat(down - 1)));
+    node.write(ROW).ok();
+    assertEquals(down < 9 ? "200" : "503", status("PUT", SPEED));
+    assertEquals("200", status("PUT", SPEED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "PUT"})
+  void norWhenAllAreDown(String method) throws Exception {
+    String site = Files.readString(Path.of("../deploy/nginx.conf"));
+    startProxy(site.replaceAll("(  server 127.0.0.1:)840[02](.*\n)", "$1\\8400$2".repeat(3)));
+    assertEquals("503", status(method, SPEED));
+  }
+
   @Test
   void norDoesItRepeatOneThatReachedANodeAfterAllHadDeclined() throws Exception {
     try (var paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
