@@ -7,4 +7,4 @@ As a follower it need not, if the leader takes the new authority and dials befor
 
 **Fix.** Any of the three may give the warning. All must still be ready and take a write while no name resolves.
 
-**Left.** No test shows reliably that a node which has only accepted connections can dial once the names are gone.
+**Test** of what the old one showed only by chance: `PeerNetworkTest.aNodeThatHasOnlyAcceptedDialsThoughTheNameServiceHasGoneSilent`. It times out if a node learns no address when it accepts.

@@ -57,6 +57,7 @@ class PeerNetworkTest {
     final PrometheusMeters meters = new PrometheusMeters();
     final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     final PeerNetwork network;
+    volatile boolean hasNameService = true;
 
     Peer(String name) throws IOException {
       this("test", name, freeAddress(), Map.of());
@@ -78,9 +79,15 @@ class PeerNetworkTest {
               List.of(Note.class, Load.class),
               64 << 20,
               null);
-      network = new PeerNetwork(settings, new PeerThreads(main, bulk, Runnable::run), meters);
+      network = new PeerNetwork(settings, new PeerThreads(main, bulk, this::lookUp), meters);
       network.listen((from, _, message) ->
           arrivals.add(new Arrival(from, message, Thread.currentThread().getName())));
+    }
+
+    private void lookUp(Runnable question) {
+      if (hasNameService) {
+        question.run();
+      }
     }
 
     Arrival next() throws InterruptedException {
@@ -244,6 +251,18 @@ class PeerNetworkTest {
     Peer moved = new Peer("b");
     a.network.learn(moved.id, moved.address);
     assertEquals(a.id, a.reach(moved).from());
+  }
+
+  @Test
+  void aNodeThatHasOnlyAcceptedDialsThoughTheNameServiceHasGoneSilent() throws Exception {
+    Peer a = new Peer("a");
+    Peer b = new Peer("b");
+    a.network.learn(b.id, b.address);
+    b.network.learn(a.id, a.address);
+    a.reach(b);
+    b.hasNameService = false;
+    a.stop();
+    assertEquals(b.id, b.reach(new Peer("test", "a", a.address, Map.of())).from());
   }
 
   @Test

@@ -200,6 +200,27 @@ class AdminCommandsTest {
   }
 
   @Test
+  void norIsOneThatWasUnderWayWhenAnotherDatasetsRetentionWasLifted() {
+    await(quick, node -> node.create("ozone")).join();
+    await(slow, node -> node.setRetention("ozone", 60_000)).join();
+    world
+        .network()
+        .setWrapper(
+            (_, message) -> message instanceof IntakeMessage.Appended ? Scene.NOTHING : message);
+    Service gateway = slow.service().orElseThrow();
+    var write = gateway.sentAfter(gateway.adminCut()).write("noise", oneRow());
+    world.runFor(300 * MILLIS);
+
+    await(quick, node -> node.setRetention("ozone", 0)).join();
+    world.runFor(SECONDS);
+    assertFalse(write.isDone(), "the write was refused");
+    world.network().setWrapper((_, message) -> message);
+    assertTrue(world.runUntil(write::isDone, 5 * SECONDS));
+    write.join();
+    assertEquals(1, count());
+  }
+
+  @Test
   void aLateCopyCreatesNothingThroughANodeWhoseSnapshotSkipsTheDeletion() {
     var scene = new Scene(1, Scene.oneTile().with("memoryBytes", 1L << 17), 4);
     Member gateway = scene.nodes().getLast();
@@ -260,6 +281,20 @@ class AdminCommandsTest {
 
   @Test
   void norDoesOneThatLayAtASuspendedMachine() {
+    wakeAndAssertRefused(deleteAtSuspendedMachine(false));
+    assertEquals(1, count());
+  }
+
+  @Test
+  @ExpectedToFail("the late deletion ran")
+  void norOneThatLayAtAMachineWhoseClocksAllStoodStill() {
+    var late = deleteAtSuspendedMachine(true);
+    assertTrue(world.runUntil(late::isDone, 10 * SECONDS));
+    assertTrue(late.isCompletedExceptionally(), "the late deletion ran");
+    assertEquals(1, count());
+  }
+
+  private CompletableFuture<Long> deleteAtSuspendedMachine(boolean stopsWallClock) {
     world.runFor(SECONDS);
     slow.host().pause();
     long sinceNanos = world.nowNanos();
@@ -267,11 +302,13 @@ class AdminCommandsTest {
     await(quick, node -> node.delete("noise")).join();
     await(quick, node -> node.write("noise", oneRow())).join();
     slow.host().hideFromMonotonicClock(world.nowNanos() - sinceNanos);
+    if (stopsWallClock) {
+      slow.host().skewWallClock((sinceNanos - world.nowNanos()) / MILLIS);
+    }
     slow.host().resume();
     // It reads its peers' sockets before the client's.
     world.runFor(SECONDS);
-    wakeAndAssertRefused(slow.service().orElseThrow().delete("noise"));
-    assertEquals(1, count());
+    return slow.service().orElseThrow().delete("noise");
   }
 
   @Test
