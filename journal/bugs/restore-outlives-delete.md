@@ -13,8 +13,7 @@ A deletion after that look outdates the write's admin cut, so the client sends i
 A look by the command itself after each 409 would race with its other threads, which learn the new admin cut from the same reply.
 A query parameter would be refused by nodes of 0.4.0, which pass over this mark.
 
-**Open.** If a feed makes the dataset again first, the restore goes on into that one: `known-issues/restore-outlives-delete.py`. The node compares the name, since no reply
-gives the dataset's id. Listing the id, and sending it in place of `existing`, would end that.
+At first the node compared only the name, which [a feed defeats](restore-into-a-feeds-dataset.md).
 
 **Cost.** One fresh list of the datasets for each 10,000 readings.
 

@@ -11,6 +11,6 @@
 The first fix set the retention then. An independent test showed that this lost readings: the gateway cannot tell its own creation from another client's, whose
 acknowledged rows the late retention dropped.
 
-**Cost.** A client that only sends the request again gets 200 for the dataset as it is; `restore` sets the retention itself. A node of 0.4.0 still ignores the parameter itself.
+**Cost.** A client that only sends the request again gets 200 for the dataset as it is; `restore` [checks the retention](restore-into-a-feeds-dataset.md). A node of 0.4.0 still ignores the parameter itself.
 
 **Test.** `AdminCommandsTest.aCreationDoesNotSucceedUnderALeaderThatIgnoresItsRetention` and `aCreationThatWasOvertakenGivesTheOtherDatasetNoRetention`.

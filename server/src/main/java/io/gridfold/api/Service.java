@@ -8,6 +8,7 @@ import io.gridfold.reading.Totals;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,16 @@ public interface Service extends Changes {
    */
   record DatasetInfo(String name, long retentionMillis, long horizonMillis) {}
 
-  /** The datasets at one cut. */
-  record Catalog(long cut, List<DatasetInfo> datasets) {}
+  /**
+   * The datasets at one cut.
+   *
+   * @param ids by name, what tells each from earlier and later ones of that name. A file has none
+   */
+  record Catalog(long cut, List<DatasetInfo> datasets, Map<String, Integer> ids) {
+    public Catalog(long cut, List<DatasetInfo> datasets) {
+      this(cut, datasets, Map.of());
+    }
+  }
 
   /**
    * What became of a write.

@@ -70,6 +70,9 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
       out.writeStringProperty("name", dataset.name());
       out.writeNumberProperty("retention_ms", dataset.retentionMillis());
       out.writeNumberProperty("horizon_ms", dataset.horizonMillis());
+      if (catalog.ids().get(dataset.name()) instanceof Integer id) {
+        out.writeNumberProperty("id", id);
+      }
       out.writeEndObject();
     }
     out.writeEndArray();

@@ -68,9 +68,9 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
         () -> parser.join(batches),
         parsed -> {
           exchange.permit.claim(parsed.rows());
-          if (StoredReadings.areRestored(
-              exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, ""))) {
-            storeIfDatasetExists(exchange, write, parsed);
+          String type = exchange.request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+          if (StoredReadings.datasetId(type) instanceof String id) {
+            storeIfDatasetIs(id, exchange, write, parsed);
           } else {
             store(exchange, write, parsed);
           }
@@ -78,11 +78,12 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
   }
 
   /** A deletion after this look outdates the write's admin cut, so it is sent again. */
-  private void storeIfDatasetExists(Exchange exchange, WriteRequest write, Parsed parsed) {
+  private void storeIfDatasetIs(String id, Exchange exchange, WriteRequest write, Parsed parsed) {
     exchange.await(
         service.datasets(),
         all -> {
-          if (all.datasets().stream().noneMatch(each -> each.name().equals(write.dataset()))) {
+          Integer found = all.ids().get(write.dataset());
+          if (found == null || !(id.equals(found.toString()) || id.equals(StoredReadings.ANY_ID))) {
             throw new HttpError(
                 HttpError.Code.NOT_FOUND,
                 "the dataset " + write.dataset() + " was deleted during the restore");

@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import java.time.Instant;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Readings that a cluster has acknowledged before, in a backup or an export. No clock judges them
@@ -14,11 +15,10 @@ public final class StoredReadings {
   /** The {@code Content-Type} of a write of them. */
   public static final String CSV_TYPE = "text/csv; readings=stored";
 
-  /**
-   * The same for a restore, which has made the dataset itself. If that has been deleted since, the
-   * write must not make it anew, without its retention and its other readings.
-   */
-  public static final String RESTORED_CSV_TYPE = CSV_TYPE + "; dataset=existing";
+  /** Stands for the id of a dataset where a node of 0.4.0, which names none, has listed it. */
+  public static final String ANY_ID = "existing";
+
+  private static final String RESTORED_CSV_TYPE = CSV_TYPE + "; dataset=";
 
   private static final Pattern PARAMETER = Pattern.compile("(?i); *+readings=stored *+(;|$)");
 
@@ -29,8 +29,18 @@ public final class StoredReadings {
     return contentType.indexOf(';') >= 0 && PARAMETER.matcher(contentType).find();
   }
 
-  /** Whether a {@code Content-Type} says that the body is part of a restore. */
-  public static boolean areRestored(String contentType) {
-    return contentType.equals(RESTORED_CSV_TYPE);
+  /**
+   * The {@code Content-Type} of a restore's write. If its dataset has been deleted, the write must
+   * neither make that anew, without its retention and its other readings, nor go into a later one.
+   */
+  public static String restoredInto(String datasetId) {
+    return RESTORED_CSV_TYPE + datasetId;
+  }
+
+  /** The id in such a {@code Content-Type}, or null if it is no restore's. */
+  public static @Nullable String datasetId(String contentType) {
+    return contentType.startsWith(RESTORED_CSV_TYPE)
+        ? contentType.substring(RESTORED_CSV_TYPE.length())
+        : null;
   }
 }

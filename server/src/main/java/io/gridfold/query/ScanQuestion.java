@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Opens a scan of every tile of an export, all at one cut, before any row is read. */
 final class ScanQuestion implements Question {
@@ -46,7 +47,8 @@ final class ScanQuestion implements Question {
   private static Service.Catalog catalog(long cut, Collection<Dataset> datasets) {
     return new Service.Catalog(
         cut,
-        datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList());
+        datasets.stream().sorted(Comparator.comparing(Dataset::name)).map(Dataset::info).toList(),
+        datasets.stream().collect(Collectors.toUnmodifiableMap(Dataset::name, Dataset::id)));
   }
 
   @Override

@@ -3,14 +3,17 @@ package io.gridfold.cli.data;
 import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import java.util.function.UnaryOperator;
 
 /** Repacks a backup's pages into full batches for an {@link Uploader}. One thread uses it. */
 final class Packer {
   private final Uploader uploader;
+  private final UnaryOperator<String> idOfDataset;
   private String dataset = "";
   private RowsBuilder batch = new RowsBuilder(0);
 
-  Packer(Uploader uploader) {
+  Packer(Uploader uploader, UnaryOperator<String> idOfDataset) {
+    this.idOfDataset = idOfDataset;
     this.uploader = uploader;
   }
 
@@ -34,7 +37,7 @@ final class Packer {
   }
 
   private void send() {
-    uploader.send(dataset, batch.build(), StoredReadings.RESTORED_CSV_TYPE);
+    uploader.send(dataset, batch.build(), StoredReadings.restoredInto(idOfDataset.apply(dataset)));
     batch = new RowsBuilder(batch.size());
   }
 }

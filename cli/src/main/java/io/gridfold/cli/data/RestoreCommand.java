@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,14 +68,18 @@ public final class RestoreCommand implements Callable<Integer> {
       var source = new Sources(List.of(file));
       try (var progress = new Progress(uploader::acknowledgedRows, source::shareRead)) {
         // A feed may have created a dataset during the check, and that one exists too.
-        var missing = plan.toCreate(Retention.ofAll(client).keySet());
+        var missing = plan.toCreate(list(client).retentions().keySet());
         persist(() -> client.request("POST", plan.notice, null));
         missing.forEach((dataset, retention) -> create(client, dataset, retention));
-        var packer = new Packer(uploader);
+        Listing made = list(client);
+        made.requireSame(plan.datasets(), made);
+        requireRetentions(missing, made);
+        var packer = new Packer(uploader, made::id);
         try (var in = source.open(file)) {
           new BackupReader(in).forEachPage(page -> packer.add(page.dataset(), page.rows()));
         }
         packer.flush();
+        list(client).requireSame(plan.datasets(), made);
         uploader.requireSomeStored();
         Progress.say("Restored " + progress.summary() + uploader.expiredNote() + ".");
       } catch (GridfoldException | BadInputException e) {
@@ -112,27 +117,36 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * A dataset is born with its retention, since a merge after an interruption would not give it
-   * one. It is set again in case a feed, or a leader that is not yet upgraded, made the dataset.
-   */
+  /** A dataset is born with its retention, since a merge after an interruption gives it none. */
   private static void create(Gridfold client, String dataset, Retention retention) {
-    String path = Query.of(dataset).datasetPath();
-    persist(() -> {
-      if (retention.isForever()) {
-        client.request("PUT", path, null);
-      } else {
-        client.request("PUT", path + "?retention=" + retention.millis() + "ms", null);
-        retention.applyTo(client, dataset);
-      }
-    });
+    String query = retention.isForever() ? "" : "?retention=" + retention.millis() + "ms";
+    persist(() -> client.request("PUT", Query.of(dataset).datasetPath() + query, null));
   }
 
-  private static void persist(Runnable step) {
+  /** Setting a retention now could drop the readings of a feed that made the dataset first. */
+  private static void requireRetentions(Map<String, Retention> wanted, Listing made) {
+    List<String> others =
+        wanted.entrySet().stream()
+            .filter(one -> !one.getValue().equals(made.retentions().get(one.getKey())))
+            .map(one -> "%s (to be kept for %s)".formatted(one.getKey(), one.getValue()))
+            .toList();
+    if (!others.isEmpty()) {
+      throw new IllegalStateException(
+          "another client, or a leader that is not yet upgraded, has just made "
+              + String.join(", ", others)
+              + " with another retention. No reading was restored. Set it with 'gridfold"
+              + " retention' if you want it, and run the restore again with --merge");
+    }
+  }
+
+  private static Listing list(Gridfold client) {
+    return persist(() -> Listing.of(client));
+  }
+
+  private static <T> T persist(Supplier<T> step) {
     for (int attempt = 1; ; attempt++) {
       try {
-        step.run();
-        return;
+        return step.get();
       } catch (GridfoldException e) {
         if (!e.isTransient() || attempt == ATTEMPTS) {
           throw e;

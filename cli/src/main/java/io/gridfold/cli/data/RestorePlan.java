@@ -116,6 +116,10 @@ final class RestorePlan {
     return missing;
   }
 
+  Set<String> datasets() {
+    return targets.keySet();
+  }
+
   /** Other readings would make the answers differ from the backup's. */
   private void requireMergeFor(Set<String> existing) {
     for (String name : targets.keySet()) {

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
-import tools.jackson.databind.JsonNode;
 
 /**
  * How long a dataset keeps its readings.
@@ -48,12 +46,7 @@ public record Retention(long millis) {
 
   /** Every dataset of the cluster, by name. */
   public static Map<String, Retention> ofAll(Gridfold client) {
-    var all = new TreeMap<String, Retention>();
-    for (JsonNode dataset : client.request("GET", "/v1/datasets", null).path("datasets")) {
-      all.put(
-          dataset.path("name").asString(), new Retention(dataset.path("retention_ms").asLong()));
-    }
-    return all;
+    return Listing.of(client).retentions();
   }
 
   /** Gives the cut from which the dataset has this retention. */

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InterruptedRestoreIT {
   private static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
@@ -31,13 +33,7 @@ class InterruptedRestoreIT {
 
   @Test
   void aMergeFinishesARestoreThatEndedJustAfterItMadeADataset() throws Exception {
-    var dataset = new Service.DatasetInfo("city", RETENTION_MILLIS, 0);
-    var writer = new BackupWriter(new Service.Catalog(9, List.of(dataset)));
-    Path file = dir.resolve("city.backup");
-    try (var out = Files.newOutputStream(file)) {
-      out.write(writer.start());
-      out.write(writer.end());
-    }
+    Path file = emptyBackup();
     var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
       var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
@@ -57,8 +53,11 @@ class InterruptedRestoreIT {
     }
   }
 
-  @Test
-  void aRestoreFailsIfItsDatasetIsDeletedMeanwhileAndDoesNotBringItBack() throws Exception {
+  /** The backup takes two writes, so the deletion comes between them or after both. */
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "2,true"})
+  void aRestoreFailsIfItsDatasetIsDeletedMeanwhileAndDoesNotBringItBack(int writes, boolean feed)
+      throws Exception {
     Path file = dir.resolve("city.backup");
     var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
@@ -66,37 +65,94 @@ class InterruptedRestoreIT {
       Gridfold.run("backup", file, "--url", cluster.urls()).succeeded();
       var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
       client.request("DELETE", "/v1/datasets/city", null);
-      proxy.createContext("/", exchange -> deleteBeforeSecondWrite(exchange, client));
+      Runnable deletion =
+          () -> {
+            if (changes.incrementAndGet() == writes) {
+              client.request("DELETE", "/v1/datasets/city", null);
+              if (feed) {
+                feed(client);
+              }
+            }
+          };
+      proxy.createContext("/", exchange -> relay(exchange, client, () -> {}, deletion));
       proxy.start();
 
       String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
       var restore = Gridfold.run("restore", file, "--parallel=1", "--url", url);
       assertEquals(1, restore.status(), restore.err());
       assertTrue(restore.err().contains("city was deleted"), restore.err());
-      assertEquals(Map.of(), Retention.ofAll(client));
+      assertEquals(feed ? Map.of("city", Retention.FOREVER) : Map.of(), Retention.ofAll(client));
+      if (feed) {
+        assertEquals(1, cluster.totals(0, "city").get("count").asInt());
+      }
     } finally {
       proxy.stop(0);
     }
   }
 
-  private void deleteBeforeSecondWrite(HttpExchange exchange, io.gridfold.client.Gridfold client)
+  @Test
+  void aDatasetThatAFeedMadeFirstIsGivenNoRetention() throws Exception {
+    Path file = emptyBackup();
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
+      var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
+      proxy.createContext("/", exchange -> relay(exchange, client, () -> feed(client), () -> {}));
+      proxy.start();
+
+      String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+      var restore = Gridfold.run("restore", file, "--url", url);
+      assertEquals(Map.of("city", Retention.FOREVER), Retention.ofAll(client));
+      assertEquals(1, cluster.totals(0, "city").get("count").asInt());
+      assertEquals(1, restore.status(), restore.err());
+      assertTrue(restore.err().contains("city (to be kept for 30 days)"), restore.err());
+      Gridfold.run("restore", file, "--merge", "--url", cluster.urls()).succeeded();
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private Path emptyBackup() throws IOException {
+    var dataset = new Service.DatasetInfo("city", RETENTION_MILLIS, 0);
+    var writer = new BackupWriter(new Service.Catalog(9, List.of(dataset)));
+    Path file = dir.resolve("city.backup");
+    try (var out = Files.newOutputStream(file)) {
+      out.write(writer.start());
+      out.write(writer.end());
+    }
+    return file;
+  }
+
+  private static void feed(io.gridfold.client.Gridfold client) {
+    String old = Samples.HEADER + "bus,2020-01-01T00:00:00Z,1,2,3\n";
+    client.write("city", "text/csv", old.getBytes(StandardCharsets.UTF_8), Map.of());
+  }
+
+  private static void relay(
+      HttpExchange exchange,
+      io.gridfold.client.Gridfold client,
+      Runnable beforePut,
+      Runnable afterWrite)
       throws IOException {
+    if (exchange.getRequestMethod().equals("PUT")) {
+      beforePut.run();
+    }
     String target = exchange.getRequestURI().toString();
     try {
       if (target.endsWith("/readings")) {
-        if (changes.incrementAndGet() == 2) {
-          client.request("DELETE", "/v1/datasets/city", null);
-        }
         String type = exchange.getRequestHeaders().getFirst("Content-Type");
         var written =
             client.write("city", type, exchange.getRequestBody().readAllBytes(), Map.of());
+        afterWrite.run();
         reply(
             exchange,
             200,
             "{\"accepted\":%d,\"expired\":0,\"cut\":%d}"
                 .formatted(written.accepted(), written.cut()));
       } else if (target.startsWith("/v1/")) {
-        reply(exchange, 200, client.request(exchange.getRequestMethod(), target, null).toString());
+        var body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        var answer =
+            client.request(exchange.getRequestMethod(), target, body.isEmpty() ? null : body);
+        reply(exchange, 200, answer.toString());
       } else {
         reply(exchange, 200, "{}");
       }
@@ -105,11 +161,11 @@ class InterruptedRestoreIT {
     }
   }
 
-  /** Is unavailable for the first change, lets the second through, and refuses all others. */
+  /** Is unavailable for the first change, lets the second through, and refuses all after it. */
   private void pass(HttpExchange exchange, io.gridfold.client.Gridfold client) throws IOException {
     String method = exchange.getRequestMethod();
     String target = exchange.getRequestURI().toString();
-    int change = method.equals("PUT") ? changes.incrementAndGet() : 2;
+    int change = method.equals("PUT") || changes.get() >= 2 ? changes.incrementAndGet() : 2;
     boolean passes = change == 2 && target.startsWith("/v1/");
     reply(
         exchange,
