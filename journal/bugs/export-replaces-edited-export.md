@@ -14,7 +14,7 @@ A file with no seal at all may be an export of 0.4.0, which a nightly job must g
 | a checksum in an extended attribute, or in the file's time | a copy, a checkout or `curl` leaves none, so unchanged exports would be refused or pile up |
 | refusing every file with no seal | a job of 0.4.0 would fail every night after the upgrade |
 
-**What is left.** With k closing rows an edit passes once in k! times, unless it also disturbs the other parts of the seal. There are 12 from 24 to 32 readings and from 45 on, but only one at 1, 13 and 34, and none at 12 and 33.
+**Short exports** needed [a further fix](short-export-loses-an-edit.md). With k closing rows an edit passes once in k! times, unless it also disturbs the other parts of the seal. There are 12 from 24 to 32 readings and from 45 on, but only one at 1, 13 and 34, and none at 12 and 33.
 
 **Cost.** A node hashes each exported row and copies each page once more. It holds 13 rows back until the end.
 

@@ -268,6 +268,11 @@ public final class ExportSeal {
           .allMatch(row -> rank(row - 1) <= rank(row));
     }
 
+    /** Whether it has so few rows that a change may leave them in order. */
+    public boolean mayMissChange() {
+      return size > 0 && size <= SEALING_ROWS + CLOSING_ROWS;
+    }
+
     private long rank(long row) {
       return mix(sum, latest[(int) (row % latest.length)]);
     }

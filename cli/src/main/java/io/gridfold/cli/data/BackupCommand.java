@@ -51,7 +51,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
     Service.Catalog held = !overwrite && Saver.wouldReplace(file) ? catalogInFile() : NOTHING;
     Gridfold client = cluster.connect();
-    Saver.save(() -> client.download("/v1/backup"), file, (in, out) -> copy(in, out, held), false);
+    Saver.save(
+        () -> client.download("/v1/backup"), file, (in, out) -> copy(in, out, held), () -> false);
     Progress.say("Backed up " + summary + ".");
     return 0;
   }

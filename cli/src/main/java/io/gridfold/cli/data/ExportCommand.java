@@ -5,7 +5,9 @@ import io.gridfold.client.Gridfold;
 import io.gridfold.input.ExportSeal;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,13 +44,20 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ExportFormat format = ExportFormat.choose(output, askedFormat);
-    boolean keepsOld = !overwrite && Saver.wouldReplace(output) && mayHoldEdits();
+    FileTime checked = Saver.wouldReplace(output) ? Files.getLastModifiedTime(output) : null;
+    boolean doubtful = !overwrite && checked != null && mayHoldEdits();
+    // It may also be saved while the export runs.
+    Saver.Keeper keepsOld =
+        () -> doubtful || (!overwrite && !Files.getLastModifiedTime(output).equals(checked));
     Gridfold client = cluster.connect();
     Saver.Copy copy =
         Saver.isStream(output) && format != ExportFormat.TABLE
             ? (in, out) -> stream(format, in, out)
             : (in, out) -> copy(format, in, out);
     Saver.save(() -> client.export(selection.query()), output, copy, keepsOld);
+    if (!Saver.isStream(output)) {
+      FileStamp.putIfSmall(output);
+    }
     if (!output.equals(Sources.STANDARD)) {
       Progress.say("Exported cut " + cut + " to " + output + ".");
     }
@@ -70,7 +79,7 @@ public final class ExportCommand implements Callable<Integer> {
           output
               + " is an export that was changed or broke off. Give another name, or --overwrite");
     }
-    return !seal.isUnchanged();
+    return !seal.isUnchanged() || (seal.mayMissChange() && !FileStamp.showsUnchanged(output));
   }
 
   private void stream(ExportFormat format, Download in, OutputStream out) throws IOException {

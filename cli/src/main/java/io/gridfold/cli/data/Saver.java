@@ -23,6 +23,11 @@ final class Saver {
     void run(Download in, OutputStream out) throws IOException;
   }
 
+  /** Says, at the last moment, whether the file that is replaced stays under another name. */
+  interface Keeper {
+    boolean keepsOld() throws IOException;
+  }
+
   private static final int ATTEMPTS = 3;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -39,12 +44,7 @@ final class Saver {
     return !isStream(target) && Files.exists(target) && Files.size(target) > 0;
   }
 
-  /**
-   * Saves it.
-   *
-   * @param keepsOld whether a file that it replaces stays, under another name
-   */
-  static void save(Supplier<Download> source, Path target, Copy copy, boolean keepsOld)
+  static void save(Supplier<Download> source, Path target, Copy copy, Keeper keeper)
       throws IOException {
     boolean gzip = FileType.of(target).gzip();
     if (target.equals(Sources.STANDARD)) {
@@ -59,30 +59,22 @@ final class Saver {
           Files.exists(target) ? target.toRealPath() : target.toAbsolutePath(),
           gzip,
           copy,
-          keepsOld);
+          keeper);
     }
   }
 
   private static void replace(
-      Supplier<Download> source, Path file, boolean gzip, Copy copy, boolean keepsOld)
+      Supplier<Download> source, Path file, boolean gzip, Copy copy, Keeper keeper)
       throws IOException {
     for (int attempt = 1; ; attempt++) {
       try (var part = new PartFile(file)) {
         write(source, part, gzip, copy);
-        if (keepsOld && wouldReplace(file)) {
-          Path old =
-              file.resolveSibling(file.getFileName() + "." + System.currentTimeMillis() + ".old");
-          Files.move(file, old);
-          Progress.say("%s may have been edited, so it is kept as %s.".formatted(file, old));
-        } else if (wouldReplace(file)) {
-          Progress.say(
-              "This replaces %s (%s, written %s)."
-                  .formatted(
-                      file,
-                      Progress.count(Files.size(file), "byte"),
-                      Files.getLastModifiedTime(file).toInstant().truncatedTo(ChronoUnit.SECONDS)));
+        if (wouldReplace(file) && keeper.keepsOld()) {
+          commitBeside(part, file);
+        } else {
+          announce(file);
+          part.commit();
         }
-        part.commit();
         return;
       } catch (Download.BrokenException e) {
         if (attempt == ATTEMPTS) {
@@ -90,6 +82,29 @@ final class Saver {
         }
         Progress.say("starting again: " + e.getMessage());
       }
+    }
+  }
+
+  private static void commitBeside(PartFile part, Path file) throws IOException {
+    Path old = file.resolveSibling(file.getFileName() + "." + System.currentTimeMillis() + ".old");
+    Files.move(file, old);
+    part.commit();
+    if (Files.mismatch(old, file) < 0) {
+      Files.delete(old);
+      Progress.say("This replaces %s, which had the same content.".formatted(file));
+    } else {
+      Progress.say("%s may have been edited, so it is kept as %s.".formatted(file, old));
+    }
+  }
+
+  private static void announce(Path file) throws IOException {
+    if (wouldReplace(file)) {
+      Progress.say(
+          "This replaces %s (%s, written %s)."
+              .formatted(
+                  file,
+                  Progress.count(Files.size(file), "byte"),
+                  Files.getLastModifiedTime(file).toInstant().truncatedTo(ChronoUnit.SECONDS)));
     }
   }
 

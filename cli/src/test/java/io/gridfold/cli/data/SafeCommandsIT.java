@@ -243,6 +243,28 @@ class SafeCommandsIT {
   }
 
   @Test
+  void anExportOfOneReadingLosesNoEditEither() throws Exception {
+    live.write(0, "tiny", Samples.HEADER + "car,2024-03-05T08:00:00Z,52.5,13.4,0.5\n");
+    Path folder = Files.createDirectory(dir.resolve("tiny"));
+    Path file = folder.resolve("all.csv");
+    run(live, "", "export", "--dataset=tiny", "-o", file).succeeded();
+    String edited = Files.readString(file).replace(",0.5\n", ",0.7\n");
+    Files.writeString(file, edited);
+    assertSays(0, run(live, "", "export", "--dataset=tiny", "-o", file), "is kept as");
+
+    // A nightly job leaves no other file, unless the file system has no extended attributes.
+    if (Files.getFileStore(file).supportsFileAttributeView("user")) {
+      live.write(0, "tiny", Samples.csv(0, 1));
+    }
+    assertSays(0, run(live, "", "export", "--dataset=tiny", "-o", file), "replaces");
+    try (var files = Files.list(folder)) {
+      List<Path> others = files.filter(other -> !other.equals(file)).toList();
+      assertEquals(1, others.size());
+      assertEquals(edited, Files.readString(others.getFirst()));
+    }
+  }
+
+  @Test
   void aBackupClearsLeftoversAndSparesTheOnlyCopy() throws Exception {
     live.write(0, "nightly", Samples.csv(0, 2));
     Path file = dir.resolve("night.backup");
