@@ -11,4 +11,4 @@
 **Cost.** Long windows over old hours are slower until the last node is upgraded.
 
 **Test.** `RegroupingTest.nothingIsWrittenInTheNewFormatUntilThatIsAllowed`. A simulated cluster is founded at level 1, so the step from the ledger to the store was checked only
-on real nodes, with a build of 0.3.1.
+on real nodes, by `known-issues/going-back-a-release.py`, which needs a build of 0.3.1.

@@ -11,4 +11,4 @@ while the disk itself shows under 64 MiB. Everything else then treats it as any 
 
 **Cost.** 32 MiB of unsynced writes after each spell of a full disk. Such a limit is only found when it is met, so there is no reserve before it but the ballast.
 
-**Test.** `DiskErrorsTest` has the rule, and not a real limit, which needs root. A quota was not tried.
+**Test.** `DiskErrorsTest` has the rule. `known-issues/no-inodes-left.py` has a real limit, and without the fix finds no warning in the status. A quota was not tried.
