@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * A growing tail's first rows in cells, without their sensors, for questions that the hot index
- * does not serve. The next are built in the background once scanning them has cost about as much as
+ * does not serve and rows that it has yet to fold. The next are built in the background once scanning them has cost about as much as
  * building does, so a node whose index serves everything pays nothing. Any thread may use it.
  */
 final class TailCells {
@@ -36,6 +36,7 @@ final class TailCells {
         return;
       }
       toSearch.accept(run);
+      question.totals.addWork(0, 0, run.rows());
       first += run.rows();
     }
     int from = first;

@@ -99,9 +99,27 @@ record Version(
       search(box, buckets, totals, totalsCache);
       return;
     }
-    forEachUnfolded((tail, first) -> tail.aggregate(first, covered, buckets, totals));
+    addUnfolded(covered, buckets, totals);
     search(box.during(box.fromMillis(), covered.fromMillis()), buckets, totals, totalsCache);
     search(box.during(covered.untilMillis(), box.untilMillis()), buckets, totals, totalsCache);
+  }
+
+  /**
+   * Whole tails are searched as they are where there is no index, so they get cells of their own
+   * while folding lags. At most one tail's rows are scanned however long that lasts.
+   */
+  private void addUnfolded(Box clip, Buckets buckets, Totals totals) {
+    var whole = new ArrayList<Tail>(0);
+    forEachUnfolded((tail, first) -> {
+      if (first == 0) {
+        whole.add(tail);
+      } else {
+        tail.aggregate(first, clip, buckets, totals);
+      }
+    });
+    if (!whole.isEmpty()) {
+      Search.aggregate(whole, clip, buckets, totals, totalsCache);
+    }
   }
 
   @Override

@@ -73,6 +73,29 @@ class HotIndexTest {
     assertTrue(again.rowsScanned() < first.rowsScanned() / 8, "scanned " + again.rowsScanned());
   }
 
+  @Test
+  void aSearchScansFewOfTheRowsThatWaitToBeFolded() {
+    start(Habit.NONE, 1_024, 4_000, PLENTY, FOR_EVER, 1);
+    add(20_000);
+    var street = new Box(0, 20_000, 525_010_000, 525_030_000, hotFromMillis(), Box.FOREVER);
+    rig.stores.pauseFolding(true);
+    for (int i = 0; i < 100; i++) {
+      add(1_000);
+      for (int query = 0; query < 100; query++) {
+        rig.store.current().aggregate(Box.ALL, Buckets.of(street), new Totals(1));
+      }
+    }
+    var other = new Box(-20_000, 0, 524_970_000, 524_990_000, hotFromMillis(), Box.FOREVER);
+    Totals totals = ask(other);
+    assertTrue(totals.rowsBuffered() > 95_000, "unfolded " + totals.rowsBuffered());
+    assertTrue(totals.rowsScanned() < 30_000, "scanned " + totals.rowsScanned());
+    rig.verify();
+    rig.stores.pauseFolding(false);
+    add(1_000);
+    assertEquals(0, ask(other).rowsBuffered());
+    rig.verify();
+  }
+
   /** More boxes than there are slots, in turns, so that they displace each other. */
   @ParameterizedTest
   @EnumSource(names = {"NONE", "VALUES_DRIFT", "HUGE_VALUES"})
