@@ -9,8 +9,9 @@ import java.util.stream.Stream;
 
 /**
  * A growing tail's first rows in cells, without their sensors, for questions that the hot index
- * does not serve and rows that it has yet to fold. The next are built in the background once scanning them has cost about as much as
- * building does, so a node whose index serves everything pays nothing. Any thread may use it.
+ * does not serve and rows that it has yet to fold. The next are built in the background once
+ * scanning them has cost about as much as building does, so a node whose index serves everything
+ * pays nothing. Any thread may use it.
  */
 final class TailCells {
   // Costs, in units of passing over a row that is outside the box.

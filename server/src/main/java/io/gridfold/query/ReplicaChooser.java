@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
@@ -88,9 +89,9 @@ final class ReplicaChooser {
   }
 
   /**
-   * The best replica not yet asked, or null. Among those that are as good as the best, a small read
-   * takes this node, or else one that it goes to anyway. Otherwise the box decides, so that it
-   * mostly meets the same cache, and a large read is spread. A piece takes this node too.
+   * The best replica that is not passed over, or null. Among those that are as good as the best, a
+   * small read takes this node, or else one that it goes to anyway. Otherwise the box decides, so
+   * that it mostly meets the same cache, and a large read is spread. A piece takes this node too.
    *
    * <p>A small read that is {@code wide} covers whole tiles, whose edges would send all such reads
    * to one replica. So it goes by this node's number, and the reads of a round then share their
@@ -98,12 +99,12 @@ final class ReplicaChooser {
    */
   @Nullable NodeId choose(
       Share share,
-      List<NodeId> asked,
+      Predicate<NodeId> passedOver,
       Set<NodeId> chosen,
       boolean large,
       boolean piece,
       boolean wide) {
-    List<Candidate> candidates = candidates(share, asked, large);
+    List<Candidate> candidates = candidates(share, passedOver, large);
     long bestNanos = Long.MAX_VALUE;
     for (Candidate candidate : candidates) {
       bestNanos = Math.min(bestNanos, candidate.nanos);
@@ -161,14 +162,14 @@ final class ReplicaChooser {
     return ownNumber;
   }
 
-  /** The replicas of the best standing that are not yet asked. */
-  private List<Candidate> candidates(Share share, List<NodeId> asked, boolean large) {
+  /** The replicas of the best standing that are not passed over. */
+  private List<Candidate> candidates(Share share, Predicate<NodeId> passedOver, boolean large) {
     var candidates = new ArrayList<Candidate>(3);
     Standing best = Standing.SILENT;
     Tile tile = context.map().tile(share.tile());
     for (NodeId node : tile == null ? List.<NodeId>of() : tile.replicas()) {
       Standing standing = standing(node, share.tile(), large);
-      if (asked.contains(node) || standing.compareTo(best) > 0) {
+      if (passedOver.test(node) || standing.compareTo(best) > 0) {
         continue;
       }
       if (standing != best) {

@@ -15,18 +15,20 @@ import io.gridfold.tile.TileMessage.Results;
 import io.gridfold.tile.TileMessage.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One try at a read, at one cut. It asks one replica for each share, in one message for each node,
  * and another replica when that one is silent or lacks the tile. When it is only behind, late or
- * full, another is asked if the retry budget allows. No attempt that may still win is given up: a
- * replica that may be working is asked again, which it ignores if it is. The first answer to each
- * share counts, and no other. Owned by the main loop.
+ * full, another is asked if the retry budget allows, but none that the read keeps busy. No attempt
+ * that may still win is given up: a replica that may be working is asked again, which it ignores if
+ * it is. The first answer to each share counts, and no other. Owned by the main loop.
  */
 final class Scatter {
   /** A small read that ends within this has no long search behind it. */
@@ -72,6 +74,9 @@ final class Scatter {
     /** A replica no longer had the cut or the box, so no further one is asked. */
     boolean outdated;
 
+    /** It was late while the read kept its other replicas busy, so the first that ends gets it. */
+    boolean awaitsAFreeReplica;
+
     boolean done;
 
     Pending(Share share) {
@@ -113,7 +118,7 @@ final class Scatter {
         request.large || (unanswered > Read.SMALL_SHARES && !request.question.parts().isEmpty());
     peers.onFirstTries(shares.size());
     // Old tiles come first and have the most readers, so they can often join a newer one's node.
-    ask(shares.reversed());
+    ask(shares.reversed(), Set.of());
   }
 
   State state() {
@@ -164,7 +169,7 @@ final class Scatter {
       }
       stuck |= !pending.done && pending.outdated && pending.working.isEmpty();
     }
-    askAgain(again);
+    askAgain(again, Set.of());
   }
 
   private boolean needsAnother(Pending pending, NodeId from, Outcome outcome, long waitNanos) {
@@ -181,7 +186,7 @@ final class Scatter {
     if (pending.outdated || !(lost || from.equals(pending.asked.getLast()))) {
       return false;
     }
-    NodeId next = another(pending, Set.of());
+    NodeId next = another(pending, Set.of(), Set.of());
     // None of these has any work done twice.
     boolean free =
         outcome == Outcome.ABSENT
@@ -203,6 +208,7 @@ final class Scatter {
     }
     lookAtNanos = now + shares.size() * LOOK_GAP_NANOS_A_SHARE;
     var again = new ArrayList<Pending>(0);
+    Set<NodeId> busy = busyNodes();
     for (Pending pending : shares) {
       if (pending.done || pending.asked.isEmpty()) {
         continue;
@@ -220,13 +226,27 @@ final class Scatter {
         stuck = true;
       } else if (slow && isStranded(pending)) {
         turnBack(pending, again);
-      } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending))
-          || (now - pending.retryAtNanos > 0
+      } else if ((slow && peers.isSilent(pending.asked.getLast()) && hasAnother(pending, busy))
+          || ((now - pending.retryAtNanos > 0
+                  || (pending.awaitsAFreeReplica && hasAnother(pending, busy)))
               && (isLastChance(pending) || isScan() || peers.mayRetry()))) {
         again.add(pending);
       }
     }
-    askAgain(again);
+    askAgain(again, busy);
+  }
+
+  /**
+   * The nodes that are still at work on a large read. Giving them the shares of others who are too
+   * would make every share late.
+   */
+  private Set<NodeId> busyNodes() {
+    if (!large) {
+      return Set.of();
+    }
+    var busy = new HashSet<NodeId>();
+    shares.stream().filter(one -> !one.done).forEach(one -> busy.addAll(one.working));
+    return busy;
   }
 
   /** Those asked that have not turned the share away. */
@@ -305,14 +325,22 @@ final class Scatter {
   }
 
   private boolean hasAnother(Pending pending) {
-    return another(pending, Set.of()) != null;
+    return hasAnother(pending, Set.of());
   }
 
-  private @Nullable NodeId another(Pending pending, Set<NodeId> chosen) {
-    return pending.outdated
-        ? null
-        : chooser.choose(
-            pending.share, pending.asked, chosen, large, isPiece(pending.share), shares.size() > 2);
+  private boolean hasAnother(Pending pending, Set<NodeId> busy) {
+    return another(pending, Set.of(), busy) != null;
+  }
+
+  /** A busy node is taken only if nobody else is at work on the share. */
+  private @Nullable NodeId another(Pending pending, Set<NodeId> chosen, Set<NodeId> busy) {
+    if (pending.outdated) {
+      return null;
+    }
+    Predicate<NodeId> passedOver =
+        node -> pending.asked.contains(node) || (busy.contains(node) && mayStillWin(pending));
+    return chooser.choose(
+        pending.share, passedOver, chosen, large, isPiece(pending.share), shares.size() > 2);
   }
 
   private boolean isPiece(Share share) {
@@ -329,19 +357,20 @@ final class Scatter {
     return !isScan() && !large;
   }
 
-  private void askAgain(List<Pending> pendings) {
+  private void askAgain(List<Pending> pendings, Set<NodeId> busy) {
     if (!pendings.isEmpty()) {
       hedged = true;
-      ask(pendings);
+      ask(pendings, busy);
     }
   }
 
-  private void ask(List<Pending> pendings) {
+  private void ask(List<Pending> pendings, Set<NodeId> busy) {
     var byNode = new LinkedHashMap<NodeId, List<Share>>();
     long now = context.nowNanos();
     long leftNanos = request.deadlineNanos - now;
     for (Pending pending : pendings) {
-      NodeId node = another(pending, byNode.keySet());
+      NodeId node = another(pending, byNode.keySet(), busy);
+      pending.awaitsAFreeReplica = node == null && !busy.isEmpty() && hasAnother(pending);
       if (node != null) {
         pending.asked.add(node);
         pending.working.add(node);

@@ -3,6 +3,7 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -17,6 +18,7 @@ import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.EndRead;
 import io.gridfold.tile.TileMessage.Read;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A search outlasts the versions that the other replicas keep of a tile that is being written. */
 class LongSearchTest {
+  private static final int PARTS = 120;
+
   private final World world = new World(1);
   private final Rig rig = Rig.start(world, Settings.standard(2L << 30), 3, 3);
   private final Dataset dataset = rig.history().dataset("d");
@@ -68,6 +72,56 @@ class LongSearchTest {
     write(4 * SECONDS);
     assertEquals(List.of(true), outcomes);
     rig.history().check();
+  }
+
+  /** Each node has its own part of the work, and would only be slowed by the others' parts. */
+  @ParameterizedTest
+  @ValueSource(ints = {2_500, 3_000})
+  void aLargeQueryThatKeepsAllNodesBusyIsNotSearchedTwice(int millisOnEachNode) {
+    rig.health().await();
+    write(2 * SECONDS);
+    SlowSearches.start(world, Integer.MAX_VALUE, millisOnEachNode * MILLIS / mostSharesOfANode());
+    assertEquals(List.of(true), askManyParts(4 * SECONDS));
+    rig.history().check();
+  }
+
+  /** The others are still at their own parts when the stuck one is first found to be late. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void nodesThatHaveEndedTheirPartsTakeOverFromOneThatIsStuck(int stuck) {
+    rig.health().await();
+    write(2 * SECONDS);
+    long nanos = 1_400 * MILLIS / mostSharesOfANode();
+    var stuckHost = rig.cluster().members().get(stuck).host();
+    SlowSearches.by(world, host -> host.equals(stuckHost) ? 10 * SECONDS : nanos);
+    assertEquals(List.of(true), askManyParts(4 * SECONDS));
+    rig.history().check();
+  }
+
+  private int mostSharesOfANode() {
+    // A node that replied late during the start is passed over until it has been timed again.
+    for (int i = 0; i < 30; i++) {
+      askManyParts(300 * MILLIS);
+    }
+    int[] most = {0};
+    world
+        .network()
+        .setWrapper((_, message) -> {
+          most[0] = Math.max(most[0], message instanceof Read read ? read.shares().size() : 0);
+          return message;
+        });
+    assertEquals(List.of(true), askManyParts(4 * SECONDS));
+    assertTrue(most[0] < PARTS / 2, most[0] + " shares went to one node");
+    return most[0];
+  }
+
+  private List<Boolean> askManyParts(long waitNanos) {
+    var parts = Collections.nCopies(PARTS, Buckets.of(new Box(0, 1, 0, 1, 0, Box.FOREVER)));
+    var outcomes = new ArrayList<Boolean>();
+    Member gateway = rig.cluster().members().getFirst();
+    rig.client().aggregate(gateway, dataset, parts, Client.Scrutiny.SCAN, _ -> {}, outcomes::add);
+    write(waitNanos);
+    return outcomes;
   }
 
   /** Two replicas answer probes but hear no reads, so the first try meets the new horizon late. */

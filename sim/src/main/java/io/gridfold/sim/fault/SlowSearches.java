@@ -6,6 +6,7 @@ import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage.Read;
 import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 
 /** Makes searches take fake time, so that a tile can be hot for reads. */
 public final class SlowSearches {
@@ -21,7 +22,12 @@ public final class SlowSearches {
 
   /** From now on, each tile's share takes this long on one host. */
   public static void on(World world, Host slow, long nanos) {
-    charge(world, (host, _) -> host.equals(slow) ? nanos : 0);
+    by(world, host -> host.equals(slow) ? nanos : 0);
+  }
+
+  /** From now on, each tile's share takes as long as is given for its host. */
+  public static void by(World world, ToLongFunction<Host> nanos) {
+    charge(world, (host, _) -> nanos.applyAsLong(host));
   }
 
   private static void charge(World world, ToLongBiFunction<Host, Buckets> cost) {
