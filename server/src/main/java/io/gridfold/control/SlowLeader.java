@@ -56,7 +56,8 @@ final class SlowLeader {
     }
     spentNanos += tookNanos;
     quickestNanos = Math.min(quickestNanos, tookNanos);
-    if (++slowCuts < LEAST_CUTS || spentNanos < timeoutNanos || chunkNanos.size() < LEAST_CHUNKS) {
+    slowCuts++;
+    if (chunkNanos.size() < LEAST_CHUNKS) {
       return false;
     }
     // On machines that are short of cores, some chunks are quick by chance.
@@ -64,6 +65,9 @@ final class SlowLeader {
         chunkNanos.stream().filter(nanos -> !isFarSlower(quickestNanos, nanos, tuning)).count();
     if (slowChunks > chunkNanos.size() / 10) {
       forgive(slowCuts);
+      return false;
+    }
+    if (slowCuts < LEAST_CUTS || spentNanos < timeoutNanos) {
       return false;
     }
     forget();
