@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryFeed {
   static final long RENEW_NANOS = 500 * Tuning.MILLIS;
+  private static final long ANSWER_NANOS = RENEW_NANOS / 3;
   private static final Backoff FETCH_AGAIN = new Backoff(Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
 
   private record Waiter(long cut, long order, long deadlineNanos, Runnable then) {}
@@ -167,6 +168,22 @@ public final class EntryFeed {
     }
     renewedAtCut = view.cut();
     follow();
+    if (followed != null) {
+      env.loop().schedule(ANSWER_NANOS, this::leaveIfLost);
+    }
+  }
+
+  /**
+   * A second without cuts would pass for overload with the writers that wait for this node's tiles.
+   * So it does not wait for the next renewal to leave a parent that has sent nothing since this one.
+   */
+  private void leaveIfLost() {
+    if (followed != null
+        && nanosSinceCut() >= ANSWER_NANOS
+        && relays.parent() instanceof NodeId parent
+        && !parent.equals(followed)) {
+      follow();
+    }
   }
 
   private boolean hearsRaft() {

@@ -7,10 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.consensus.ConsensusMessage.RaftHandOver;
+import io.gridfold.ledger.LedgerMessage.Follow;
+import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +110,42 @@ final class DistantMachineTest {
     scene.world.runFor(8 * SECONDS);
     assertEquals(0, feed.refused(), feed::toString);
     assertTrue(feed.millis(0.99) <= 50, feed::toString);
+  }
+
+  /** A tile on the other node of that machine then waits for one that follows the lost member. */
+  @ParameterizedTest
+  @CsvSource({"2, 5", "2, 10"})
+  void aMachineWithTwoNodesThatIsCutOffAfterADrainHoldsNoWriteForASecond(long seed, long linkMillis) {
+    var settings = Feed.settings().with("tileRowsPerSecond", 150).with("pageBytes", 1 << 10);
+    scene = new Scene(seed, settings, 7, 4);
+    Rig rig = scene.rig;
+    delay(List.of(), linkMillis, 0, 1);
+    Member member = rig.health().inLedger("member").getFirst();
+    List<Member> lost = rig.cluster().on(member.machine());
+    List<Member> sound = scene.nodes().stream().filter(node -> !lost.contains(node)).toList();
+    var feed = new Feed(rig, "d", sound, 600, 0);
+    scene.world.runFor(3 * SECONDS);
+    Member leaver = rig.health().inLedger("none").stream().filter(sound::contains).toList().getFirst();
+    rig.insist("a drain", outcome -> rig.client().drain(member, leaver, outcome));
+    rig.health().await(() -> rig.health().shows(leaver, "drained"), "the drain goes on");
+
+    // The worst moment is just after it has answered a follower's renewal.
+    List<Host> followers = sound.stream().filter(node -> node != leaver).map(Member::host).toList();
+    var renewed = new AtomicBoolean();
+    scene.world.network().setFilter((from, to, message) -> {
+      renewed.compareAndSet(false, message instanceof Follow follow && follow.subscribe() && to == member.host() && followers.contains(from));
+      return true;
+    });
+    assertTrue(scene.world.runUntil(renewed::get, SECONDS));
+    scene.world.runFor((2 * linkMillis + 2) * MILLIS);
+    feed.startCounting();
+    List<Host> inside = lost.stream().map(Member::host).toList();
+    List<Host> outside = sound.stream().map(Member::host).toList();
+    scene.world.network().block(inside, outside);
+    scene.world.network().block(outside, inside);
+    scene.world.runFor(3 * SECONDS);
+    assertEquals(0, feed.refused(), feed::toString);
+    assertTrue(feed.millis(1) < 1_000, feed::toString);
   }
 
   private void delay(List<Member> slow, long usualMillis, long addedMillis, int withinSeconds) {
