@@ -104,8 +104,9 @@ public final class ChaosCommand implements Callable<Integer> {
         new Run.Setting(
             Path.of(launcher), folder, port, memory, rates, Duration.ofSeconds(seconds), out);
     Run run = remote == null ? local : remote;
-    if (run.usesTls()) {
-      new ClientWarmUp(setting.launcher(), port).run(folder);
+    var warmUp = new ClientWarmUp(setting.launcher(), port, rates);
+    if (run.usesTls() || warmUp.isHeavy()) {
+      warmUp.run(folder);
     }
     try (var history = new History(record, seed, run.skewMs())) {
       Api api = run.connect(setting, history);

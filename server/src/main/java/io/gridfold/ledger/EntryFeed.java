@@ -175,7 +175,8 @@ public final class EntryFeed {
 
   /**
    * A second without cuts would pass for overload with the writers that wait for this node's tiles.
-   * So it does not wait for the next renewal to leave a parent that has sent nothing since this one.
+   * So it does not wait for the next renewal to leave a parent that has sent nothing since this
+   * one.
    */
   private void leaveIfLost() {
     if (followed != null

@@ -115,7 +115,8 @@ final class DistantMachineTest {
   /** A tile on the other node of that machine then waits for one that follows the lost member. */
   @ParameterizedTest
   @CsvSource({"2, 5", "2, 10"})
-  void aMachineWithTwoNodesThatIsCutOffAfterADrainHoldsNoWriteForASecond(long seed, long linkMillis) {
+  void aMachineWithTwoNodesThatIsCutOffAfterADrainHoldsNoWriteForASecond(
+      long seed, long linkMillis) {
     var settings = Feed.settings().with("tileRowsPerSecond", 150).with("pageBytes", 1 << 10);
     scene = new Scene(seed, settings, 7, 4);
     Rig rig = scene.rig;
@@ -125,17 +126,26 @@ final class DistantMachineTest {
     List<Member> sound = scene.nodes().stream().filter(node -> !lost.contains(node)).toList();
     var feed = new Feed(rig, "d", sound, 600, 0);
     scene.world.runFor(3 * SECONDS);
-    Member leaver = rig.health().inLedger("none").stream().filter(sound::contains).toList().getFirst();
+    Member leaver =
+        rig.health().inLedger("none").stream().filter(sound::contains).toList().getFirst();
     rig.insist("a drain", outcome -> rig.client().drain(member, leaver, outcome));
     rig.health().await(() -> rig.health().shows(leaver, "drained"), "the drain goes on");
 
     // The worst moment is just after it has answered a follower's renewal.
     List<Host> followers = sound.stream().filter(node -> node != leaver).map(Member::host).toList();
     var renewed = new AtomicBoolean();
-    scene.world.network().setFilter((from, to, message) -> {
-      renewed.compareAndSet(false, message instanceof Follow follow && follow.subscribe() && to == member.host() && followers.contains(from));
-      return true;
-    });
+    scene
+        .world
+        .network()
+        .setFilter((from, to, message) -> {
+          renewed.compareAndSet(
+              false,
+              message instanceof Follow follow
+                  && follow.subscribe()
+                  && to == member.host()
+                  && followers.contains(from));
+          return true;
+        });
     assertTrue(scene.world.runUntil(renewed::get, SECONDS));
     scene.world.runFor((2 * linkMillis + 2) * MILLIS);
     feed.startCounting();

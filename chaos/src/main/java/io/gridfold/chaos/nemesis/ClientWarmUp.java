@@ -13,17 +13,27 @@ import java.security.GeneralSecurityException;
 import java.util.concurrent.Executors;
 
 /**
- * Runs the clients against a spare node until their own code is compiled. Over TLS, cold clients
- * hold requests back for many seconds, and the record would blame the nodes. The nodes under test
- * see none of this, and stay cold.
+ * Runs the clients against a spare node until their own code is compiled. Over TLS or under a heavy
+ * load, cold clients hold requests back for many seconds, and the record would blame the nodes. The
+ * nodes under test see none of this, and stay cold.
  *
  * @param port the first of two free ones
+ * @param planned the load of the run that follows
  */
-public record ClientWarmUp(Path launcher, int port) {
-  private static final Workload.Rates RATES = new Workload.Rates(2_000, 200, 5, 0);
+public record ClientWarmUp(Path launcher, int port, Workload.Rates planned) {
+  private static final int LEAST_READINGS = 2_000;
+  private static final int LEAST_QUERIES = 200;
+  private static final int HEAVY_READINGS = 100_000;
+  private static final int HEAVY_QUERIES = 1_000;
   private static final int ROUNDS = 10;
   private static final int ROUND_MILLIS = 1_000;
   private static final int CONNECTIONS_A_ROUND = 60;
+
+  /** Whether cold clients could not send the planned load even without TLS. */
+  public boolean isHeavy() {
+    return planned.readingsPerSecond() >= HEAVY_READINGS
+        || planned.queriesPerSecond() >= HEAVY_QUERIES;
+  }
 
   /** Uses a new folder within this one, and deletes it unless the spare node fails. */
   public void run(Path parent) throws IOException, GeneralSecurityException {
@@ -40,7 +50,7 @@ public record ClientWarmUp(Path launcher, int port) {
       var targets = new Targets();
       targets.add(spare.target);
       var workload = new Workload(api, targets, history, new Backups(api, history, dir, 0));
-      workload.start(RATES);
+      workload.start(rates());
       for (int round = 0; round < ROUNDS; round++) {
         // The workload keeps its connections, so these are what exercises opening one.
         try (var newcomer = new Api(history, token, authority);
@@ -54,5 +64,16 @@ public record ClientWarmUp(Path launcher, int port) {
       workload.stop();
     }
     Shell.run("rm", "-r", dir);
+  }
+
+  /** A quarter of a heavy load, since the spare node shares the clients' cores. */
+  private Workload.Rates rates() {
+    return isHeavy()
+        ? new Workload.Rates(
+            Math.max(LEAST_READINGS, planned.readingsPerSecond() / 4),
+            Math.max(LEAST_QUERIES, planned.queriesPerSecond() / 4),
+            5,
+            0)
+        : new Workload.Rates(LEAST_READINGS, LEAST_QUERIES, 5, 0);
   }
 }
