@@ -39,6 +39,10 @@ final class Trimmer implements Policy {
     List<CutLog.Cut> retained = context.cuts().after(draft.trim);
     double fill = context.bufferFill();
     String disks = new FullDisks(context, heartbeats, draft).relieve(touched);
+    if (!disks.isEmpty() && draft.map.header().pressure().isEmpty()) {
+      // Chunks that wait for those disks would leave their writes in doubt.
+      draft.map.openStreams().forEach(draft::close);
+    }
     draft.pressure =
         fill > 1
             ? "the intake buffer is full, because tiles are not being saved; see the nodes' health and logs"

@@ -51,7 +51,7 @@ final class Dispatcher {
     /** It has an outdated write. No cut below {@code earliestCut} has it. */
     void onOutdated(Batch batch, long earliestCut);
 
-    /** Its flow is overloaded, and no cut will add it. */
+    /** Its flow is overloaded or there is no room, and no cut will add it. */
     void onDenied(Batch batch);
 
     /** A writer has said whether the flow is overloaded. */
@@ -231,14 +231,19 @@ final class Dispatcher {
   }
 
   /**
-   * Gives the batch a prefix, if one is open. A horizon that falls closes every stream, so an
-   * outdated write gets no further than this.
+   * Gives the batch a prefix, if one is open and there is room. A horizon that falls closes every
+   * stream, and so do full disks. So a write that they shut out gets no further than this.
    */
   private @Nullable StreamInfo assign(Flight flight) {
     if (flight.batch.writes().stream()
         .anyMatch(write -> commands.isOutdatedWrite(write.dataset(), write.seenAdminCut()))) {
       forget(flight);
       listener.onOutdated(flight.batch, flight.deliveries.earliestCut(NO_ID, Long.MAX_VALUE));
+      return null;
+    }
+    if (!context.map().header().pressure().isEmpty()) {
+      flight.stream = null;
+      denyIfNowhere(flight);
       return null;
     }
     StreamInfo stream = prefixes(flight).choose(flight.lastStream);

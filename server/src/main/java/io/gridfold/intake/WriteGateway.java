@@ -96,9 +96,8 @@ public final class WriteGateway {
   }
 
   private void admit(Write write) {
-    String pressure = context.map().header().pressure();
-    if (!pressure.isEmpty() && context.freshness().isInTouch()) {
-      refuse(write, Reason.OVERLOADED, pressure);
+    if (!context.map().header().pressure().isEmpty() && context.freshness().isInTouch()) {
+      refuseOverload(write);
       return;
     }
     sweeper.later();
@@ -111,12 +110,12 @@ public final class WriteGateway {
   }
 
   private void refuseOverload(Write write) {
-    refuse(
-        write,
-        Reason.OVERLOADED,
+    String pressure = context.map().header().pressure();
+    String tooMany =
         write.flow().isLive()
             ? Service.TOO_MANY_WRITES
-            : "old readings are arriving faster than the live feed and the queries leave time for");
+            : "old readings are arriving faster than the live feed and the queries leave time for";
+    refuse(write, Reason.OVERLOADED, pressure.isEmpty() ? tooMany : pressure);
   }
 
   private void refuse(Write write, Reason reason, String why) {

@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.ledger.LedgerView;
+import io.gridfold.sim.check.Attempt;
+import io.gridfold.sim.check.Batch;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
@@ -14,11 +17,14 @@ import io.gridfold.tile.TileMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two machines' disks fill, and three others have room. */
+/** Two machines' disks fill. */
 class TwoFullDisksTest {
   private static final long RESERVE_BYTES = 1 << 16;
   private static final Settings SETTINGS = Scene.oneTile().with("reserveBytes", RESERVE_BYTES);
@@ -80,6 +86,49 @@ class TwoFullDisksTest {
     scene.feed(scene.rig.anyNode(), 10 * SECONDS);
     assertFalse(scene.rig.health().warns("Writes are refused"));
     assertTakesWrites(scene.rig.anyNode());
+  }
+
+  /** Most nodes are no members, and have no ballast to give up for the writes on their way. */
+  @ParameterizedTest
+  @CsvSource({"1, 9, 3", "2, 9, 3", "3, 9, 3", "1, 3, 3", "1, 8, 4"})
+  void everyRefusalIsA429ThatNamesADisk(long seed, int nodes, int machines) {
+    scene = new Scene(seed, Feed.settings().with("reserveBytes", 1L << 20), nodes, machines);
+    var refusals = new TreeSet<String>();
+    writeFor(2, refusals);
+    for (Member holder : scene.replicas().subList(1, 3)) {
+      scene.rig.cluster().on(holder.machine()).forEach(node -> node.host().disk().fill(0));
+    }
+    writeFor(6, refusals);
+    assertEquals(Set.of("OVERLOADED the disk of node"), refusals);
+    scene.nodes().forEach(node -> node.host().disk().makeRoom());
+    scene.world.runFor(5 * SECONDS);
+    assertTakesWrites(scene.rig.anyNode());
+    scene.export(scene.rig.anyNode());
+    assertTrue(scene.rig.history().check().exact() > 0);
+  }
+
+  /** Notes how each refusal begins, and tells the history that its write stored nothing. */
+  private void writeFor(int seconds, Set<String> refusals) {
+    for (int i = 0; i < 50 * seconds; i++) {
+      Batch batch = scene.dataset.newBatch(scene.newReadings(3));
+      Attempt attempt = batch.send(scene.rig.history().highestCut());
+      var _ =
+          scene
+              .rig
+              .anyNode()
+              .service()
+              .orElseThrow()
+              .write(scene.dataset.name(), batch.rows())
+              .whenComplete((written, failure) -> {
+                if (failure instanceof Refusal refusal) {
+                  refusals.add(refusal.reason() + " " + refusal.getMessage().replaceAll(" n\\d.*", ""));
+                  attempt.refuse();
+                } else {
+                  attempt.acknowledge(written.cut(), written.earliestCut());
+                }
+              });
+      scene.world.runFor(20 * MILLIS);
+    }
   }
 
   /** The ledger as one node sees it, which is restarted for that. */
