@@ -5,10 +5,12 @@ import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -16,6 +18,9 @@ import java.util.TreeMap;
  * The chunks that streams' writers have reported, and no cut has taken yet. Owned by the main loop.
  */
 final class PendingReports {
+  /** A stream's next chunk, and what the cut has of that stream so far. */
+  private record Turn(ChunkKey key, long takenBytes, int rank) {}
+
   private final Context context;
   private final Map<Integer, TreeMap<Long, ChunkRef>> reported = new TreeMap<>();
 
@@ -65,9 +70,9 @@ final class PendingReports {
   }
 
   /**
-   * The reported chunks that come next in open streams, from each stream in turn. A tile applies a
-   * cut all at once, so a cut's size is bounded. The bound grows with the streams, or it would be
-   * the cluster's limit.
+   * The reported chunks that come next in open streams. A tile applies a cut all at once, so a
+   * cut's size is bounded. The bound grows with the streams, or it would be the cluster's limit.
+   * They share it by bytes, or one with many small chunks would fall ever further behind.
    */
   List<ChunkRef> nextChunks() {
     reported
@@ -76,21 +81,24 @@ final class PendingReports {
           entry.getValue().headMap(context.cuts().progress(entry.getKey()).length()).clear();
           return entry.getValue().isEmpty() || !context.map().isOpen(entry.getKey());
         });
-    var next = new ArrayList<ChunkKey>();
-    reported
-        .keySet()
-        .forEach(
-            stream -> next.add(new ChunkKey(stream, context.cuts().progress(stream).length())));
-    Collections.rotate(next, (int) (context.view().cut() % Math.max(1, next.size())));
+    var streams = new ArrayList<>(reported.keySet());
+    Collections.rotate(streams, (int) (context.view().cut() % Math.max(1, streams.size())));
+    var turns =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Turn::takenBytes).thenComparingInt(Turn::rank));
+    for (int stream : streams) {
+      var first = new ChunkKey(stream, context.cuts().progress(stream).length());
+      turns.add(new Turn(first, 0, turns.size()));
+    }
     var chunks = new ArrayList<ChunkRef>();
-    long room = Math.max(8, 3L * next.size() - 1) * context.tuning().pageBytes();
-    for (int i = 0; i < next.size() && room > 0; i++) {
-      ChunkKey key = next.get(i);
+    long room = Math.max(8, 3L * streams.size() - 1) * context.tuning().pageBytes();
+    while (room > 0 && turns.poll() instanceof Turn(ChunkKey key, long takenBytes, int rank)) {
       if (Objects.requireNonNull(reported.get(key.stream())).get(key.index())
           instanceof ChunkRef chunk) {
         chunks.add(chunk);
         room -= chunk.bytes();
-        next.add(new ChunkKey(key.stream(), key.index() + 1));
+        var next = new ChunkKey(key.stream(), key.index() + 1);
+        turns.add(new Turn(next, takenBytes + chunk.bytes(), rank));
       }
     }
     return chunks;

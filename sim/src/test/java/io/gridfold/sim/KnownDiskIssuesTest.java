@@ -1,6 +1,5 @@
 package io.gridfold.sim;
 
-import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,7 +11,7 @@ import io.gridfold.sim.world.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs that old, damaged, full or slow disks bring out. The README lists each. */
+/** Open bugs that old, damaged or full disks bring out. The README lists each. */
 final class KnownDiskIssuesTest {
   private static final String STALE = "an answer lacks acknowledged readings";
 
@@ -109,21 +108,6 @@ final class KnownDiskIssuesTest {
     assertTrue(scene.world.runUntil(emptied::isReady, 120 * SECONDS), "no sound copy is left");
     scene.export(emptied);
     scene.rig.history().check();
-  }
-
-  @Test
-  @ExpectedToFail("writes are left in doubt")
-  void moreThanSlowDisksTakeGets429() {
-    scene = new Scene(1, Feed.settings(), 3);
-    scene.write(scene.rig.anyNode(), scene.newReadings(1));
-    scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
-    var feed = new Feed(scene.rig, "d", scene.nodes(), 20_000, 0);
-    scene.world.runFor(8 * SECONDS);
-    long before = scene.world.meters().count("client write UNAVAILABLE");
-    scene.world.runFor(10 * SECONDS);
-    feed.stop();
-    long inDoubt = scene.world.meters().count("client write UNAVAILABLE") - before;
-    assertEquals(0, inDoubt, "writes are left in doubt, with 503");
   }
 
   /** A refusal passes. Each batch has a marker beside its readings. */

@@ -121,7 +121,8 @@ class TwoFullDisksTest {
               .write(scene.dataset.name(), batch.rows())
               .whenComplete((written, failure) -> {
                 if (failure instanceof Refusal refusal) {
-                  refusals.add(refusal.reason() + " " + refusal.getMessage().replaceAll(" n\\d.*", ""));
+                  refusals.add(
+                      refusal.reason() + " " + refusal.getMessage().replaceAll(" n\\d.*", ""));
                   attempt.refuse();
                 } else {
                   attempt.acknowledge(written.cut(), written.earliestCut());

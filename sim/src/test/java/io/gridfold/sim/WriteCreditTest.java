@@ -260,6 +260,21 @@ class WriteCreditTest {
     finish(feed);
   }
 
+  /** It spans the first checkpoint, and cuts that are as large as they may be. */
+  @Test
+  void moreThanSlowDisksTakeGets429() {
+    scene = new Scene(1, Feed.settings(), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
+    var feed = new Feed(scene.rig, "d", scene.nodes(), 20_000, 0);
+    scene.world.runFor(8 * SECONDS);
+    long before = scene.world.meters().count("client write UNAVAILABLE");
+    scene.world.runFor(10 * SECONDS);
+    feed.stop();
+    long inDoubt = scene.world.meters().count("client write UNAVAILABLE") - before;
+    assertEquals(0, inDoubt, "writes are left in doubt, with 503");
+  }
+
   /** Its writer has by then forgotten its reply. */
   @Test
   void aWriteThatGot429StaysOutThoughTheNetworkRepeatsItsBatchMuchLater() {

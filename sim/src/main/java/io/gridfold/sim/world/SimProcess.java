@@ -49,7 +49,7 @@ final class SimProcess {
   private boolean inBriefSearch;
 
   private long coreFreeAtNanos;
-  private long diskFreeAtNanos;
+  private final SyncQueue syncs = new SyncQueue();
 
   /** How long it is until the running pool task has done the work that it was charged. */
   long taskNanos;
@@ -133,8 +133,7 @@ final class SimProcess {
 
   void awaitSync() {
     if (host.syncNanos > 0) {
-      diskFreeAtNanos = Math.max(diskFreeAtNanos, world.nowNanos() + taskNanos) + host.syncNanos;
-      taskNanos = diskFreeAtNanos - world.nowNanos();
+      taskNanos = syncs.sync(world.nowNanos() + taskNanos, host.syncNanos) - world.nowNanos();
     }
   }
 
@@ -173,6 +172,7 @@ final class SimProcess {
         world.fail(new AssertionError("a task on " + host + " threw " + thrown, thrown));
       }
     } finally {
+      syncs.endTask();
       world.active = outer;
     }
   }
