@@ -4,6 +4,7 @@ import static io.gridfold.input.BadInputException.quote;
 
 import io.gridfold.api.Changes;
 import io.gridfold.api.MergeStage;
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import java.time.Duration;
 import java.util.Locale;
@@ -103,6 +104,12 @@ record AdminEndpoints(Service service) {
   }
 
   private static void replyCut(Exchange exchange, String deed, CompletableFuture<Long> change) {
+    // After a refusal its client may send a later command, so this one must not be sent again.
+    exchange.onEnd(() -> {
+      if (exchange.hasReplied()) {
+        change.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "it was broken off"));
+      }
+    });
     exchange.await(
         logged(exchange, deed, "at cut ", change),
         cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));

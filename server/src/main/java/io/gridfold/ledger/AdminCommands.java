@@ -30,6 +30,9 @@ public final class AdminCommands {
     /** For a creation that a write needs, the admin cut that the write's client had seen. */
     final long writerSaw;
 
+    /** Whether its client has named an admin cut, so that any later command outdates it. */
+    final boolean yields;
+
     /** It is refused only once a command has run at this cut or later. */
     final long voidsFromCut;
 
@@ -39,9 +42,11 @@ public final class AdminCommands {
         AdminCommand command,
         int datasetId,
         long writerSaw,
+        boolean yields,
         long voidsFromCut,
         CompletableFuture<Long> done) {
       this.writerSaw = writerSaw;
+      this.yields = yields;
       this.voidsFromCut = voidsFromCut;
       this.command = command;
       this.datasetId = datasetId;
@@ -168,6 +173,7 @@ public final class AdminCommands {
             start(
                 new AdminCommand(kind, name, retentionMillis, List.of(), context.view().cut()),
                 Changes.ANY_ADMIN_CUT,
+                seenAdminCut != Changes.ANY_ADMIN_CUT,
                 context.view().cut() + 1,
                 done);
           }
@@ -187,6 +193,7 @@ public final class AdminCommands {
             start(
                 new AdminCommand(AdminCommand.Kind.CREATE, name, 0, places, context.view().cut()),
                 seenAdminCut,
+                false,
                 0,
                 done);
           } else {
@@ -210,10 +217,10 @@ public final class AdminCommands {
   }
 
   private void start(
-      AdminCommand command, long writerSaw, long voidsFromCut, CompletableFuture<Long> done) {
+      AdminCommand command, long writerSaw, boolean yields, long voidsFromCut, CompletableFuture<Long> done) {
     Dataset dataset = context.map().dataset(command.name());
     var started =
-        new Pending(command, dataset == null ? 0 : dataset.id(), writerSaw, voidsFromCut, done);
+        new Pending(command, dataset == null ? 0 : dataset.id(), writerSaw, yields, voidsFromCut, done);
     if (!refuseIfOutdated(started) && !refuseIfBlocked(started)) {
       pending.add(started);
       send(started);
@@ -254,6 +261,11 @@ public final class AdminCommands {
       if (refuseIfBlocked(one)) {
         return true;
       }
+      if (one.yields) {
+        // A snapshot does not show that it has not run.
+        one.done.completeExceptionally(change == null ? inDoubt(one) : outdated(lastCut));
+        return true;
+      }
       send(one);
       return false;
     }
@@ -262,14 +274,17 @@ public final class AdminCommands {
     } else if (change == null || !refuseIfBlocked(one)) {
       // After a snapshot, what blocks it may be its own doing.
       // Sent again, it could undo a command that came after its client gave up.
-      one.done.completeExceptionally(
-          new Refusal(
-              Reason.UNAVAILABLE,
-              "another command may have changed "
-                  + one.command.name()
-                  + " meanwhile; check it, and send this one again"));
+      one.done.completeExceptionally(inDoubt(one));
     }
     return true;
+  }
+
+  private static Refusal inDoubt(Pending one) {
+    return new Refusal(
+        Reason.UNAVAILABLE,
+        "another command may have changed "
+            + one.command.name()
+            + " meanwhile; check it, and send this one again");
   }
 
   /** Whether a dataset has since been made without it, by a write or by a leader of 0.4.0. */

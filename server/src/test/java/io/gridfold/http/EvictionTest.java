@@ -120,6 +120,15 @@ class EvictionTest {
   }
 
   @Test
+  void anAdminCommandThatGets503IsNotPursued() throws Exception {
+    RawClient deletion = held(head("a", "DELETE " + SPEED, ""));
+    var pursued = List.copyOf(node.service.held).getFirst();
+    displaceOne();
+    assertLastReply(deletion, 503, "may still take effect");
+    eventually("it is given up", pursued::isCompletedExceptionally);
+  }
+
+  @Test
   void anUploadGets429AndItsRestIsNotStored() throws Exception {
     RawClient write = connect().send(head("a", WRITE, CSV + "Expect: 100-continue\r\n"));
     assertEquals(100, write.reply().status());

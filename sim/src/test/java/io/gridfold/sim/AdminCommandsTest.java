@@ -120,6 +120,21 @@ class AdminCommandsTest {
     assertTrue(first.isCompletedExceptionally());
   }
 
+  /** Its client may have given up, and sent the later one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommandThatNamedItsAdminCutIsOvertakenByAnyOther(boolean deletes) {
+    delayCommands(2 * SECONDS);
+    Service gateway = slow.service().orElseThrow();
+    world.runFor(SECONDS);
+    var changes = gateway.sentAfter(gateway.adminCut());
+    var first = deletes ? changes.delete("noise") : changes.create("ozone", 0);
+    world.runFor(SECONDS);
+    assertTrue(await(quick, node -> node.delete("ozone")).isCompletedExceptionally());
+    assertEquals(UNTOUCHED, datasetsLater());
+    assertOutdated(first);
+  }
+
   @Test
   void aCommandOnAnotherDatasetOvertakesNothing() {
     delayCommands(SECONDS);
