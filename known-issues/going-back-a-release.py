@@ -13,6 +13,9 @@ from harness.trial import CONTROL, GRIDFOLD, NoTrial, Verdict, require, run, unt
 
 ROWS = 10_000
 
+# Long enough for 0.4.0 to regroup, and less than the ten times give-up after which the fourth node is forgotten.
+FEED_SECONDS = 130
+
 
 def trial() -> Verdict:
     old = os.environ["GRIDFOLD_OLD_HOME"] + "/bin/gridfold"
@@ -37,13 +40,13 @@ def trial() -> Verdict:
 
     restart(nodes[:3], old if CONTROL else GRIDFOLD)
     require("the upgrade", lambda: all(node.ready() for node in nodes[:3]), 120)
-    writes = 81
-    while writes < 103 or not CONTROL and not all(node.metric("regroupings_total") for node in nodes[:3]):
-        if writes == 200:
-            raise NoTrial("no hour was regrouped")
+    writes, end = 81, time.monotonic() + FEED_SECONDS
+    while writes < 103 or time.monotonic() < end and not all(node.metric("regroupings_total") for node in nodes[:3]):
         a.store("speed", readings(ROWS))
         writes += 1
         time.sleep(2)
+    if len(cluster.status()["nodes"]) < len(nodes):
+        raise NoTrial("the fourth node was forgotten, which ends the upgrade")
 
     restart(nodes, old)
     time.sleep(15)  # They read their files through.

@@ -12,3 +12,4 @@
 
 **Test.** `RegroupingTest.nothingIsWrittenInTheNewFormatUntilThatIsAllowed`. A simulated cluster is founded at level 1, so the step from the ledger to the store was checked only
 on real nodes, by `known-issues/going-back-a-release.py`, which needs a build of 0.3.1.
+That script waited for a regrouping. With the fix one comes only once the absent node has been forgotten, when the upgrade is rightly over, so it failed. It now waits 130 s at most.
