@@ -7,7 +7,11 @@
 **Fix.** `FileDisk.read` reports EIO as damage, so the file is fetched or written again. A file of the buffer that a start cannot read stays until the node is whole without it,
 since it may have the only copy of some chunks. `recover` still reads round such a page.
 
+An independent test of the operator's tools then found two files that were left out. A bad sector in `ledger/log` stopped a member at every start, and the others waited for it
+after a power loss. That file is now read as `recover` reads, so the page fails its checksum like any damage, and a sole voter stops without a lasting verdict. One in `lock` stopped the node and `recover`,
+and now counts as a damaged record of the owner.
+
 **What is left.** A node still stops on an error while it writes, opens or syncs; on a folder that is ahead of its ledger; and when the only copy of something is gone.
 In each, going on could lose readings or show too few. The guarantees list them.
 
-**Tests.** `DiskErrorsTest.aReadErrorIsDamage` and `FailingDiskTest`. The keeping of the buffer's file has none.
+**Tests.** `DiskErrorsTest`, `FailingDiskTest`, and two in `LoneLogTest`. The keeping of the buffer's file has none.

@@ -217,10 +217,15 @@ public final class AdminCommands {
   }
 
   private void start(
-      AdminCommand command, long writerSaw, boolean yields, long voidsFromCut, CompletableFuture<Long> done) {
+      AdminCommand command,
+      long writerSaw,
+      boolean yields,
+      long voidsFromCut,
+      CompletableFuture<Long> done) {
     Dataset dataset = context.map().dataset(command.name());
     var started =
-        new Pending(command, dataset == null ? 0 : dataset.id(), writerSaw, yields, voidsFromCut, done);
+        new Pending(
+            command, dataset == null ? 0 : dataset.id(), writerSaw, yields, voidsFromCut, done);
     if (!refuseIfOutdated(started) && !refuseIfBlocked(started)) {
       pending.add(started);
       send(started);

@@ -6,14 +6,13 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.gridfold.env.Checksums;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,16 +75,22 @@ public final class FolderLock implements Closeable {
     if (!Files.exists(lock)) {
       return Optional.empty();
     }
-    try (var in = Files.newInputStream(lock)) {
-      return ownerIn(in)
+    try (var file = FileChannel.open(lock)) {
+      return ownerIn(file)
           .map(owner -> owner.split(" ", 3))
           .filter(words -> words.length == 3)
           .map(words -> new NodeId(words[1]));
     }
   }
 
-  private static Optional<String> ownerIn(InputStream file) throws IOException {
-    String found = new String(file.readNBytes(4096), UTF_8);
+  private static Optional<String> ownerIn(FileChannel file) throws IOException {
+    var bytes = ByteBuffer.allocate(4096);
+    try {
+      FileDisk.readSome(NAME, file, bytes, 0);
+    } catch (DamagedFileException _) {
+      return Optional.empty();
+    }
+    String found = UTF_8.decode(bytes.flip()).toString();
     String[] parts = found.strip().split(" ", 3);
     return parts.length == 3 && found.equals(line(parts[2]))
         ? Optional.of(parts[2])
@@ -150,7 +155,7 @@ public final class FolderLock implements Closeable {
 
   private void record(String owner) throws IOException {
     // Opening the file a second time, and closing that, would release the lock.
-    Optional<String> found = ownerIn(Channels.newInputStream(file.position(0)));
+    Optional<String> found = ownerIn(file);
     if (found.isEmpty()) {
       file.truncate(0).write(ByteBuffer.wrap(line(owner).getBytes(UTF_8)), 0);
     } else if (!found.orElseThrow().equals(owner)) {

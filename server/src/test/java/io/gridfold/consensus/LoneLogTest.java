@@ -2,13 +2,18 @@ package io.gridfold.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DamageReports;
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
+import io.gridfold.env.Disk;
 import io.gridfold.env.Meters;
 import io.gridfold.env.NodeId;
 import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,7 +33,11 @@ class LoneLogTest {
   private int lastRecordBytes;
 
   private Log open(NodeId... founders) {
-    var log = new Log(new FileDisk(folder), List.of(founders));
+    return open(new FileDisk(folder), founders);
+  }
+
+  private static Log open(Disk disk, NodeId... founders) {
+    var log = new Log(disk, List.of(founders));
     log.account(SELF, new DamageReports(Meters.NONE));
     return log;
   }
@@ -83,6 +92,35 @@ class LoneLogTest {
       Files.write(file, Arrays.copyOfRange(sound, last, last + bytes), StandardOpenOption.APPEND);
       assertEquals(ENTRIES, open(SELF).lastIndex());
     }
+  }
+
+  @Test
+  void aBadSectorStopsItOnlyWhileItCannotBeRead() throws IOException {
+    write(SELF);
+    assertThrows(DataLossException.class, () -> open(withBadSector(), SELF));
+    assertEquals(ENTRIES, open(SELF).lastIndex());
+  }
+
+  @Test
+  void butNotAMemberWithPeers() throws IOException {
+    NodeId[] founders = {SELF, new NodeId("b"), new NodeId("c")};
+    write(founders);
+    Log log = open(withBadSector(), founders);
+    assertEquals(0, log.lastIndex());
+    assertTrue(log.standing().blank());
+  }
+
+  private Disk withBadSector() {
+    var disk = new FileDisk(folder);
+    InvocationHandler calls =
+        (_, method, arguments) -> {
+          if (method.getName().equals("read") && arguments[0].equals("ledger/log")) {
+            throw new DamagedFileException("ledger/log", new IOException("Input/output error"));
+          }
+          return method.invoke(disk, arguments);
+        };
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, calls);
   }
 
   @Test

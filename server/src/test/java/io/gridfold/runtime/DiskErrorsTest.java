@@ -8,8 +8,10 @@ import io.gridfold.env.DamagedFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +31,12 @@ class DiskErrorsTest {
           DamagedFileException.class,
           () -> FileDisk.readSome("file", file, ByteBuffer.allocate(1), 0));
     }
+  }
+
+  @Test
+  void aLockThatCannotBeReadNamesNoOwner() throws IOException {
+    Files.createSymbolicLink(dir.resolve("lock"), Path.of("/proc/self/mem"));
+    assertEquals(Optional.empty(), FolderLock.nodeOf(dir));
   }
 
   @Test

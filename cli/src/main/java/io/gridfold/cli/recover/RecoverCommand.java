@@ -4,6 +4,7 @@ import io.gridfold.api.Service;
 import io.gridfold.cli.admin.Confirmation;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
+import io.gridfold.env.FailingDisk;
 import io.gridfold.env.Loss;
 import io.gridfold.env.NodeId;
 import io.gridfold.input.BackupWriter;

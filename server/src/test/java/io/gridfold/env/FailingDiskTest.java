@@ -1,10 +1,8 @@
-package io.gridfold.cli.recover;
+package io.gridfold.env;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;

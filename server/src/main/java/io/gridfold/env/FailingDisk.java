@@ -1,7 +1,5 @@
-package io.gridfold.cli.recover;
+package io.gridfold.env;
 
-import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.Disk;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.FileSystemException;
@@ -9,11 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A folder that may be the last copy of its data, on a disk that may be failing. It cannot be
- * changed. A page that cannot be read comes back as bytes that pass no checksum, so it costs only
- * the blocks that lie in it.
+ * A folder on a disk that may be failing. It cannot be changed. A page that cannot be read comes
+ * back as bytes that pass no checksum, so it costs only the blocks that lie in it.
  */
-record FailingDisk(Disk disk) implements Disk {
+public record FailingDisk(Disk disk) implements Disk {
   private static final int PAGE_BYTES = 4096;
 
   @Override
@@ -93,6 +90,6 @@ record FailingDisk(Disk disk) implements Disk {
   }
 
   private static UnsupportedOperationException refused(String verb, String path) {
-    return new UnsupportedOperationException("recovery must not " + verb + " " + path);
+    return new UnsupportedOperationException("a reader must not " + verb + " " + path);
   }
 }
