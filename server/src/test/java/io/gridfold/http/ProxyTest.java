@@ -142,6 +142,7 @@ class ProxyTest {
       startProxy(
           Files.readString(Path.of("../deploy/nginx.conf"))
               .replace("127.0.0.1:8400", "127.0.0.1:" + paused.getLocalPort())
+              .replace("timeout 8s", "timeout 1s")
               .replace("proxy_connect_timeout", "proxy_read_timeout 1s; proxy_connect_timeout"));
       node.write(ROW).ok();
       List<String> before = List.copyOf(node.service.calls);
@@ -150,6 +151,39 @@ class ProxyTest {
           Programs.output(curl(path, "-X" + method, "--no-fail", "-o", "reply", "-w%{http_code}"));
       assertEquals("503", status);
       assertEquals(before, node.service.calls);
+    }
+  }
+
+  @Test
+  void theExamplePassesOverANodeThatStaysSilent() throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      startProxy(
+          Files.readString(Path.of("../deploy/nginx.conf"))
+              .replace("127.0.0.1:8400", "127.0.0.1:" + paused.getLocalPort()));
+      node.write(ROW).ok();
+      assertEquals("200", status("GET", SPEED + "/aggregate", "-m", "15"));
+      for (int i = 0; i < 3; i++) {
+        assertEquals("200", status("PUT", SPEED, "-m", "15"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SPEED + "/readings", SPEED + "/watch?window=5m", "/v1/backup"})
+  void butItWaitsLongerForAStream(String path) throws Exception {
+    startProxy(
+        Files.readString(Path.of("../deploy/nginx.conf")).replace("timeout 8s", "timeout 100ms"));
+    node.write(ROW).ok();
+    node.service.gate = new CompletableFuture<>();
+    Process stream = curl(path).start();
+    try {
+      eventually("it arrives", () -> !node.service.held.isEmpty());
+      Thread.sleep(500);
+      assertEquals(1, node.service.held.size(), "it was sent again");
+      node.service.gate.complete(null);
+      assertNotEquals(-1, stream.getInputStream().read());
+    } finally {
+      stream.destroy();
     }
   }
 
