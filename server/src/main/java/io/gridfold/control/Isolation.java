@@ -11,14 +11,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells when this node is cut off from a majority of the voters, though it may still reach the
- * leader, or when its Raft member stands still, as on a disk that hangs. It can then not vote, so
- * it must not pass for a node that is up. Owned by the main loop.
+ * leader, or when its Raft member or its disk stands still. It can then not vote or store, so it
+ * must not pass for a node that is up. Owned by the main loop.
  */
 final class Isolation {
   private static final Logger LOG = LoggerFactory.getLogger(Isolation.class);
 
   /** In times of {@code down}. A member whose links come up late is still only catching up. */
   private static final int PATIENCE_DOWNS = 5;
+
+  private static final int HUNG_DOWNS = 10;
 
   private final Context context;
   private final BooleanSupplier raftIsBusy;
@@ -29,6 +31,10 @@ final class Isolation {
   /** Since the consensus loop was given a task that it has not run, counted likewise. */
   private long stalledNanos;
 
+  /** The disk's oldest call, and for how long it has been that, counted likewise. */
+  private long diskCall;
+
+  private long diskCallNanos;
   private boolean cutOff;
 
   Isolation(Context context, BooleanSupplier raftIsBusy) {
@@ -41,14 +47,19 @@ final class Isolation {
   }
 
   boolean isStalled() {
-    return stalledNanos > context.tuning().downNanos();
+    long downNanos = context.tuning().downNanos();
+    // A sound disk may take long over a large file, but not over the ledger's log.
+    return stalledNanos > downNanos || diskCallNanos > HUNG_DOWNS * downNanos;
   }
 
-  private void watchRaft(long nanos) {
+  private void watchDisk(long nanos) {
     boolean was = isStalled();
     stalledNanos = raftIsBusy.getAsBoolean() ? stalledNanos + nanos : 0;
+    long call = context.env().disk().oldestCall();
+    diskCallNanos = call != 0 && call == diskCall ? diskCallNanos + nanos : 0;
+    diskCall = call;
     if (isStalled() && !was) {
-      LOG.warn("{} takes no part in the ledger, because its disk stands still", context.self());
+      LOG.warn("{} counts as down, because its disk stands still", context.self());
     }
   }
 
@@ -57,7 +68,7 @@ final class Isolation {
    * have for a while, pings decide.
    */
   void advance(long nanos) {
-    watchRaft(nanos);
+    watchDisk(nanos);
     boolean fine =
         context.freshness().isInTouch() || context.self().equals(context.view().leader());
     outOfTouchNanos = fine ? 0 : outOfTouchNanos + nanos;

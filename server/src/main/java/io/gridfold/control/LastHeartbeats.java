@@ -37,6 +37,11 @@ final class LastHeartbeats {
     final BitSet checked = new BitSet();
 
     final Activities activities = new Activities();
+    final CrashLoop crashLoop;
+
+    Known(CrashLoop crashLoop) {
+      this.crashLoop = crashLoop;
+    }
   }
 
   final SlowNodes slowNodes = new SlowNodes();
@@ -83,6 +88,7 @@ final class LastHeartbeats {
       known.checked.clear();
     }
     known.beat = beat;
+    known.crashLoop.onHeartbeat(watchedNanos);
     known.heardAtNanos = watchedNanos;
     known.wholeAtNanos = beat.whole() ? watchedNanos : known.wholeAtNanos;
     known.lacking = new HashSet<>(beat.holdings().lacking());
@@ -113,6 +119,12 @@ final class LastHeartbeats {
   /** Counts a registration as a sign of life. */
   void heard(NodeId node) {
     known(node).heardAtNanos = watchedNanos;
+    known(node).crashLoop.onStart(watchedNanos);
+  }
+
+  /** Whether the node has for long died soon after each start, and its last has not yet lasted. */
+  boolean keepsCrashing(NodeId node) {
+    return nodes.get(node) instanceof Known known && known.crashLoop.hasLasted();
   }
 
   long silentNanos(NodeId node) {
@@ -236,7 +248,7 @@ final class LastHeartbeats {
     return nodes.computeIfAbsent(
         node,
         _ -> {
-          var known = new Known();
+          var known = new Known(new CrashLoop(context.tuning(), watchedNanos));
           known.heardAtNanos = watchedNanos;
           known.wholeAtNanos = watchedNanos;
           return known;

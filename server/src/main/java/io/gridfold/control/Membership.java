@@ -171,6 +171,9 @@ final class Membership implements Policy {
       return Health.GIVEN_UP;
     }
     if (silent > context.tuning().downNanos()) {
+      if (heartbeats.keepsCrashing(node.id())) {
+        return Health.GIVEN_UP;
+      }
       return node.isUp() ? Health.DOWN : node.health();
     }
     return heartbeats.last(node.id()) != null ? Health.UP : node.health();

@@ -163,7 +163,9 @@ final class Placement {
   }
 
   boolean isFit(NodeInfo node) {
-    return node.takesWork() && !heartbeats.isFull(node.id());
+    return node.takesWork()
+        && !heartbeats.isFull(node.id())
+        && !heartbeats.keepsCrashing(node.id());
   }
 
   /** The best fit node to stand beside these, or null. */

@@ -78,12 +78,15 @@ final class VoterChoice {
     return best.stream().map(NodeInfo::id).toList();
   }
 
-  /** A full disk keeps a voter out of Raft, so one of three is then as good as given up. */
+  /**
+   * A full disk or a crash loop keeps a voter out of Raft, so one of three is then as good as given
+   * up.
+   */
   private NodeInfo asVoter(NodeId id) {
     NodeInfo node = placement.info(id);
     return group.voters().size() == Placement.COPIES
-            && heartbeats.isFull(id)
-            && heartbeats.lacksItsShare(id)
+            && ((heartbeats.isFull(id) && heartbeats.lacksItsShare(id))
+                || heartbeats.keepsCrashing(id))
             && !id.equals(context.self())
         ? node.with(node.incarnation(), NodeInfo.Health.GIVEN_UP, node.drain())
         : node;

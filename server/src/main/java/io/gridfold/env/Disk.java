@@ -95,4 +95,9 @@ public interface Disk {
   void syncFolder(String folder);
 
   long freeBytes();
+
+  /** A number for the oldest call that has not returned, or 0. This alone never blocks. */
+  default long oldestCall() {
+    return 0;
+  }
 }

@@ -130,7 +130,7 @@ final class RunningNode {
 
   String whyUnready() {
     if (roles.heart.isStalled()) {
-      return "this node's disk stands still, so it takes no part in the ledger";
+      return "this node's disk stands still, so it counts as down";
     }
     return context.view().isRegistered()
         ? "this node is catching up or cannot reach a majority, or the ledger has no leader"

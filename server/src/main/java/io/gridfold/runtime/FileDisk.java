@@ -33,6 +33,7 @@ public final class FileDisk implements Disk {
   private final Consumer<Output> onCreated;
   private final HiddenLimit hiddenLimit =
       new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
+  private final OpenCalls calls = new OpenCalls();
   private volatile boolean rootIsDurable;
 
   /** Creates the folder if it does not exist. */
@@ -126,7 +127,8 @@ public final class FileDisk implements Disk {
 
   @Override
   public List<String> list(String folder) {
-    try (var entries = Files.list(root.resolve(folder))) {
+    try (var _ = calls.begin();
+        var entries = Files.list(root.resolve(folder))) {
       return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
     } catch (NoSuchFileException absent) {
       return List.of();
@@ -169,7 +171,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void syncFolder(String folder) {
-    try {
+    try (var _ = calls.begin()) {
       for (Path at = root.resolve(folder); at != null && at.startsWith(root); at = at.getParent()) {
         syncNames(at);
       }
@@ -218,12 +220,17 @@ public final class FileDisk implements Disk {
     return hiddenLimit.limit(least);
   }
 
+  @Override
+  public long oldestCall() {
+    return calls.oldest();
+  }
+
   private interface Call<T> {
     T call() throws IOException;
   }
 
   private <T> T reading(String path, Call<T> call) {
-    try {
+    try (var _ = calls.begin()) {
       return call.call();
     } catch (NoSuchFileException e) {
       throw new DamagedFileException(path, "it does not exist");
@@ -284,7 +291,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() {
-      try {
+      try (var _ = calls.begin()) {
         file.force(false);
       } catch (IOException e) {
         // Even for lack of room: the kernel has dropped the pages, and a second try would pass.

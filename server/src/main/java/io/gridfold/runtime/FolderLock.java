@@ -86,7 +86,7 @@ public final class FolderLock implements Closeable {
   private static Optional<String> ownerIn(FileChannel file) throws IOException {
     var bytes = ByteBuffer.allocate(4096);
     try {
-      FileDisk.readSome(NAME, file, bytes, 0);
+      var _ = FileDisk.readSome(NAME, file, bytes, 0);
     } catch (DamagedFileException _) {
       return Optional.empty();
     }

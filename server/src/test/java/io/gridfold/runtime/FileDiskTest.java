@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
@@ -32,6 +33,25 @@ class FileDiskTest {
       out.append(ByteBuffer.wrap(bytes));
       out.sync();
     }
+  }
+
+  /** Opening a named pipe waits for its other end. */
+  @Test
+  @Timeout(60)
+  void aCallThatHangsStaysTheOldest(@TempDir Path folder) throws Exception {
+    Path pipe = folder.resolve("pipe");
+    assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+    disk = new FileDisk(folder);
+    Thread reader = Thread.ofPlatform().daemon().start(() -> disk.read("pipe", 0, 0));
+    while (disk.oldestCall() == 0) {
+      Thread.sleep(10);
+    }
+    long hanging = disk.oldestCall();
+    write("other", new byte[1]);
+    assertEquals(hanging, disk.oldestCall());
+    Files.newOutputStream(pipe).close();
+    reader.join();
+    assertEquals(0, disk.oldestCall());
   }
 
   @Test

@@ -154,4 +154,9 @@ final class ProcessDisk implements Disk {
     step();
     return disk.freeBytes();
   }
+
+  @Override
+  public long oldestCall() {
+    return process.syncs.nextEnd(process.world.nowNanos());
+  }
 }

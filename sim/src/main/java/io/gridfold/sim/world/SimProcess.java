@@ -49,7 +49,7 @@ final class SimProcess {
   private boolean inBriefSearch;
 
   private long coreFreeAtNanos;
-  private final SyncQueue syncs = new SyncQueue();
+  final SyncQueue syncs = new SyncQueue();
 
   /** How long it is until the running pool task has done the work that it was charged. */
   long taskNanos;

@@ -1,5 +1,6 @@
 package io.gridfold.sim.world;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class SyncQueue {
   private final PriorityQueue<Rest> rests =
       new PriorityQueue<>(Comparator.comparingLong(rest -> rest.askAtNanos));
   private @Nullable Rest ofThisTask;
+  private final ArrayDeque<Long> ends = new ArrayDeque<>();
   private long freeAtNanos;
 
   /** Says when a sync ends that the running task asks for at this time. */
@@ -53,6 +55,13 @@ final class SyncQueue {
 
   private long book(long atNanos, long nanos) {
     freeAtNanos = Math.max(freeAtNanos, atNanos) + nanos;
+    ends.add(freeAtNanos);
     return freeAtNanos;
+  }
+
+  /** When the sync that is under way ends, or 0. */
+  long nextEnd(long nowNanos) {
+    ends.removeIf(end -> end <= nowNanos);
+    return ends.isEmpty() ? 0 : ends.getFirst();
   }
 }

@@ -1,0 +1,14 @@
+# A node outside the ledger stayed healthy while its disk hung
+
+**Found by** an independent test of the operator's tools, with a file system that answered nothing.
+
+**How it showed.** After three times `give-up` it was up, ready and healthy in four tiles, with no warning. The drain of another node waited for it without end.
+
+**Cause.** Only the consensus loop was watched, and that uses no disk on such a node. Heartbeats need none either.
+
+**Fix.** `Disk.oldestCall` names the oldest call that has not returned. Once that has been the same for ten times `down`, `Isolation` treats the node as it does a stalled member:
+it is unready and silent, and so is given up. The time is long because one sync of a large file can take many seconds on a sound disk.
+
+**Cost.** Each call to the disk enters and leaves a concurrent set.
+
+**Tests.** `FailingNodeTest.aReplicaWhoseDiskHangsIsUnreadyAndLosesItsCopy`, which failed before, and `FileDiskTest.aCallThatHangsStaysTheOldest`.
