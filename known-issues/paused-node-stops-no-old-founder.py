@@ -1,4 +1,4 @@
-"""A node that has seen more must stop a lone founder on an old folder. One that returns from a pause does not.
+"""A node that has seen more must stop a lone founder on an old folder, even if it only returns from a pause.
 
 The control restarts that node instead.
 """

@@ -1,4 +1,4 @@
-"""Once a lone founder has its newer folder back, every node must count the same. One that ran through the second history does not.
+"""Once a lone founder has its newer folder back, every node that answers must count the same, even one that ran through the second history.
 
 The control empties that node.
 """

@@ -1,4 +1,4 @@
-"""`recover` must keep datasets apart. It joins two that got the same id in two histories of a lone founder.
+"""`recover` must keep datasets apart, even two that got the same id in two histories of a lone founder.
 
 The control makes the dataset `second` before the histories part.
 """

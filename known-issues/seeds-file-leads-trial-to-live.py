@@ -1,4 +1,4 @@
-"""A trial on copies of folders must leave the live cluster alone. It reaches it if its founder has a former seed's address.
+"""A trial on copies of folders must leave the live cluster alone, even if its founder has a former seed's address.
 
 The control's founder has an address that no node ever had.
 """

@@ -1,4 +1,4 @@
-"""A lone founder whose ledger has lost nothing must keep running. Another node's folder from a trial stops it.
+"""A lone founder whose ledger has lost nothing must keep running, even if it meets another node's folder from a trial.
 
 The control's copy never ran in the trial.
 """

@@ -17,7 +17,7 @@ The node then tells the founder, which makes the same check, and both stop with 
 | Wait for every node | One lost node would stop the cluster at each start |
 
 **What is left.** The founder answers from its past until that node is back, since it cannot tell it from one that is lost (`norDoesAFounderWhileTheNodeThatKnowsBetterIsAway`).
-The map has only the founder's latest start, so the check misses one that has passed the node's cut and then restarted (`norOneThatHasOutrunThatNodeAndRestarted`). A node that was only paused or cut off makes no check.
+The check missed a founder that had passed the node's cut and then restarted, and a node that was only paused made none. [`History`](second-histories-of-a-lone-founder.md) has since replaced `lineage`, and covers both.
 
 **Cost.** One small synced write a second on each other node of a lone founder, while cuts are made. Nothing with three founders.
 

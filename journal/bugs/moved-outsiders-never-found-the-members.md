@@ -11,7 +11,7 @@ A drained seed did pass on the members' addresses. But a node used only those of
 **Fix.**
 
 - `Sightings`: a node that has had no ledger for two seconds also calls those that its peers take for members.
-- `SpareSeeds`: a node with no member among its contacts keeps the members' addresses in the file `seeds`. It dials them if it is again given a contact that has been in the map.
+- `SpareSeeds`: a node with no member among its contacts keeps the members' addresses in the file `spare-seeds`. It dials them if it is again given a contact that was [a node's last address](seeds-file-led-a-trial-to-live.md).
   So the moved nodes now join, too.
 
 | option | why not |
@@ -23,6 +23,7 @@ A drained seed did pass on the members' addresses. But a node used only those of
 **What is left.** If all of those nodes have moved, no seed leads to a member, and none is an address that their folders remember, they look just like copies for a trial, and must not call.
 The members see just what former members on old disks see, and must not go on. They say what they wait for, and one seed that is a member ends the wait.
 The same holds for folders that this release has not yet run on. `membersServeThoughTheOthersAreGivenOnlyEachOther` is expected to fail.
+A call that only reports the newest cut, and claims no name, would end the wait. But it is a call from a trial to the live cluster, which the manual rules out, and a trial's cut would then speak for the live nodes.
 
 **Cost.** On such nodes, one small write whenever the members change. 0.4.0 ignores the file.
 

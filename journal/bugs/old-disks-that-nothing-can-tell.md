@@ -29,5 +29,7 @@ In a cluster that has grown from it, three gaps remain:
 
 - The founder goes on once one other node has answered. If that one had missed the newest writes, the founder answers without them until [the node that has them returns](late-node-joined-a-second-history.md).
   Waiting for every node would close this, but one lost node would then stop the cluster at each start. An independent test showed it on real nodes.
+  That wait was tried. `norDoesAFounderWhileTheNodeThatKnowsBetterIsAway` then passes, and `RevivalTest.butNotForOneThatHasOnlyMissedItsRestart` fails: a sound founder that loses power while one node is down serves nothing.
+  In both, the founder and the node that answers hold a state that once was the newest, and the third is silent. Nor would the wait close the gap, since the older folder may not name the node that knows better.
 - A folder from before the growth names nobody, and is that of a lone node. The founder answers until another node speaks to it, which a running one does twice a second.
 - Other nodes store a cut once a second. If all restart, and the folder is newer than their last ones, they hold only chunks that the ledger does not know. So do they after any crash amid a write.

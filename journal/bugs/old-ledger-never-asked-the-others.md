@@ -32,6 +32,10 @@ It needs no answer where the cluster must heal without one: if the nodes outside
 **Cost.** After a restart of most members the first entry waits for one round trip, or for a second if some node is away. Members whose outsiders are all lost for good, on two machines or more, now need
 `--absent`, and so does a lone founder that has lost all its others. Clusters with no node outside the ledger send nothing new. 0.4.0 ignores `AskSeen`, and its answer to a ping counts after that second.
 
+**Why the wait stays.** Three members that have restarted and reach nobody else see the same disks and messages whether the others are merely away, or replaced them long ago.
+So they must serve in both cases, as 0.4.0 did, or in neither. Serving in the second is a stale answer, and waiting in the first costs only time. A time limit would bring the stale answer back, only later.
+`RevivalTest.restartedMembersServeWhileAllOtherNodesAreAway` is expected to fail, and `twoOldDisksReviveNoFormerLedgerWhoseSuccessorsAreOutOfReach` is its twin.
+
 **What is left** [cannot be fixed](old-disks-that-nothing-can-tell.md).
 
 **Tests.** `RevivalTest`. Its first test is the earlier `twoOldDisksReviveNoFormerLedger`, which now stages what is left.

@@ -10,6 +10,8 @@
 The status of a pair names both clocks, and blames neither.
 
 **What no fix can reach.** A clock that goes wrong to a plausible time while both are down. Each then goes by its own, and the status warns. Refusing was rejected, since every write and query reads the time.
+Say that they start with clocks an hour apart, both later than anything on their disks. Either the outage was short and one clock is ahead, or it was an hour longer and the other is behind. Nothing that they hold or hear differs, so any rule is wrong in one case.
+The guarantees' row for this is no step back: in 0.4.0 any node with a wrong clock went by it. `WrongClockTest.evenIfItWentWrongWhileBothWereDown` is expected to fail.
 
 **Cost.** One small file, on a node whose clock has been wrong.
 

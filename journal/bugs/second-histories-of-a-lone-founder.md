@@ -1,13 +1,39 @@
-# Second histories of a lone founder (open)
+# Nodes mixed two histories of a lone founder
 
 **Found by** an independent test of lone founders on old folders, and of trials on copied folders. Both give one cluster id two histories.
 
-**Open.** All five are in the README's known issues. No fix has been tried. The causes come from reading the code.
+| test | how it showed |
+| --- | --- |
+| `put-back-founder-splices-histories` | After the manual's recovery, a node that kept running counted 133 of 430 readings |
+| `paused-node-stops-no-old-founder` | The founder went on, and counted 700 of 900 |
+| `trial-folder-stops-live-founder` | A sound founder exited with 70. 0.4.0 passes |
+| `onceThatNodeIsBackItShowsNoLessThoughItHasOutrunItAndRestarted` | A founder that had restarted in its second history counted 6 of 12 |
 
-| script in `known-issues` | how it showed | cause |
-| --- | --- | --- |
-| `put-back-founder-splices-histories` | After the manual's recovery, a node that kept running counted 133 of 430 readings | Only a start is held against the ledger (`FolderKeeper.start`). `LedgerView.learn` appends one history's entries to the other's by number alone, and `LineageKeeper` then overwrites `lineage`, so no later start can tell |
-| `paused-node-stops-no-old-founder` | The founder went on, and counted 700 of 900 | `Lineage.contradicts` runs only at a start, which a resumed node does not make |
-| `recover-mixes-two-histories` | Datasets of 10 and 7 readings came back as one of 17 | Both have the same id. `Salvage` applies the names of the identity with the highest cut to every folder |
-| `seeds-file-leads-trial-to-live` | A trial's node dialled the live founder, though given only trial addresses | `SpareSeeds.given` keeps a contact for good once it has been in the map, and `Saved.addTo` then adds the live members to the seeds. 0.4.0 passes |
-| `trial-folder-stops-live-founder` | A sound founder exited with 70 | The copy's `lineage` names the trial founder's start, and `Revival.onLineage` condemns on one node's word. 0.4.0 passes |
+**Cause.** A view took entries by their number alone, from any node. The [earlier check](late-node-joined-a-second-history.md) ran only at a node's start, knew only the founder's latest start, and blamed the founder for any difference.
+
+**Fix.** One comparison, made before a node takes anything from a process of the founder.
+
+- `ledger.History` lists which start wrote each cut. The founder adds itself before it writes, and keeps the list in its folder, so the list goes back with the folder. Two ledgers are the same up to a cut if one start wrote it in both.
+- `node.HistoryFence` lets entries in only from the founder, and only from a process whose history continues the node's. A starting node takes its first map from anyone, and drops it if it is of another history.
+- A node that has lost the founder for 2.5 s gives its peers no readings, since they may be in another history by then.
+- Of two histories, the second stops. That is the one that left their last common start at the lower cut, or at the same cut later by the founder's clock. In doubt, the founder stops.
+  So it does if a node that it had registered before the parting has followed a copy of it.
+
+| option | why not |
+| --- | --- |
+| A hash chain, or the list of starts, in the ledger | 0.4.0 refuses unknown fields, so it would take a feature level and end the way back |
+| Label each batch of entries, and keep relays | 0.4.0 cannot read a changed message. A label sent apart may be out of date when the entries come, and a relay of another history could also end a round |
+| Always stop the founder | The recovery could never end while one node had seen the second history, and any trial's folder could stop the live cluster |
+| Tell a trial by its new address | A cluster that moved, and whose old folder then starts at the old address, looks the same, and would answer from its past |
+
+One mistake on the way: a trial's copy registers before it is compared, and so passed for a live node that had followed a copy. The script caught it.
+
+**What is left.** Where both histories begin at the same cut, only the clock says which came first. A trial that starts before the stopped live founder does is the first, so its folders can still stop that founder.
+A founder's clock that is behind at its second start stops the node in its place. Either way nothing is mixed or deleted, and the one that stops says why.
+Both have tests in `TwoHistoriesTest` that are expected to fail, and each has a twin with the same folders and messages that needs the other verdict.
+Histories that part under a founder of 0.4.0 are compared only at a node's start, as before. [Some old folders nothing can tell](old-disks-that-nothing-can-tell.md).
+
+**Cost.** Only beside a lone founder: no relays, one round trip at each start, and one small write on the founder. Beside a founder of 0.4.0, a node waits 3 s after its own or the founder's start.
+The file `history` replaces `lineage`, which no release had. 0.4.0 ignores it and `TellHistory`.
+
+**Tests.** Those above, and `TwoHistoriesTest`.

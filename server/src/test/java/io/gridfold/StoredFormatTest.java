@@ -29,7 +29,7 @@ class StoredFormatTest {
   private static final Map<String, String> FILES =
       Map.of(
           "io.gridfold.node.Identity", "identity",
-          "io.gridfold.node.Lineage", "lineage",
+          "io.gridfold.ledger.History", "history",
           "io.gridfold.identity.Start$Newest", "starts",
           "io.gridfold.identity.SpareSeeds$Saved", "seeds",
           "io.gridfold.store.Manifest", "manifest",

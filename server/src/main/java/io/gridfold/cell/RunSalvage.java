@@ -4,6 +4,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -33,6 +34,12 @@ public final class RunSalvage {
     var salvage = new RunSalvage(run, saved);
     salvage.descend(run.slabs());
     return run.rows() - salvage.savedRows;
+  }
+
+  /** Whether these bytes have another outline. It may change them, and throws as {@link #read}. */
+  public static boolean isAnother(String name, byte[] bytes, long[] outline) {
+    long[] found = Run.openMending(new Image(name, MemorySegment.ofArray(bytes))).outline();
+    return !Arrays.equals(found, 0, found.length - 1, outline, 0, outline.length - 1);
   }
 
   private void descend(Cells cells) {

@@ -3,6 +3,7 @@ package io.gridfold.control;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.History;
 import io.gridfold.peer.Reply;
 import java.util.List;
 
@@ -30,14 +31,16 @@ public sealed interface ControlMessage extends Message {
    * @param groupIndex the entry that set the newest members that it has stored
    * @param complete it has read its folder
    * @param inTouch one of its fresh-cut rounds has ended lately
+   * @param history that of its folder
    */
-  record TellSeen(long clusterId, long cut, long groupIndex, boolean complete, boolean inTouch)
+  record TellSeen(
+      long clusterId, long cut, long groupIndex, boolean complete, boolean inTouch, History history)
       implements ControlMessage {}
 
   /**
-   * Tells a lone founder which of its starts was registered at a cut that the sender has stored.
+   * A node tells a lone founder the history of its folder, and the founder answers with its own.
    */
-  record TellLineage(long clusterId, long cut, long bootNonce) implements ControlMessage {}
+  record TellHistory(History history) implements ControlMessage {}
 
   /** A node that has yet to read its files asks whether another can take the clients meanwhile. */
   record AskReady(long call) implements ControlMessage {}

@@ -13,6 +13,7 @@ import io.gridfold.identity.IdentityMessage.ThisIs;
 import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.History;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
@@ -32,7 +33,8 @@ public final class Admission {
    *
    * @param clusterId 0 if it names none
    */
-  public record Remembered(long clusterId, List<Start> starts, SpareSeeds.Saved seeds) {
+  public record Remembered(
+      long clusterId, List<Start> starts, SpareSeeds.Saved seeds, History history) {
     /** The id as clients see it. */
     public @Nullable String shownClusterId() {
       return clusterId == 0 ? null : OwnCluster.show(clusterId);

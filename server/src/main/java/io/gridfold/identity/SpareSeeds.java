@@ -4,14 +4,15 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.CheckedFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
+import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Stored;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Voters;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -20,16 +21,19 @@ import java.util.stream.Stream;
  * nobody can call it, though the members may be waiting to hear from it. Owned by the main loop.
  */
 public final class SpareSeeds {
-  private static final String PATH = "seeds";
+  private static final String PATH = "spare-seeds";
+
+  /** A contact, and the node that the map showed there. */
+  public record Seed(@JsonProperty("node") NodeId node, @JsonProperty("address") String address) {}
 
   /**
    * The file's contents.
    *
-   * @param given those of the node's contacts that have been in the map
+   * @param given those of the node's contacts that are a node's last address in the map
    * @param members the members' addresses
    */
   public record Saved(
-      @JsonProperty("given") List<String> given, @JsonProperty("members") List<String> members) {
+      @JsonProperty("given") List<Seed> given, @JsonProperty("members") List<String> members) {
     private static final Saved NONE = new Saved(List.of(), List.of());
 
     /** Blocks on the disk. A damaged file counts as none, and is written again if it is needed. */
@@ -44,7 +48,7 @@ public final class SpareSeeds {
 
     /** A folder that is given other contacts may be a copy, and must dial only those. */
     public Contacts addTo(Contacts contacts) {
-      return given.stream().noneMatch(contacts::has)
+      return given.stream().map(Seed::address).noneMatch(contacts::has)
           ? contacts
           : new Contacts(
               contacts.founders(),
@@ -55,7 +59,6 @@ public final class SpareSeeds {
   private final Context context;
   private final Contacts contacts;
   private final Pacer writer;
-  private final TreeSet<String> given = new TreeSet<>();
   private Saved saved;
   private Saved wanted;
   private long plannedAt = -1;
@@ -67,7 +70,6 @@ public final class SpareSeeds {
     this.contacts = contacts;
     saved = found;
     wanted = found;
-    found.given.stream().filter(contacts::has).forEach(given::add);
     writer = new Pacer(context.loop(), () -> Tuning.SECONDS, this::write);
   }
 
@@ -79,7 +81,14 @@ public final class SpareSeeds {
       return;
     }
     plannedAt = changedAt;
-    context.map().nodes().stream().map(NodeInfo::address).filter(contacts::has).forEach(given::add);
+    // A node that has moved may have made room for a trial. One that has left tells nothing more.
+    List<Seed> given =
+        Stream.concat(
+                wanted.given.stream().filter(seed -> context.map().node(seed.node) == null),
+                context.map().nodes().stream().map(node -> new Seed(node.id(), node.address())))
+            .filter(seed -> contacts.has(seed.address))
+            .sorted(Comparator.comparing(Seed::node))
+            .toList();
     List<String> members =
         context.map().nodes().stream()
             .filter(node -> voters.contains(node.id()) && !node.address().isEmpty())
@@ -90,7 +99,7 @@ public final class SpareSeeds {
         given.isEmpty()
             || voters.contains(context.self())
             || members.stream().anyMatch(contacts::has);
-    wanted = needless ? Saved.NONE : new Saved(List.copyOf(given), members);
+    wanted = needless ? Saved.NONE : new Saved(given, members);
     if (!wanted.equals(saved)) {
       writer.soon();
     }

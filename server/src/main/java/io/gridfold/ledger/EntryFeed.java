@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,7 @@ public final class EntryFeed {
       then.run();
       return;
     }
-    knowsMore = source;
+    knowsMore = History.founderIn(view.map()) instanceof NodeInfo founder ? founder.id() : source;
     if (waiters.isEmpty()) {
       overdueCut = cut;
     }
@@ -125,15 +126,21 @@ public final class EntryFeed {
     await(cut - 1, from, () -> {});
   }
 
-  public void onImage(LedgerImage message) {
+  /**
+   * {@code admitted} is asked of its cut once the image is decoded, since the view may change
+   * meanwhile.
+   */
+  public void onImage(LedgerImage message, LongPredicate admitted) {
     followed = null;
     env.loop()
         .offload(
             env.foreground(),
             () -> new LedgerState(Stored.decode(message.image(), LedgerState.Image.class)),
             state -> {
-              view.learn(state);
-              onLevel.run();
+              if (admitted.test(state.cut)) {
+                view.learn(state);
+                onLevel.run();
+              }
             });
   }
 

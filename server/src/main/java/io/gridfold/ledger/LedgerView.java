@@ -74,6 +74,14 @@ public final class LedgerView {
     distrusted = true;
   }
 
+  /** Empties the view of a node that is no member and has served nothing from it. */
+  public void forget() {
+    state = new LedgerState();
+    change = null;
+    recent.clear();
+    recentBytes = 0;
+  }
+
   public boolean isRegistered() {
     return incarnation() != 0;
   }

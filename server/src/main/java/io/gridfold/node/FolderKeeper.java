@@ -28,18 +28,18 @@ final class FolderKeeper {
   private final Disk disk;
   private final DamageReports reports;
   private final Pacer writer;
-  private final LineageKeeper lineages;
+  private final HistoryKeeper histories;
   private boolean busy;
   private @Nullable Identity written;
   private long writtenCatalogCut = -1;
 
-  FolderKeeper(Context context, Consensus consensus) {
+  FolderKeeper(Context context, Consensus consensus, HistoryKeeper histories) {
     this.context = context;
     this.consensus = consensus;
     disk = context.env().disk();
     reports = new DamageReports(context.env().meters());
     writer = new Pacer(context.loop(), () -> RETRY_NANOS, this::write);
-    lineages = new LineageKeeper(context, this::condemn);
+    this.histories = histories;
   }
 
   /** Takes the highest stream in the buffer, and whether no other node can have the ledger. */
@@ -61,10 +61,6 @@ final class FolderKeeper {
    * returns false and the node soon stops.
    */
   boolean start(Inventory found) {
-    if (found.lineage() instanceof Lineage lineage && lineage.contradicts(context.view())) {
-      lineages.object(lineage);
-      return false;
-    }
     Optional<String> unknown = found.beyond(context.view());
     if (unknown.isPresent()) {
       condemn("this folder has " + unknown.orElseThrow());
@@ -77,12 +73,24 @@ final class FolderKeeper {
 
   /** Stops the node for good, given who has what that its ledger lacks. It answers no more. */
   void condemn(String unknown) {
+    stop(
+        "the ledger has lost its newest entries: %s, of which it knows nothing".formatted(unknown));
+  }
+
+  /** The same, for a folder that has more than the founder's ledger, but of another history. */
+  void disown() {
+    stop(
+        "this folder is from a second history of its cluster, as after a trial or while the founder"
+            + " had an older folder; set it aside, and start the node on an empty one");
+  }
+
+  private void stop(String verdict) {
     context.view().distrust();
     context
         .env()
         .io()
         .execute(() -> {
-          throw Inventory.condemn(disk, unknown);
+          throw Inventory.condemn(disk, verdict);
         });
   }
 
@@ -91,7 +99,7 @@ final class FolderKeeper {
     if (writtenCatalogCut != context.map().header().catalogCut()) {
       writer.soon();
     }
-    lineages.wake();
+    histories.wake();
   }
 
   private void write() {

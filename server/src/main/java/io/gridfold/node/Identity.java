@@ -5,7 +5,9 @@ import io.gridfold.env.CheckedFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Stored;
+import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.StoredLedger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,27 @@ record Identity(
   static @Nullable Identity readOrThrow(Disk disk) {
     byte[] body = CheckedFile.read(disk, PATH);
     return body == null ? null : Stored.decode(body, Identity.class);
+  }
+
+  /** A ledger knows all that the file does, unless it ends before the cluster's founding. */
+  static @Nullable Identity in(StoredLedger ledger) {
+    Change.Header header = ledger.map().header();
+    return header.clusterId() == 0
+        ? null
+        : new Identity(
+            header.clusterId(),
+            ledger.cut(),
+            header.nextIds().dataset(),
+            List.copyOf(ledger.map().datasets()));
+  }
+
+  /** Whether both give one id to different datasets, which one history never does. */
+  boolean contradicts(Identity other) {
+    return datasets.stream()
+        .anyMatch(ours ->
+            other.datasets.stream()
+                .anyMatch(
+                    theirs -> ours.id() == theirs.id() && !ours.name().equals(theirs.name())));
   }
 
   /** Throws {@link DamagedFileException} unless the disk holds this one. Blocks on the disk. */

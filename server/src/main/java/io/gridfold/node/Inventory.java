@@ -10,6 +10,7 @@ import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.ledger.Change;
+import io.gridfold.ledger.History;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Inventory(
     @Nullable Identity identity,
-    @Nullable Lineage lineage,
+    long historyCut,
     List<TileFolders.Found> tiles,
     long tileCut,
     int stream) {
@@ -53,13 +54,13 @@ record Inventory(
     List<TileFolders.Found> tiles = TileFolders.list(disk);
     long tileCut =
         tiles.stream().mapToLong(tile -> new StoredTile(disk, tile.folder()).cut()).max().orElse(0);
-    return new Inventory(identity, Lineage.read(disk), tiles, tileCut, stream);
+    return new Inventory(identity, History.read(disk).cut(), tiles, tileCut, stream);
   }
 
   /** The newest cut that the folder showed. */
   long cut() {
     long identityCut = identity == null ? 0 : identity.cut();
-    return Math.max(Math.max(tileCut, identityCut), lineage == null ? 0 : lineage.cut());
+    return Math.max(Math.max(tileCut, identityCut), historyCut);
   }
 
   /** Something that the ledger does not know of, if there is any. The start must be registered. */
@@ -79,9 +80,7 @@ record Inventory(
   }
 
   /** Keeps the verdict for later starts, and returns what stops this one. Blocks on the disk. */
-  static DataLossException condemn(Disk disk, String unknown) {
-    String verdict =
-        "the ledger has lost its newest entries: " + unknown + ", of which it knows nothing";
+  static DataLossException condemn(Disk disk, String verdict) {
     try {
       AtomicFile.write(disk, VERDICT, (verdict + "\n").getBytes(UTF_8));
     } catch (DiskFullException _) {

@@ -22,7 +22,12 @@ import io.gridfold.tile.TileMessage;
  * under a name takes part in rounds and stores chunks. Called on the main loop.
  */
 record MessageRouter(
-    Context context, Sequencer sequencer, Revival revival, StatusDesk statusDesk, Roles roles)
+    Context context,
+    Sequencer sequencer,
+    Revival revival,
+    HistoryFence fence,
+    StatusDesk statusDesk,
+    Roles roles)
     implements Network.Receiver {
   @Override
   public void receive(NodeId from, long process, Message message) {
@@ -40,13 +45,18 @@ record MessageRouter(
           context.freshness().onTell(from, tell);
         }
       }
-      case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
+      case LedgerMessage.Entries entries -> {
+        if (fence.admits(from, process, entries.firstCut() + entries.entries().size() - 1)) {
+          context.feed().onEntries(from, entries);
+        }
+      }
       case LedgerMessage.Follow follow -> {
         context.feed().onFollow(from, follow);
         revival.onFollow(from, follow.afterCut());
       }
       case LedgerMessage.Leaderless _ -> context.feed().onLeaderless(from);
-      case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
+      case LedgerMessage.LedgerImage image ->
+          context.feed().onImage(image, cut -> fence.admits(from, process, cut));
       case LedgerMessage.AskClock ask -> roles.clock.onAsk(from, ask);
       case LedgerMessage.TellClock tell -> roles.clock.onTell(from, tell);
       case PeerMessage peer -> context.peers().receive(from, peer);
@@ -59,8 +69,8 @@ record MessageRouter(
       }
       case ControlMessage.AskReady ask -> roles.onAskReady(from, ask);
       case ControlMessage.AskSeen _ -> revival.onAsk(from);
-      case ControlMessage.TellSeen seen -> revival.onTell(from, seen);
-      case ControlMessage.TellLineage told -> revival.onLineage(from, Lineage.of(told));
+      case ControlMessage.TellSeen seen -> revival.onTell(from, process, seen);
+      case ControlMessage.TellHistory told -> fence.onHistory(from, process, told.history());
       case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);
       case ControlMessage.Heartbeats beats when !beats.passOn() -> {
         if (registered) {
@@ -68,7 +78,7 @@ record MessageRouter(
         }
       }
       default -> {
-        if (amongMembers) {
+        if (amongMembers && (fence.mayShareReadings() || !asksForReadings(message))) {
           toRole(from, message);
         }
       }
@@ -84,6 +94,13 @@ record MessageRouter(
         && context.map().node(from) == null
         && context.view().isRegistered()
         && !context.self().equals(context.view().leader());
+  }
+
+  private static boolean asksForReadings(Message message) {
+    return message instanceof TileMessage.Read
+        || message instanceof TileMessage.AskCopy
+        || message instanceof MergeMessage.Pull
+        || message instanceof IntakeMessage.FetchChunks;
   }
 
   private void toRole(NodeId from, Message message) {

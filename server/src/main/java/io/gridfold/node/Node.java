@@ -11,6 +11,7 @@ import io.gridfold.identity.IdentityMessage;
 import io.gridfold.identity.SpareSeeds;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
+import io.gridfold.ledger.History;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
@@ -99,7 +100,8 @@ public final class Node {
     return new Admission.Remembered(
         identity == null ? 0 : identity.clusterId(),
         Start.read(env.disk()),
-        SpareSeeds.Saved.read(env.disk()));
+        SpareSeeds.Saved.read(env.disk()),
+        History.read(env.disk()));
   }
 
   /**
@@ -116,6 +118,14 @@ public final class Node {
    */
   public void rehearse(Runnable onPassed) {
     service.afterRehearsal = onPassed;
+  }
+
+  /**
+   * Has the node found no cluster until a second after its start. By then any running nodes of an
+   * earlier cluster have dialled it again, so it can ask them. Call it before the start.
+   */
+  public void listenBeforeFounding() {
+    service.listenNanos = Tuning.SECONDS;
   }
 
   public boolean hasCaughtUp() {

@@ -52,10 +52,12 @@ final class NodeService implements Service {
   /** If set, it serves only after a rehearsal, and runs this if it passes. */
   volatile @Nullable Runnable afterRehearsal;
 
+  volatile long listenNanos;
+
   private final Env env;
   private final AtomicInteger earlyQueries = new AtomicInteger();
   private final Changes unconditional = new SentAfter(ANY_ADMIN_CUT);
-  private final CompletableFuture<RunningNode> opened = new CompletableFuture<>();
+  private final CompletableFuture<RunningNode> listened = new CompletableFuture<>();
   private volatile @Nullable RunningNode running;
   private volatile long tokensDigest;
   private volatile boolean ready;
@@ -72,7 +74,11 @@ final class NodeService implements Service {
 
   void open(RunningNode started) {
     running = started;
-    opened.complete(started);
+    if (listenNanos == 0) {
+      listened.complete(started);
+    } else {
+      env.loop().schedule(listenNanos, () -> listened.complete(started));
+    }
     LongConsumer readyGauge =
         env.meters().gauge("gridfold_ready", "1 if the node has caught up and reaches a majority.");
     env.loop()
@@ -217,7 +223,7 @@ final class NodeService implements Service {
   @Override
   public CompletableFuture<String> bootstrap() {
     var done = new CompletableFuture<String>();
-    env.loop().after(opened, node -> node.admission.bootstrap(done));
+    env.loop().after(listened, node -> node.admission.bootstrap(done));
     return done;
   }
 

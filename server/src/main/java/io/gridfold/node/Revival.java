@@ -37,6 +37,8 @@ final class Revival {
   private final LedgerMachine machine;
   private final Admission admission;
   private final FolderKeeper keeper;
+  private final HistoryKeeper histories;
+  private final HistoryFence fence;
   private final LedgerMachine.GroupListener sequencer;
   private final List<NodeId> absent;
   private final Pacer asker;
@@ -62,12 +64,16 @@ final class Revival {
       LedgerMachine machine,
       Admission admission,
       FolderKeeper keeper,
+      HistoryKeeper histories,
+      HistoryFence fence,
       LedgerMachine.GroupListener sequencer,
       List<NodeId> absent) {
     this.context = context;
     this.machine = machine;
     this.admission = admission;
     this.keeper = keeper;
+    this.histories = histories;
+    this.fence = fence;
     this.sequencer = sequencer;
     this.absent = absent;
     consensus = admission.consensus();
@@ -82,6 +88,9 @@ final class Revival {
     boolean led = leads;
     leads = context.self().equals(leader);
     voters = newVoters;
+    if (isSole() && context.view().cut() == machine.appliedCut()) {
+      histories.begin();
+    }
     if (!leads) {
       inquiry = null;
     } else if (!led && !context.freshness().isInTouch() && !outsiders().isEmpty()) {
@@ -99,7 +108,8 @@ final class Revival {
             Math.max(context.view().cut(), found == null ? 0 : found.cut()),
             consensus.known().index(),
             found != null,
-            context.freshness().isInTouch()));
+            context.freshness().isInTouch(),
+            histories.ofFolder()));
   }
 
   /** A sole member's folder may be from before the others joined, and then they speak first. */
@@ -109,7 +119,14 @@ final class Revival {
     }
   }
 
-  void onTell(NodeId from, TellSeen seen) {
+  void onTell(NodeId from, long process, TellSeen seen) {
+    if (!fence.heeds(from, process, seen.history())) {
+      if (inquiry instanceof Inquiry open) {
+        // It has not answered for this history, though it does answer pings.
+        open.reading.add(from);
+      }
+      return;
+    }
     boolean ours = seen.clusterId() == context.map().header().clusterId();
     boolean ahead =
         ours
@@ -123,13 +140,6 @@ final class Revival {
       open.knowsMore = ahead ? from : open.knowsMore;
       open.vouchedFor |= ours && seen.inTouch() && !isSole();
       review(open);
-    }
-  }
-
-  /** A node that was away during the inquiry may still show that this is a second history. */
-  void onLineage(NodeId from, Lineage lineage) {
-    if (isSole() && context.view().isRegistered() && lineage.contradicts(context.view())) {
-      keeper.condemn("node " + from + " has another cut " + lineage.cut());
     }
   }
 

@@ -43,6 +43,7 @@ final class RunningNode {
   private final NodeConfig config;
   private final Witness witness;
   private final FolderKeeper keeper;
+  private final HistoryFence fence;
   private final SpareSeeds spareSeeds;
   private final Revival revival;
   private final LongConsumer cutGauge;
@@ -88,12 +89,23 @@ final class RunningNode {
             send -> Consensus.start(env, options, machine, send));
     Consensus consensus = admission.consensus();
     view.onAdvance(this::advance);
-    keeper = new FolderKeeper(context, consensus);
+    var histories = new HistoryKeeper(context, remembered.history());
+    keeper = new FolderKeeper(context, consensus, histories);
+    fence = new HistoryFence(context, histories, keeper);
     spareSeeds = new SpareSeeds(context, config.contacts(), remembered.seeds());
     witness = new Witness(context, consensus, machine);
     roles = new Roles(context, settings, relays, witness::hasCaughtUp, consensus::isBusy);
     sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
-    revival = new Revival(context, machine, admission, keeper, sequencer::onGroup, config.absent());
+    revival =
+        new Revival(
+            context,
+            machine,
+            admission,
+            keeper,
+            histories,
+            fence,
+            sequencer::onGroup,
+            config.absent());
     statusDesk = new StatusDesk(context, sequencer);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
@@ -101,7 +113,8 @@ final class RunningNode {
   }
 
   void start() {
-    admission.listen(new MessageRouter(context, sequencer, revival, statusDesk, roles));
+    admission.listen(new MessageRouter(context, sequencer, revival, fence, statusDesk, roles));
+    fence.start();
     context.freshness().start();
     context.feed().start();
     roles.clock.start();
@@ -162,7 +175,10 @@ final class RunningNode {
     if (serving) {
       roles.advance();
       keeper.wake();
-    } else if (found != null && context.view().isRegistered() && keeper.start(found)) {
+    } else if (found != null
+        && context.view().isRegistered()
+        && fence.accountsForFolder()
+        && keeper.start(found)) {
       LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
       serving = true;
       roles.start(found.tiles());

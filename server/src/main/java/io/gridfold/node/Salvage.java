@@ -2,196 +2,128 @@ package io.gridfold.node;
 
 import io.gridfold.api.Export;
 import io.gridfold.api.Service;
-import io.gridfold.consensus.Group;
+import io.gridfold.api.Service.DatasetInfo;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
 import io.gridfold.env.NodeId;
-import io.gridfold.intake.Chunk;
 import io.gridfold.intake.LogFile;
-import io.gridfold.intake.LogScan;
-import io.gridfold.ledger.Change;
-import io.gridfold.ledger.ChunkKey;
-import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.History;
 import io.gridfold.ledger.StoredLedger;
-import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.RowsCodec;
-import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every sound reading that some stopped nodes' folders still hold, in tiles or in the buffer,
  * without needing the ledger and without changing them. A dataset is a set, so it does not matter
- * that most come more than once. It may include writes that were never acknowledged. Every method
- * blocks on the disks.
+ * that most come more than once. It may include writes that were never acknowledged. Folders of
+ * different {@link History histories} are read apart, and their datasets are joined by name. Every
+ * method blocks on the disks.
  */
 public final class Salvage {
-  private final Map<String, Disk> folders;
-  private final Identity newest;
-  private final @Nullable StoredLedger ledger;
+  /** A folder, and what its ledger and its small files say of it. */
+  private record Found(String name, Disk disk, List<Identity> identities, History history) {
+    static Found read(String name, Disk disk) {
+      var ledger = new StoredLedger(disk);
+      List<Identity> identities =
+          Stream.of(Identity.in(ledger), Identity.read(disk)).filter(Objects::nonNull).toList();
+      if (identities.isEmpty()
+          && TileFolders.list(disk).isEmpty()
+          && LogFile.list(disk).isEmpty()) {
+        throw new IllegalArgumentException(name + " holds no data of a Gridfold node");
+      }
+      History filed = History.read(disk);
+      History history = ledger.cut() > filed.cut() ? filed.of(ledger.map(), ledger.cut()) : filed;
+      return new Found(name, disk, identities, history);
+    }
 
-  /** For each folder with a sound ledger, the members that it knows. */
-  private final Map<String, Group> groups = new HashMap<>();
+    boolean partsFrom(Found other) {
+      return history.partsFrom(other.history)
+          || identities.stream()
+              .anyMatch(own -> other.identities.stream().anyMatch(own::contradicts));
+    }
+  }
 
-  private final Map<Integer, Dataset> datasets = new TreeMap<>();
-
-  /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
-  private final Map<Integer, Long> checkpoints = new HashMap<>();
+  private final List<List<String>> folderNames = new ArrayList<>();
+  private final List<HistorySalvage> histories = new ArrayList<>();
 
   /** Takes the folders by the names that its messages give them. */
   public Salvage(Map<String, Disk> folders) {
-    this.folders = folders;
-    var ledgers = new ArrayList<StoredLedger>();
-    var filed = new ArrayList<Identity>();
-    var identities = new ArrayList<Identity>();
-    for (var folder : folders.entrySet()) {
-      Disk disk = folder.getValue();
-      var stored = new StoredLedger(disk);
-      Identity inFile = Identity.read(disk);
-      List<Identity> known =
-          Stream.of(identityIn(stored), inFile).filter(Objects::nonNull).toList();
-      if (known.isEmpty() && TileFolders.list(disk).isEmpty() && LogFile.list(disk).isEmpty()) {
-        throw new IllegalArgumentException(folder.getKey() + " holds no data of a Gridfold node");
-      }
-      ledgers.add(stored);
-      if (stored.cut() > 0 && !stored.isDamaged()) {
-        groups.put(folder.getKey(), stored.group());
-      }
-      identities.addAll(known);
-      if (inFile != null) {
-        filed.add(inFile);
-      }
-    }
+    List<Found> found =
+        folders.entrySet().stream()
+            .map(each -> Found.read(each.getKey(), each.getValue()))
+            .toList();
+    List<Identity> identities = found.stream().flatMap(each -> each.identities.stream()).toList();
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
       throw new IllegalArgumentException("these folders belong to different clusters");
     }
-    // The start that condemned a ledger had first added other entries in place of the lost ones.
-    boolean condemned = folders.values().stream().anyMatch(Inventory::isCondemned);
-    newest =
-        (condemned && !filed.isEmpty() ? filed : identities)
-            .stream()
-                .max(Comparator.comparingLong(Identity::cut))
-                .orElse(new Identity(0, 0, 1, List.of()));
-    // One that is older than what the folders know would name tiles that are long replaced.
-    ledger =
-        ledgers.stream()
-            .filter(each -> !condemned && each.cut() > 0 && each.cut() >= newest.cut())
-            .max(
-                Comparator.comparingLong(StoredLedger::cut)
-                    .thenComparing(each -> !each.isDamaged()))
-            .orElse(null);
-    newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
-    for (Disk disk : folders.values()) {
-      for (TileFolders.Found tile : TileFolders.list(disk)) {
-        include(tile.dataset());
-        checkpoints.merge(tile.tile(), new StoredTile(disk, tile.folder()).cut(), Math::max);
-      }
-      readBuffer(
-          disk, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});
+    var taken = new HashSet<String>();
+    identities.forEach(each -> each.datasets().forEach(dataset -> taken.add(dataset.name())));
+    for (List<Found> group : byHistory(found)) {
+      var disks = new LinkedHashMap<String, Disk>();
+      found.stream().filter(group::contains).forEach(each -> disks.put(each.name, each.disk));
+      var history = new HistorySalvage(disks, Set.copyOf(taken));
+      history.catalog().datasets().forEach(dataset -> taken.add(dataset.name()));
+      histories.add(history);
+      folderNames.add(List.copyOf(disks.keySet()));
     }
   }
 
-  /** A ledger knows all that the file does, unless it ends before the cluster's founding. */
-  private static @Nullable Identity identityIn(StoredLedger ledger) {
-    Change.Header header = ledger.map().header();
-    return header.clusterId() == 0
-        ? null
-        : new Identity(
-            header.clusterId(),
-            ledger.cut(),
-            header.nextIds().dataset(),
-            List.copyOf(ledger.map().datasets()));
-  }
-
-  /** A dataset that no identity knows gets a name. One that they know to be deleted stays out. */
-  private void include(int id) {
-    if (id >= newest.nextDataset()) {
-      String name = "unnamed-" + id;
-      while (newest.datasets().stream().map(Dataset::name).anyMatch(name::equals)) {
-        name += "-";
-      }
-      datasets.put(id, new Dataset(id, name, 0, 0));
+  /** The newest come first, so that a folder from before a parting joins a longer history. */
+  private static List<List<Found>> byHistory(List<Found> found) {
+    var groups = new ArrayList<List<Found>>();
+    for (Found folder :
+        found.stream().sorted(Comparator.comparingLong(each -> -each.history.cut())).toList()) {
+      groups.stream()
+          .filter(group -> group.stream().noneMatch(folder::partsFrom))
+          .findFirst()
+          .ifPresentOrElse(
+              group -> group.add(folder), () -> groups.add(new ArrayList<>(List.of(folder))));
     }
+    return groups;
   }
 
   /**
    * The datasets as the best-informed folder last knew them, and any that it did not know, with the
-   * highest cut that any folder shows.
+   * highest cut that any folder shows. Of two histories' retentions, the longer counts.
    */
   public Service.Catalog catalog() {
-    return new Service.Catalog(
-        highestCut(), datasets.values().stream().map(Dataset::info).toList());
+    var datasets = new LinkedHashMap<String, DatasetInfo>();
+    long cut = 0;
+    for (HistorySalvage history : histories) {
+      Service.Catalog part = history.catalog();
+      cut = Math.max(cut, part.cut());
+      part.datasets().forEach(dataset -> datasets.merge(dataset.name(), dataset, Salvage::longer));
+    }
+    return new Service.Catalog(cut, List.copyOf(datasets.values()));
   }
 
-  private long highestCut() {
-    return checkpoints.values().stream().reduce(newest.cut(), Math::max);
+  private static DatasetInfo longer(DatasetInfo one, DatasetInfo other) {
+    boolean forever = one.retentionMillis() == 0 || other.retentionMillis() == 0;
+    return new DatasetInfo(
+        one.name(),
+        forever ? 0 : Math.max(one.retentionMillis(), other.retentionMillis()),
+        Math.min(one.horizonMillis(), other.horizonMillis()));
   }
 
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
-    var chunks = new HashSet<ChunkKey>();
-    // Other horizons may be from before a longer retention, and would drop readings that count.
-    boolean current = doubt().isEmpty();
-    folders.forEach((name, disk) -> {
-      Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
-      for (TileFolders.Found tile : TileFolders.list(disk)) {
-        if (datasets.get(tile.dataset()) instanceof Dataset dataset) {
-          Consumer<Rows> saved =
-              rows ->
-                  pages.accept(
-                      page(dataset, current ? dataset.horizonOfTile(tile.tile()) : 0, rows));
-          new StoredTile(disk, tile.folder()).salvage(saved, named);
-          // An unfinished copy vouches for nothing, so what it lacks is no further loss.
-          new StoredTile(disk, tile.incoming()).salvage(saved, _ -> {});
-        }
-      }
-      readBuffer(
-          disk,
-          (key, chunk) -> {
-            chunks.add(key);
-            for (Chunk.Part part : chunk.parts()) {
-              if (datasets.get(part.dataset()) instanceof Dataset dataset) {
-                pages.accept(
-                    page(
-                        dataset,
-                        current ? dataset.horizonOfStream(key.stream()) : 0,
-                        RowsCodec.decode(part.rows())));
-              }
-            }
-          },
-          named);
-    });
-    if (ledger != null) {
-      new Shortfall(ledger, checkpoints, chunks).report(losses);
+    histories.forEach(history -> history.read(pages, losses));
+    if (histories.size() > 1) {
+      losses.accept(
+          Loss.uncounted(
+              "the folders %s have different histories. The readings of each are saved, even those that another has dropped"
+                  .formatted(folderNames)));
     }
-    doubt().map(Loss::uncounted).ifPresent(losses);
-  }
-
-  /** Why no ledger here is sound, and as new as the rest of the folders. */
-  private Optional<String> doubt() {
-    if (ledger == null || ledger.cut() < highestCut()) {
-      return Optional.of(
-          "none of these folders has a current ledger to say which tiles are missing");
-    }
-    if (ledger.isDamaged()) {
-      return Optional.of(
-          "the ledger is damaged after cut %d, so it cannot say which later writes are missing"
-              .formatted(ledger.cut()));
-    }
-    return Optional.empty();
   }
 
   /**
@@ -201,57 +133,6 @@ public final class Salvage {
    * @param owners the node of each folder, where that is known
    */
   public Optional<Loss> unseen(Map<String, NodeId> owners) {
-    if (ledger == null || doubt().isPresent()) {
-      return Optional.empty();
-    }
-    Group group = ledger.group();
-    var missing = new HashSet<>(group.voters());
-    groups.forEach((folder, known) -> {
-      if (known.equals(group)) {
-        missing.remove(owners.get(folder));
-      }
-    });
-    int voters = group.voters().size();
-    return voters > 1 && missing.size() > voters / 2
-        ? Optional.of(
-            Loss.uncounted(
-                "the ledger here ends at cut %d, and its %d other members may have gone on without it"
-                    .formatted(ledger.cut(), missing.size())))
-        : Optional.empty();
-  }
-
-  private static void readBuffer(
-      Disk disk, BiConsumer<ChunkKey, Chunk> chunks, Consumer<Loss> losses) {
-    for (String path : LogFile.list(disk)) {
-      LogScan scan = LogScan.of(disk, path);
-      for (LogScan.Gap gap : scan.gaps()) {
-        String bytes = (gap.until() - gap.from()) + " bytes from byte " + gap.from();
-        losses.accept(
-            Loss.uncounted(
-                gap.torn()
-                    ? path
-                        + " ends in half a record, "
-                        + bytes
-                        + ". If a power loss or a full disk left it so, it was not acknowledged"
-                    : path + " has damaged records, in " + bytes));
-      }
-      for (LogFile.Place place : scan.places()) {
-        if (LogFile.read(disk, place) instanceof Chunk chunk) {
-          chunks.accept(place.key(), chunk);
-        } else {
-          losses.accept(Loss.uncounted(path + " has a damaged record at byte " + place.offset()));
-        }
-      }
-    }
-  }
-
-  private static Export.Page page(Dataset dataset, long horizonMillis, Rows rows) {
-    var kept = new RowsBuilder(rows.size());
-    for (int row = 0; row < rows.size(); row++) {
-      if (rows.timeMillis()[row] >= horizonMillis) {
-        kept.add(rows, row);
-      }
-    }
-    return new Export.Page(dataset.name(), kept.build());
+    return histories.stream().flatMap(history -> history.unseen(owners).stream()).findFirst();
   }
 }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cell.Run;
+import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Loss;
 import io.gridfold.reading.Box;
@@ -96,6 +97,25 @@ class DamagedSegmentTest {
     salvage();
     assertEquals(ROWS, saved.size());
     assertTrue(losses.getFirst().what().startsWith("tile/manifest is missing"));
+  }
+
+  /** As when a folder has been put together from two copies. */
+  @Test
+  void aSoundSegmentThatIsNotTheManifestsIsLeftOut() {
+    var other =
+        new Rig(new StoreSettings(8, 512, 3, 512, 512, 2_000, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
+    other.add(
+        IntStream.range(0, ROWS)
+            .mapToObj(
+                i -> new Reading("%06d".formatted(i) + (i % 4 == 0 ? "" : "x"), i, i, i, i + 1))
+            .toList());
+    other.checkpoint();
+    rig.disk.delete(PATH);
+    AtomicFile.write(rig.disk, PATH, other.disk.bytes(PATH));
+    salvage();
+    assertEquals(
+        List.of(Loss.uncounted(PATH + " is damaged: it is not the segment that was written")),
+        losses);
   }
 
   @Test

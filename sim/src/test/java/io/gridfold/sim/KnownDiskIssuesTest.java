@@ -59,8 +59,7 @@ final class KnownDiskIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(STALE)
-  void norOneThatHasOutrunThatNodeAndRestarted() {
+  void onceThatNodeIsBackItShowsNoLessThoughItHasOutrunItAndRestarted() {
     var fork = new LostHistory();
     scene = fork.scene;
     scene.nodes().forEach(node -> node.host().disk().allowStops(_ -> {}));

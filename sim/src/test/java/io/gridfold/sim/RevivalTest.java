@@ -66,6 +66,19 @@ final class RevivalTest {
     scene.finish();
   }
 
+  /** They see just what the former members in the first test see, who must not serve. */
+  @Test
+  @ExpectedToFail("the members wait")
+  void restartedMembersServeWhileAllOtherNodesAreAway() {
+    scene = new Scene(1, Scene.oneTile(), 5);
+    scene.nodes().subList(3, 5).forEach(this::stop);
+    List<Member> members = scene.nodes().subList(0, 3);
+    members.forEach(node -> node.host().losePower());
+    assertTrue(
+        scene.world.runUntil(() -> members.stream().allMatch(Member::isReady), 60 * SECONDS),
+        "the members wait");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void thoughTheOthersReachOnlyOneOfThem(int reached) {
@@ -145,7 +158,7 @@ final class RevivalTest {
         .network()
         .setWrapper((_, message) ->
             message instanceof TellSeen seen
-                ? new TellSeen(seen.clusterId(), 0, 0, false, false)
+                ? new TellSeen(seen.clusterId(), 0, 0, false, false, seen.history())
                 : message);
     founder.host().crash();
     assertRefuse(List.of(founder));

@@ -125,6 +125,20 @@ class WrongClockTest {
     }
   }
 
+  /** The two see the same as after an hour's outage in which the other's clock stood still. */
+  @Test
+  @ExpectedToFail("is off by")
+  void evenIfItWentWrongWhileBothWereDown() {
+    Rig rig = start(Settings.tiny(), 3);
+    rig.cluster().remove(rig.health().inLedger("member").getFirst());
+    rig.health().awaitPair(rig.world().nowNanos());
+    List<Member> pair = List.copyOf(rig.cluster().members());
+    pair.forEach(node -> node.host().losePower());
+    pair.getFirst().host().skewWallClock(3_600_000);
+    assertTrue(rig.world().runUntil(() -> pair.stream().allMatch(Member::isReady), 30 * SECONDS));
+    assertAllShow(rig, 0, 3);
+  }
+
   @Test
   void theStatusOfAPairDoesNotBlameTheRightClock() {
     Rig rig = start(Settings.tiny(), 3);

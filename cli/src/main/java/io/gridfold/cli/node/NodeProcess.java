@@ -59,6 +59,7 @@ final class NodeProcess {
       Env env = RealEnv.start(options.dir, scheduler, peerSettings, meters);
       env.disk().deleteIfRoom(WarmUp.NAME);
       var node = new Node(env, config, thresholds.tuning(), thresholds.store());
+      node.listenBeforeFounding();
       boolean firstStart = !node.recallCluster();
       Duration warmUp = options.warmUpTime(thresholds.tuning().isSmall(), firstStart);
       // Both ports are open before the node acts, so a mistyped one disturbs no cluster.

@@ -31,13 +31,7 @@ final class MovedOutsidersTest {
 
   @Test
   void theirSeedHasLeftTheCluster() {
-    Member gone = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
-    joinThrough(gone);
-    drain(gone);
-    scene.rig.cluster().remove(gone);
-    scene.rig.health().await(() -> scene.rig.health().of(gone).isEmpty(), "it is not forgotten");
-    List.of(first, second).forEach(node -> node.host().crash());
-    scene.rig.health().await();
+    joinThroughANodeThatLeaves();
     stopAll();
     assertServe(scene.copy(first, "m", seed("n3")), scene.copy(second, "m", seed("n3")));
   }
@@ -51,7 +45,7 @@ final class MovedOutsidersTest {
     drain(drained);
     stopAll();
     if (withoutSpareSeeds) {
-      List.of(first, second).forEach(node -> node.host().disk().loseFile("seeds"));
+      List.of(first, second).forEach(node -> node.host().disk().loseFile("spare-seeds"));
     }
     scene.rig.cluster().release(drained);
     assertServe(scene.copy(first, "m", seed("n3")), scene.copy(second, "m", seed("n3")));
@@ -60,18 +54,43 @@ final class MovedOutsidersTest {
   @Test
   void copiesThatAreGivenOnlyEachOtherNeverReachTheLiveCluster() {
     join();
+    assertNeverReachTheLiveCluster(seed("n4m"), seed("n3m"));
+  }
+
+  @Test
+  void norDoesOneThatIsGivenTheAddressFromWhichItsSeedHasMoved() {
+    Member seed = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
+    joinThrough(seed);
+    scene.rig.cluster().remove(seed);
+    Member moved = scene.copy(seed, "m", scene.contacts(""));
+    assertTrue(scene.world.runUntil(moved::isReady, 10 * SECONDS));
+    scene.world.runFor(2 * SECONDS);
+    assertNeverReachTheLiveCluster(seed("n3"), seed("n3"));
+  }
+
+  /** The copies cannot tell this from {@link #theirSeedHasLeftTheCluster}. */
+  @Test
+  @ExpectedToFail("a copy reaches the live cluster")
+  void norOneThatIsGivenASeedThatHasLeft() {
+    joinThroughANodeThatLeaves();
+    assertNeverReachTheLiveCluster(seed("n3"), seed("n3"));
+  }
+
+  private void assertNeverReachTheLiveCluster(Contacts ofFirst, Contacts ofSecond) {
     List<Host> live = List.copyOf(scene.world.hosts());
     var crossings = new ArrayList<String>();
     scene
         .world
         .network()
         .setFilter((from, to, message) ->
-            live.contains(from) == live.contains(to)
+            !to.isUp()
+                || live.contains(from) == live.contains(to)
                 || crossings.add(from + " to " + to + ": " + message));
-    scene.copy(first, "m", seed("n4m"));
-    scene.copy(second, "m", seed("n3m"));
+    scene.copy(first, "m", ofFirst);
+    scene.copy(second, "m", ofSecond);
     scene.world.runFor(15 * SECONDS);
-    assertEquals(List.of(), crossings.stream().limit(3).toList());
+    assertEquals(
+        List.of(), crossings.stream().limit(3).toList(), "a copy reaches the live cluster");
   }
 
   /** The two cannot tell this from the test above, nor the members from having old disks. */
@@ -94,6 +113,16 @@ final class MovedOutsidersTest {
     first = scene.rig.cluster().start(first.host(), first.machine(), seed("n4"));
     assertTrue(scene.world.runUntil(first::isReady, 10 * SECONDS));
     scene.world.runFor(SECONDS);
+  }
+
+  private void joinThroughANodeThatLeaves() {
+    Member gone = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
+    joinThrough(gone);
+    drain(gone);
+    scene.rig.cluster().remove(gone);
+    scene.rig.health().await(() -> scene.rig.health().of(gone).isEmpty(), "it is not forgotten");
+    List.of(first, second).forEach(node -> node.host().crash());
+    scene.rig.health().await();
   }
 
   private void joinThrough(Member seed) {

@@ -1,0 +1,165 @@
+package io.gridfold.ledger;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.gridfold.env.CheckedFile;
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Stored;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which start of a lone founder wrote each cut of a ledger, up to {@code cut}. A founder on a copy
+ * of its folder numbers its cuts anew, so two ledgers of one cluster may have different entries
+ * under one number. They are the same up to a cut if the same start wrote it in both.
+ *
+ * @param founder null if the ledger has several members, or nothing is known of it
+ * @param spans oldest first. Nothing is known of the cuts before the first
+ */
+public record History(
+    @JsonProperty("clusterId") long clusterId,
+    @JsonProperty("founder") @Nullable NodeId founder,
+    @JsonProperty("cut") long cut,
+    @JsonProperty("spans") List<Span> spans) {
+  public static final History NONE = new History(0, null, 0, List.of());
+
+  private static final String PATH = "history";
+  private static final int MOST_SPANS = 500;
+
+  /**
+   * The cuts that one start wrote, which end where the next span begins.
+   *
+   * @param startedMillis 0 if it is not known
+   */
+  public record Span(
+      @JsonProperty("firstCut") long firstCut,
+      @JsonProperty("bootNonce") long bootNonce,
+      @JsonProperty("startedMillis") long startedMillis) {}
+
+  /** How a node's history stands to that of the running founder. */
+  public enum Standing {
+    /** The founder has all of it, or nothing shows otherwise. */
+    KEPT,
+    /** They have parted, and the founder's may be the second. */
+    LOST,
+    /** They have parted, and the node's is the second: from a trial, or given up by an operator. */
+    SECOND
+  }
+
+  /** The ledger's only member, or null if it has several. */
+  public static @Nullable NodeInfo founderIn(ClusterMap map) {
+    Voters voters = map.header().voters();
+    return voters.current().size() == 1 && voters.next().isEmpty()
+        ? map.node(voters.current().getFirst())
+        : null;
+  }
+
+  /**
+   * The history of a ledger that has this map at this cut. A map names only the founder's latest
+   * start, so the earlier ones are taken from here, if that one is here too.
+   */
+  public History of(ClusterMap map, long atCut) {
+    if (!(founderIn(map) instanceof NodeInfo member) || member.incarnation() == 0) {
+      return NONE;
+    }
+    int latest = spans.stream().map(Span::bootNonce).toList().indexOf(member.bootNonce());
+    return new History(
+        map.header().clusterId(),
+        member.id(),
+        atCut,
+        latest < 0
+            ? List.of(new Span(member.incarnation(), member.bootNonce(), 0))
+            : List.copyOf(spans.subList(0, latest + 1)));
+  }
+
+  /** With a start that is about to write the next cut. */
+  public History continuedBy(long bootNonce, long nowMillis) {
+    return new History(
+        clusterId,
+        founder,
+        cut,
+        Stream.concat(spans.stream(), Stream.of(new Span(cut + 1, bootNonce, nowMillis)))
+            .skip(Math.max(0, spans.size() + 1 - MOST_SPANS))
+            .toList());
+  }
+
+  /** Whether the last start has written a cut. */
+  public boolean hasGoneOn() {
+    return !spans.isEmpty() && spans.getLast().firstCut <= cut;
+  }
+
+  /** Whether some cut that both have is not the same in both. */
+  public boolean partsFrom(History other) {
+    return firstDifference(other, Math.min(cut, other.cut)).isPresent();
+  }
+
+  /**
+   * Call it on the running founder's, whose last start writes all cuts to come. Of two histories,
+   * the second is the one that left their last common start at the lower cut, or else later by the
+   * founder's clock. In doubt it is the founder's, since a stop loses nothing.
+   */
+  public Standing standingOf(History node) {
+    OptionalLong fork = firstDifference(node, node.cut);
+    if (fork.isEmpty()) {
+      return Standing.KEPT;
+    }
+    long at = fork.orElseThrow();
+    boolean first =
+        spanAt(at - 1) != null
+            && node.spanAt(at - 1) != null
+            && spanAt(at) instanceof Span ours
+            && node.spanAt(at) instanceof Span theirs
+            && (ours.firstCut < at || (theirs.firstCut == at && beganBefore(ours, theirs)));
+    return first ? Standing.SECOND : Standing.LOST;
+  }
+
+  /** Whether the other history parted after a cut, and from the last start of this one. */
+  public boolean ranBeside(History other, long afterCut) {
+    return firstDifference(other, other.cut).stream()
+        .anyMatch(at -> at > afterCut && at >= spans.getLast().firstCut);
+  }
+
+  private boolean beganBefore(Span ours, Span theirs) {
+    return ours.firstCut <= cut
+        && !ClusterClock.isUnset(ours.startedMillis)
+        && ours.startedMillis < theirs.startedMillis;
+  }
+
+  private OptionalLong firstDifference(History other, long throughCut) {
+    return Stream.concat(spans.stream(), other.spans.stream())
+        .mapToLong(Span::firstCut)
+        .filter(at -> clusterId == other.clusterId && at <= throughCut)
+        .filter(at ->
+            spanAt(at) instanceof Span ours
+                && other.spanAt(at) instanceof Span theirs
+                && ours.bootNonce != theirs.bootNonce)
+        .min();
+  }
+
+  private @Nullable Span spanAt(long at) {
+    for (Span span : spans.reversed()) {
+      if (span.firstCut <= at) {
+        return span;
+      }
+    }
+    return null;
+  }
+
+  /** A missing or damaged file counts as {@link #NONE}. Blocks on the disk. */
+  public static History read(Disk disk) {
+    try {
+      byte[] body = CheckedFile.read(disk, PATH);
+      return body == null ? NONE : Stored.decode(body, History.class);
+    } catch (DamagedFileException _) {
+      return NONE;
+    }
+  }
+
+  /** Says whether there was room. Blocks on the disk. */
+  public boolean write(Disk disk) {
+    return CheckedFile.write(disk, PATH, Stored.encode(this));
+  }
+}
