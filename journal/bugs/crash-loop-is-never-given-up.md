@@ -17,4 +17,5 @@ to another if there is one, and it is given up whenever it is silent, with no wa
 
 **What is left.** A ledger on three machines does not drop such a member, so a restart of another needs it to answer between its crashes. A new leader counts anew.
 
-**Tests.** `FailingNodeTest`, whose two crash loops failed before.
+**Tests.** `FailingNodeTest`, whose two crash loops failed before, and `known-issues/crash-loop.py`. As found, that script asked whether the status said `given_up` at one instant,
+which it does only between starts. It now asks whether the vote and the copies have gone.
