@@ -16,7 +16,7 @@
 - `ledger.History` lists which start wrote each cut. The founder adds itself before it writes, and keeps the list in its folder, so the list goes back with the folder. Two ledgers are the same up to a cut if one start wrote it in both.
 - `node.HistoryFence` lets entries in only from the founder, and only from a process whose history continues the node's. A starting node takes its first map from anyone, and drops it if it is of another history.
 - A node that has lost the founder for 2.5 s gives its peers no readings, since they may be in another history by then.
-- Of two histories, the second stops. That is the one that left their last common start at the lower cut, or at the same cut later by the founder's clock. In doubt, the founder stops.
+- Of two histories, the second stops. That is the one that left their last common start at the lower cut, or at the same cut later by every clock that the two starts heard. In doubt, the founder stops.
   So it does if a node that it had registered before the parting has followed a copy of it.
 
 | option | why not |
@@ -28,9 +28,11 @@
 
 One mistake on the way: a trial's copy registers before it is compared, and so passed for a live node that had followed a copy. The script caught it.
 
-**What is left.** Where both histories begin at the same cut, only the clock says which came first. A trial that starts before the stopped live founder does is the first, so its folders can still stop that founder.
-A founder's clock that is behind at its second start stops the node in its place. Either way nothing is mixed or deleted, and the one that stops says why.
-Both have tests in `TwoHistoriesTest` that are expected to fail, and each has a twin with the same folders and messages that needs the other verdict.
+A second mistake: at first the founder's clock alone ordered two starts. One that had gone back with the folder then stopped the node, and kept the founder answering from its past.
+Now a start notes the earliest and the latest clock among its own and those of the nodes that answer it, so it takes all of those being wrong alike.
+
+**What is left.** A trial that starts before the stopped live founder does is the first history, so its folders can still stop that founder. Nothing is mixed or deleted, and the founder says why.
+`aTrialThatBeganBeforeTheLiveFounderRestartedDoesNotStopIt` is expected to fail: the same folders and messages arise when the founder has gone back, and then it must stop.
 Histories that part under a founder of 0.4.0 are compared only at a node's start, as before. [Some old folders nothing can tell](old-disks-that-nothing-can-tell.md).
 
 **Cost.** Only beside a lone founder: no relays, one round trip at each start, and one small write on the founder. Beside a founder of 0.4.0, a node waits 3 s after its own or the founder's start.

@@ -34,7 +34,13 @@ public sealed interface ControlMessage extends Message {
    * @param history that of its folder
    */
   record TellSeen(
-      long clusterId, long cut, long groupIndex, boolean complete, boolean inTouch, History history)
+      long clusterId,
+      long cut,
+      long groupIndex,
+      boolean complete,
+      boolean inTouch,
+      History history,
+      long clockMillis)
       implements ControlMessage {}
 
   /**

@@ -6,6 +6,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -32,12 +33,18 @@ public record History(
   /**
    * The cuts that one start wrote, which end where the next span begins.
    *
-   * @param startedMillis 0 if it is not known
+   * @param startedMillis when it began, by the earliest clock that it heard, or 0 if not known
+   * @param doubtMillis how much later that was by the latest
    */
   public record Span(
       @JsonProperty("firstCut") long firstCut,
       @JsonProperty("bootNonce") long bootNonce,
-      @JsonProperty("startedMillis") long startedMillis) {}
+      @JsonProperty("startedMillis") long startedMillis,
+      @JsonProperty("doubtMillis") long doubtMillis) {
+    private long latestMillis() {
+      return startedMillis + doubtMillis;
+    }
+  }
 
   /** How a node's history stands to that of the running founder. */
   public enum Standing {
@@ -71,7 +78,7 @@ public record History(
         member.id(),
         atCut,
         latest < 0
-            ? List.of(new Span(member.incarnation(), member.bootNonce(), 0))
+            ? List.of(new Span(member.incarnation(), member.bootNonce(), 0, 0))
             : List.copyOf(spans.subList(0, latest + 1)));
   }
 
@@ -81,9 +88,19 @@ public record History(
         clusterId,
         founder,
         cut,
-        Stream.concat(spans.stream(), Stream.of(new Span(cut + 1, bootNonce, nowMillis)))
+        Stream.concat(spans.stream(), Stream.of(new Span(cut + 1, bootNonce, nowMillis, 0)))
             .skip(Math.max(0, spans.size() + 1 - MOST_SPANS))
             .toList());
+  }
+
+  /** With another node's clock at the last start, so that one wrong clock decides nothing. */
+  public History withClock(long millis) {
+    Span last = spans.getLast();
+    long earliest = Math.min(last.startedMillis, millis);
+    long doubt = Math.max(last.latestMillis(), millis) - earliest;
+    var widened = new ArrayList<>(spans);
+    widened.set(spans.size() - 1, new Span(last.firstCut, last.bootNonce, earliest, doubt));
+    return new History(clusterId, founder, cut, List.copyOf(widened));
   }
 
   /** Whether the last start has written a cut. */
@@ -98,8 +115,8 @@ public record History(
 
   /**
    * Call it on the running founder's, whose last start writes all cuts to come. Of two histories,
-   * the second is the one that left their last common start at the lower cut, or else later by the
-   * founder's clock. In doubt it is the founder's, since a stop loses nothing.
+   * the second is the one that left their last common start at the lower cut, or else later by all
+   * clocks. In doubt it is the founder's, since a stop loses nothing.
    */
   public Standing standingOf(History node) {
     OptionalLong fork = firstDifference(node, node.cut);
@@ -124,8 +141,8 @@ public record History(
 
   private boolean beganBefore(Span ours, Span theirs) {
     return ours.firstCut <= cut
-        && !ClusterClock.isUnset(ours.startedMillis)
-        && ours.startedMillis < theirs.startedMillis;
+        && !ClusterClock.isUnset(ours.latestMillis())
+        && ours.latestMillis() < theirs.startedMillis;
   }
 
   private OptionalLong firstDifference(History other, long throughCut) {

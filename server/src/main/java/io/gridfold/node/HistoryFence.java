@@ -96,8 +96,10 @@ final class HistoryFence {
   void onHistory(NodeId from, long process, History told) {
     if (from.equals(told.founder())) {
       onFounders(from, process, told);
-    } else if (histories.ofFounder().founder() != null) {
-      context.send(from, new TellHistory(histories.ofFounder()));
+    } else {
+      if (histories.ofFounder().hasGoneOn()) {
+        context.send(from, new TellHistory(histories.ofFounder()));
+      }
       var _ = heeds(from, process, told);
     }
   }

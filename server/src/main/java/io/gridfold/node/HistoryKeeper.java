@@ -63,6 +63,14 @@ final class HistoryKeeper {
     }
   }
 
+  /** A lone founder notes the others' clocks until it has written, and so before it tells them. */
+  void onClock(long millis) {
+    History own = ofFounder();
+    if (own.founder() != null && !own.hasGoneOn()) {
+      founders = own.withClock(millis);
+    }
+  }
+
   /** Takes the history of a founder that has all of the view's. */
   void adopt(History told) {
     founders = told;

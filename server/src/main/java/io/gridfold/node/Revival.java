@@ -109,7 +109,8 @@ final class Revival {
             consensus.known().index(),
             found != null,
             context.freshness().isInTouch(),
-            histories.ofFolder()));
+            histories.ofFolder(),
+            context.env().wallClock().millis()));
   }
 
   /** A sole member's folder may be from before the others joined, and then they speak first. */
@@ -120,6 +121,7 @@ final class Revival {
   }
 
   void onTell(NodeId from, long process, TellSeen seen) {
+    histories.onClock(seen.clockMillis());
     if (!fence.heeds(from, process, seen.history())) {
       if (inquiry instanceof Inquiry open) {
         // It has not answered for this history, though it does answer pings.

@@ -158,7 +158,8 @@ final class RevivalTest {
         .network()
         .setWrapper((_, message) ->
             message instanceof TellSeen seen
-                ? new TellSeen(seen.clusterId(), 0, 0, false, false, seen.history())
+                ? new TellSeen(
+                    seen.clusterId(), 0, 0, false, false, seen.history(), seen.clockMillis())
                 : message);
     founder.host().crash();
     assertRefuse(List.of(founder));

@@ -107,13 +107,14 @@ final class TwoHistoriesTest {
     List.of(founder, late, added).forEach(node -> assertEquals(List.of(DUE), counts(node)));
   }
 
-  /** By its clock, all is as when the first history has been put back. */
-  @Test
-  @ExpectedToFail("the founder goes on")
-  void aFounderWhoseClockWentBackWithItsFolderIsStoppedToo() {
+  /** By the founder's clock, all is as when the first history has been put back. */
+  @ParameterizedTest
+  @CsvSource({"0, -3600000", "3600000, 0"})
+  void aFounderWhoseClockWentBackWithItsFolderIsStoppedToo(long firstMillis, long secondMillis) {
+    founder.host().skewWallClock(firstMillis);
     writeTheFirstHistory(true);
     stop(late);
-    founder.host().skewWallClock(-3_600_000);
+    founder.host().skewWallClock(secondMillis);
     writeTheSecondHistory(100);
     scene.rig.cluster().release(late);
     scene.world.runFor(5 * SECONDS);
