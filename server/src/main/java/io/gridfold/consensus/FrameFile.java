@@ -54,7 +54,7 @@ final class FrameFile {
     }
     forget();
     size = disk.size(path);
-    var bytes = new FileRange(new FailingDisk(disk), path, 0, size);
+    var bytes = new FileRange(new FailingDisk(disk, _ -> false), path, 0, size);
     bytes.readInto(crc, size);
     long at = 0;
     for (int length; (length = bodyLength(bytes, at)) > 0; at += HEADER_BYTES + length) {

@@ -2,15 +2,17 @@ package io.gridfold.env;
 
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.FileSystemException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A folder on a disk that may be failing. It cannot be changed. A page that cannot be read comes
  * back as bytes that pass no checksum, so it costs only the blocks that lie in it.
+ *
+ * @param isDamage which errors count, besides a bad sector
  */
-public record FailingDisk(Disk disk) implements Disk {
+public record FailingDisk(Disk disk, Predicate<UncheckedIOException> isDamage) implements Disk {
   private static final int PAGE_BYTES = 4096;
 
   @Override
@@ -18,8 +20,7 @@ public record FailingDisk(Disk disk) implements Disk {
     try {
       return disk.read(path, offset, length);
     } catch (UncheckedIOException failure) {
-      // A file that cannot be opened, for want of permission perhaps, is the operator's to mend.
-      if (failure.getCause() instanceof FileSystemException) {
+      if (!isDamage.test(failure)) {
         throw failure;
       }
       return readByPages(path, offset, length);

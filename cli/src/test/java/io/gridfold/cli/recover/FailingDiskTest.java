@@ -1,8 +1,10 @@
-package io.gridfold.env;
+package io.gridfold.cli.recover;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -24,7 +26,7 @@ class FailingDiskTest {
           Arrays.fill(bytes, (byte) 1);
           return bytes;
         };
-    return new FailingDisk(
+    return RecoverCommand.readingRoundErrors(
         (Disk)
             Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, read));
   }
