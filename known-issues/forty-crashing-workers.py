@@ -1,6 +1,6 @@
 """Forty merge workers feed one district and crash in turn. The feed must hold, and nothing be refused.
 
-It needs a core and 1 GiB for each node.
+It needs 16 cores, 40 GiB and eight minutes.
 """
 from harness.tools import bench, verdict
 from harness.trial import Verdict, run

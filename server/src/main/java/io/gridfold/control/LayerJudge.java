@@ -81,7 +81,7 @@ final class LayerJudge {
     fine &= looks > PATIENT_LOOKS;
     // Where a new layer would land on cold nodes, a backlog that is being caught up is waited out:
     // it makes every tile heavy alike.
-    boolean wary = context.tuning().isSmall() && context.map().isLarge();
+    boolean wary = context.hasManySmallNodes();
     boolean gross =
         heaviest > 2 * tooHeavy * (wary ? Math.max(1, (double) count / layer.size()) : 1)
             || layer.size() == 1;

@@ -228,9 +228,7 @@ final class Replicas implements Policy {
     long now = context.nowNanos();
     long timeoutNanos = PATIENT_RETILES * context.tuning().retileNanos();
     wantedReaders.values().removeIf(since -> now - since > 2 * timeoutNanos);
-    return !(context.tuning().isSmall()
-            && context.map().isLarge()
-            && tile.box().untilMillis() == Box.FOREVER)
+    return !(context.hasManySmallNodes() && tile.box().untilMillis() == Box.FOREVER)
         || now - wantedReaders.computeIfAbsent(tile.id(), _ -> now) > timeoutNanos;
   }
 

@@ -227,9 +227,7 @@ final class Retiler implements Policy {
    * few tiles' nodes are too few to start from.
    */
   private Set<NodeId> warmNodes(List<Shape> replaced) {
-    return context.tuning().isSmall()
-            && context.map().isLarge()
-            && replaced.size() >= TileCounts.FEW_TILES
+    return context.hasManySmallNodes() && replaced.size() >= TileCounts.FEW_TILES
         ? replaced.stream()
             .flatMap(shape ->
                 Objects.requireNonNull(context.map().tile(shape.tile())).replicas().stream())

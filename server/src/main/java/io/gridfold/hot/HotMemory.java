@@ -31,6 +31,7 @@ public final class HotMemory {
   private long headBytes;
   private long clock;
   private boolean rebuilding;
+  private boolean allowed = true;
 
   /** A block has found no hole, and nothing has been dropped since. */
   private boolean lacksRoom;
@@ -115,9 +116,14 @@ public final class HotMemory {
     return lacksRoom || poolBytes > pool.capacityBytes / 32 * 31 || heapBytes > mostHeapBytes;
   }
 
+  /** An index that has begun goes on. */
+  public synchronized void allowBeginning(boolean allow) {
+    allowed = allow;
+  }
+
   /** Slabs fill the heap's share in the end, so they do not count: the oldest will make room. */
   synchronized boolean mayBegin() {
-    return pool.capacityBytes > 0 && headBytes <= mostHeapBytes / 3 * 2;
+    return allowed && pool.capacityBytes > 0 && headBytes <= mostHeapBytes / 3 * 2;
   }
 
   /**

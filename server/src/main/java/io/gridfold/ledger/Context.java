@@ -65,6 +65,11 @@ public record Context(
     return env.meters().gauge(name, help);
   }
 
+  /** Such nodes share their machines' cores, and each must compile all the code that it runs. */
+  public boolean hasManySmallNodes() {
+    return tuning.isSmall() && map().isLarge();
+  }
+
   /**
    * The share of the buffer that is in use, on the node that holds the most of it. Tiny writes take
    * little of its disk, but each cut stays in every node's heap and in the ledger's snapshots.

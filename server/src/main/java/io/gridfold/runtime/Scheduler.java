@@ -48,7 +48,11 @@ public final class Scheduler {
   private final Pool bodies;
   private final ClientLoops loops;
 
-  public Scheduler(int cores, Meters meters) {
+  /**
+   * A small node has memory for only seconds of rows, so its feed soon waits for a seal. Seals then
+   * keep the feed's priority, or other nodes' refusals of that very feed would starve them.
+   */
+  public Scheduler(int cores, boolean small, Meters meters) {
     loops = new ClientLoops(cores, NICE);
     int threads = Math.max(2, cores);
 
@@ -60,7 +64,9 @@ public final class Scheduler {
     io = new Pool("io", Math.max(4, cores), () -> {}, meters);
     large = new Pool("heavy", threads, () -> largeShare.join(NICE), meters);
     bodies = new Pool("bodies", Math.ceilDiv(cores, 2), () -> largeShare.join(NICE), meters);
-    background = new Pool("background", threads, () -> backgroundShare.join(NICE), meters);
+    int backgroundNice = small ? 0 : NICE;
+    background =
+        new Pool("background", threads, () -> backgroundShare.join(backgroundNice), meters);
   }
 
   private double foldingCores() {

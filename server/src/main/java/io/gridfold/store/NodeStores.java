@@ -212,6 +212,11 @@ final class NodeStores implements Stores {
   }
 
   @Override
+  public void allowSmallHotIndexes(boolean allowed) {
+    hotMemory.allowBeginning(allowed || !settings.hasSmallHotIndex());
+  }
+
+  @Override
   public void hurryBuilds(boolean hurry) {
     hurrying = hurry;
   }

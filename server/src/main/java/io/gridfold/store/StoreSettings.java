@@ -72,6 +72,11 @@ public record StoreSettings(
     return HotShape.of(binRows, Math.min(recentMillis, HOT_MILLIS));
   }
 
+  /** Whether even the smallest bins leave the hot indexes room for few slabs. */
+  boolean hasSmallHotIndex() {
+    return hotBytes < (long) HOT_BYTES_A_BIN_ROW * binRows;
+  }
+
   /** The heap for the indexes' heads, bounds and saved boxes. */
   long hotHeapBytes() {
     return Math.max(1 << 20, bytesFor(HeapShare.HOT_INDEXES));

@@ -43,6 +43,9 @@ public interface Stores {
    */
   void allowRegrouping(boolean allowed);
 
+  /** Whether a tile may begin a hot index that has room for few slabs. At first it may. */
+  void allowSmallHotIndexes(boolean allowed);
+
   /** Whether a seal or a compaction is under way that keeps a core busy for a while. */
   boolean isBuildingMuch();
 

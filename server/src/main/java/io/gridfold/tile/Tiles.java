@@ -145,7 +145,7 @@ public final class Tiles {
       }
     }
     seenCut = context.view().cut();
-    followFeatures();
+    configureStores();
     reconcile();
     context.loop().every(TICK_NANOS, this::tick);
   }
@@ -461,12 +461,14 @@ public final class Tiles {
     progressListeners.forEach(Runnable::run);
   }
 
-  private void followFeatures() {
+  private void configureStores() {
     stores.allowRegrouping(context.map().has(Feature.REGROUPED_HOURS));
+    // It would hold little of a window, and running and compiling it starves a cold cluster.
+    stores.allowSmallHotIndexes(!context.hasManySmallNodes());
   }
 
   private void tick() {
-    followFeatures();
+    configureStores();
     checkpointer.tick();
     if (!acquirer.isOpening()) {
       scrubber.tick();

@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.Meters;
 import io.gridfold.env.Turn;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,22 @@ class SchedulerTest {
     });
     assertTrue(same.join());
     var _ = alone.group.shutdownGracefully();
+  }
+
+  @Test
+  void onlyASmallNodeSealsAtTheFeedsPriority() throws Exception {
+    var small = new Scheduler(1, true, new PrometheusMeters());
+    var large = new Scheduler(1, false, new PrometheusMeters());
+    assertEquals(niceOf(small.feed), niceOf(small.background));
+    assertEquals(Math.max(5, niceOf(large.feed)), niceOf(large.background));
+    var _ = small.connections().shutdownGracefully();
+    var _ = large.connections().shutdownGracefully();
+  }
+
+  private static int niceOf(Pool pool) throws Exception {
+    var read = new FutureTask<>(() -> Files.readString(Path.of("/proc/thread-self/stat")));
+    pool.execute(read);
+    return Integer.parseInt(read.get().replaceAll("(?s).*\\) (?:\\S+ ){16}(\\S+).*", "$1"));
   }
 
   @Test

@@ -51,7 +51,7 @@ final class NodeProcess {
 
   private void run() throws IOException, InterruptedException {
     var thresholds = Thresholds.of(memory.memoryBytes(), memory.hotBytes(), options.thresholds);
-    var scheduler = new Scheduler(config.cores(), meters);
+    var scheduler = new Scheduler(config.cores(), thresholds.tuning().isSmall(), meters);
     HttpSettings httpSettings = httpSettings(scheduler);
     PeerSettings peerSettings = peerSettings();
     try (var lock = new FolderLock(options.dir)) {
