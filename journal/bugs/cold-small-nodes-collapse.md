@@ -35,16 +35,20 @@ These had 80 nodes at 0.2 x on 16 cores.
 | --- | --- | --- | --- |
 | no hot index | 220,000 | 3,562, in 30 s. Writes all but stopped for 15 | 60 s. Twice the feed then refused nothing |
 | and seals at the feed's priority, and a short queue | 356,000 | 402, in 5 s | 15 s |
+| **no hot index, and seals at the feed's priority: what ships** | 283,000 | 1,675, in 13 s | 30 s |
+
+The first of those is `cold-nodes-recover`, and held. The last is `new-tiles-on-small-nodes`. Its 12 tiles gave way to 2 with nothing refused, and those to 5 under twice the feed.
+No query was missed then either, but they took up to 2.5 s, and 11 attempts to write failed. So a new layer no longer collapsed, and that script still fails.
 
 ## What failed
 
 - **A lower priority for the compiler.** It has a third of the cores, but the store's vector code is many times slower until it is compiled.
 - **A short queue.** An overloaded writer gave a batch up after 0.5 s and not 2, and its gateway answered 429 at once, since acknowledgements took as long as the clients' time-out. In the simulation that cut the rows
-  that were stored twice tenfold. But 20 and 40 nodes with clients that hang up after 2 s worked off a backlog about as soon without it, and one slow writer could then have caused 429s. It was left out.
+  that were stored twice tenfold. But 20 and 40 nodes with clients that hang up after 2 s worked off a backlog about as soon without it, and one slow writer could then have caused 429s. It was left out, though both real runs with it were level sooner.
 
 ## What is left
 
-The first queries still meet cold code on every node, so `many-cold-nodes` stays open. A small node's 4 s on the stand-in serve only about 40 queries. Nothing ran on 1,000 nodes.
+The first queries still meet cold code on every node, so `many-cold-nodes` stays open. A small node's 4 s on the stand-in serve only about 40 queries. Nothing ran on 100 nodes or more.
 
 **Cost.** Such clusters search their tails and segments alone, as in 0.3.1. Once warm, the 80 nodes had a p99 of 35 to 160 ms. A small node's seals can take cores from other nodes' queries.
 
