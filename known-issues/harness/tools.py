@@ -63,8 +63,11 @@ def bench(options: str) -> list[Step]:
 
 
 def chaos(options: str) -> list[str]:
-    """Gives the promises of service that broke."""
-    done = _run("chaos", f"{options} --dir={new_folder()}/run {TINY_CHAOS if CONTROL else ''}")
+    return broken_promises(_run("chaos", f"{options} --dir={new_folder()}/run {TINY_CHAOS if CONTROL else ''}"))
+
+
+def broken_promises(done: subprocess.CompletedProcess[str]) -> list[str]:
+    """Gives the promises of service that a report of `chaos` calls broken."""
     broken = re.findall(r"^BROKEN +(\S+)", done.stdout, re.MULTILINE)
     broken = [promise for promise in broken if promise != "the-run-proves-something"]
     if done.returncode and not broken:
