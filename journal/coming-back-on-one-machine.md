@@ -40,3 +40,13 @@ One run of `bench` at 6b55b54c, with 19 minutes of history and the default memor
 After the power loss the JVMs took 2 s, the stand-in 5 and the election 2. Then all 12 cores were full, and a search took 3.8 ms in place of 0.3.
 The writes' last 13 s were 429s for the clients' backlog, while 650,000 rows a second or more were stored. That is [the floor found before](coming-back.md#a-power-loss). An emptied node needs about 50 s at the pace of copies alone.
 Nothing collapsed, and nothing was tried against these: each needs faster code. They stay in the README's known issues.
+
+## The runs of `refusals-amid-faults`: one failed
+
+They ran side by side: the first on 11 cores, and the others in turn on 5, clients included.
+
+| seed | result |
+| --- | --- |
+| 331, on four nodes | **No verdict:** it ran out of time after its last fault. By a count of its record, no owed query that was sent failed, and 21 owed writes got 429. Held-back queries were not judged |
+| 7 | passed: none of 1,858 owed queries failed |
+| 12 | **broke `queries-go-on`:** 6 of 7,749. The four that were listed began in seconds 13 to 15, on cold nodes as the first drain began. 17 owed writes failed. The cause was not traced |
