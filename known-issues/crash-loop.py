@@ -6,7 +6,7 @@ import time
 
 from harness.cluster import Cluster
 from harness.load import Feed, readings
-from harness.trial import CONTROL, Verdict, repeat, run, until
+from harness.trial import CONTROL, NoTrial, Verdict, repeat, run, until
 
 GIVE_UP = 30
 
@@ -30,6 +30,8 @@ def trial() -> Verdict:
     if not CONTROL:
         repeat(crash, 2)
     time.sleep(3 * GIVE_UP)
+    if not CONTROL and victim.log.read_text().count("joined its cluster") < 8:
+        raise NoTrial("the starts were so slow that silence alone may have told")
     status = sound[0].must("GET", "/v1/status").json()
     role = next(node["ledger"] for node in status["nodes"] if node["name"] == victim.name)
     copies = sum(victim.name in tile["replicas"] for tile in status["tiles"])

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real nginx, with its defaults or with deploy/nginx.conf. */
@@ -169,13 +170,19 @@ class ProxyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {SPEED + "/readings", SPEED + "/watch?window=5m", "/v1/backup"})
-  void butItWaitsLongerForAStream(String path) throws Exception {
+  @CsvSource({
+    SPEED + "/readings, false",
+    SPEED + "/watch?window=5m, false",
+    SPEED + "/watch?window=5m, true",
+    "/v1/backup, false"
+  })
+  void butItWaitsLongerForAStream(String path, boolean posted) throws Exception {
     startProxy(
         Files.readString(Path.of("../deploy/nginx.conf")).replace("timeout 8s", "timeout 100ms"));
     node.write(ROW).ok();
     node.service.gate = new CompletableFuture<>();
-    Process stream = curl(path).start();
+    String region = "{\"type\":\"Polygon\",\"coordinates\":[[[9,53],[10,53],[10,54],[9,53]]]}";
+    Process stream = (posted ? curl(path, "--json", region) : curl(path)).start();
     try {
       eventually("it arrives", () -> !node.service.held.isEmpty());
       Thread.sleep(500);
