@@ -9,6 +9,8 @@
 **Fix.** `Disk.oldestCall` names the oldest call that has not returned. Once that has been the same for ten times `down`, `Isolation` treats the node as it does a stalled member:
 it is unready and silent, and so is given up. The time is long because one sync of a large file can take many seconds on a sound disk.
 
+At first that held for members too. An independent test then stopped the writes of three nodes, and of a lone one, with syncs of tiles that took 50 s. Members are now judged only by their log, as before.
+
 **Cost.** Each call to the disk enters and leaves a concurrent set.
 
 **Tests.** `FailingNodeTest.aReplicaWhoseDiskHangsIsUnreadyAndLosesItsCopy`, which failed before, and `FileDiskTest.aCallThatHangsStaysTheOldest`.

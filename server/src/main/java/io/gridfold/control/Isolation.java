@@ -55,7 +55,9 @@ final class Isolation {
   private void watchDisk(long nanos) {
     boolean was = isStalled();
     stalledNanos = raftIsBusy.getAsBoolean() ? stalledNanos + nanos : 0;
-    long call = context.env().disk().oldestCall();
+    // A voter is judged by its log alone. A small cluster could not do without it.
+    boolean votes = context.map().header().voters().current().contains(context.self());
+    long call = votes ? 0 : context.env().disk().oldestCall();
     diskCallNanos = call != 0 && call == diskCall ? diskCallNanos + nanos : 0;
     diskCall = call;
     if (isStalled() && !was) {
