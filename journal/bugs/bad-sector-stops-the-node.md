@@ -8,10 +8,14 @@
 since it may have the only copy of some chunks. `recover` still reads round such a page.
 
 An independent test of the operator's tools then found two files that were left out. A bad sector in `ledger/log` stopped a member at every start, and the others waited for it
-after a power loss. That file is now read as `recover` reads, so the page fails its checksum like any damage, and a sole voter stops without a lasting verdict. One in `lock` stopped the node and `recover`,
+after a power loss. Such a log now counts as lost once two starts in a row cannot read it, and a sole voter stops without a lasting verdict. One in `lock` stopped the node and `recover`,
 and now counts as a damaged record of the owner.
+
+The first mend read the log as `recover` does, with filler for the page. An independent test showed that this **lost readings**: on a lone node, filler in the last page passed for a torn tail
+if `ledger/reach` could not be read either, and the shorter log was then written back. One passing error on all three members shortened all their logs too. It was undone.
+An error that lasts through two starts, on two members, on disks that take writes meanwhile, still counts as two lost disks.
 
 **What is left.** A node still stops on an error while it writes, opens or syncs; on a folder that is ahead of its ledger; and when the only copy of something is gone.
 In each, going on could lose readings or show too few. The guarantees list them.
 
-**Tests.** `DiskErrorsTest`, `FailingDiskTest`, and two in `LoneLogTest`. The keeping of the buffer's file has none.
+**Tests.** `DiskErrorsTest`, `FailingDiskTest`, and three in `LoneLogTest`. The keeping of the buffer's file has none.

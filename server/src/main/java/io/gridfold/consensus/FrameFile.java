@@ -4,7 +4,6 @@ import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
-import io.gridfold.env.FailingDisk;
 import io.gridfold.env.FileCheck;
 import io.gridfold.env.FileRange;
 import io.gridfold.env.StoredBody;
@@ -54,7 +53,7 @@ final class FrameFile {
     }
     forget();
     size = disk.size(path);
-    var bytes = new FileRange(new FailingDisk(disk, _ -> false), path, 0, size);
+    var bytes = new FileRange(disk, path, 0, size);
     bytes.readInto(crc, size);
     long at = 0;
     for (int length; (length = bodyLength(bytes, at)) > 0; at += HEADER_BYTES + length) {

@@ -58,6 +58,7 @@ final class Log {
    * voter would take a shorter history for the whole, so it stops.
    */
   void account(NodeId self, DamageReports reports) {
+    file.stopAtFirstReadError();
     alone = standing.known().voters().equals(List.of(self));
     DamagedFileException damage = file.damage();
     if (!alone) {

@@ -1,6 +1,7 @@
 package io.gridfold.consensus;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftLogFile {
   static final String FOLDER = "ledger";
 
+  /** An empty file, which says that a start could not read the log. */
+  private static final String UNREADABLE = "unreadable";
+
   /**
    * What a member remembers besides its log.
    *
@@ -44,6 +48,7 @@ final class RaftLogFile {
       @JsonProperty("fromIndex") long fromIndex,
       @JsonProperty("entries") List<RaftEntry> entries) {}
 
+  private final Disk disk;
   private final FrameFile log;
   private final FrameFile reach;
   private long firstFrameBytes;
@@ -52,8 +57,10 @@ final class RaftLogFile {
   private boolean reaching;
 
   private @Nullable DamagedFileException damage;
+  private @Nullable DamagedFileException readError;
 
   RaftLogFile(Disk disk) {
+    this.disk = disk;
     log = new FrameFile(disk, FOLDER, "log");
     reach = new FrameFile(disk, FOLDER, "reach");
   }
@@ -61,13 +68,32 @@ final class RaftLogFile {
   /** Reads the frames up to the first bad one. */
   List<Frame> read() {
     var frames = new ArrayList<Frame>();
-    damage = log.read(body -> frames.add(Stored.decode(body, Frame.class)));
+    try {
+      damage = log.read(body -> frames.add(Stored.decode(body, Frame.class)));
+    } catch (DamagedFileException unreadable) {
+      damage = unreadable;
+      readError = unreadable;
+    }
     return frames;
   }
 
   /** What {@link #read} stopped at, unless that was the end or may be a torn tail. */
   @Nullable DamagedFileException damage() {
     return damage;
+  }
+
+  /**
+   * Throws the error that {@link #read} met, unless the last start met one too. An error that passes
+   * may hit every member at once, so one start gives no log up.
+   */
+  void stopAtFirstReadError() {
+    String path = FOLDER + "/" + UNREADABLE;
+    if (disk.list(FOLDER).contains(UNREADABLE)) {
+      disk.delete(path);
+    } else if (readError != null) {
+      AtomicFile.write(disk, path, new byte[0]);
+      throw readError;
+    }
   }
 
   /** An index that a sole voter's log has reached, or 0. */

@@ -19,8 +19,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sole voter tells a torn end of its log from damage, wherever that is. */
 class LoneLogTest {
@@ -97,25 +100,49 @@ class LoneLogTest {
   @Test
   void aBadSectorStopsItOnlyWhileItCannotBeRead() throws IOException {
     write(SELF);
+    assertThrows(DamagedFileException.class, () -> open(withBadSector(), SELF));
     assertThrows(DataLossException.class, () -> open(withBadSector(), SELF));
     assertEquals(ENTRIES, open(SELF).lastIndex());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneInItsLastRecordThoughItsReachCannotBeRead(boolean onlyReach) throws IOException {
+    write(SELF);
+    Log log = open(SELF);
+    log.sync();
+    log.append(new RaftEntry(1, ENTRIES + 1, new byte[20_000], null));
+    log.sync();
+    log.close();
+    long badOffset = onlyReach ? Long.MAX_VALUE : Files.size(file) - 1;
+    Disk failing = failing((path, until) -> path.equals("ledger/reach") || until > badOffset);
+    assertThrows(RuntimeException.class, () -> open(failing, SELF));
+    assertEquals(ENTRIES + 1, open(SELF).lastIndex());
+  }
+
   @Test
-  void butNotAMemberWithPeers() throws IOException {
+  void aMemberWithPeersGivesItsLogUpOnlyIfTwoStartsInARowCannotReadIt() throws IOException {
     NodeId[] founders = {SELF, new NodeId("b"), new NodeId("c")};
     write(founders);
+    assertThrows(DamagedFileException.class, () -> open(withBadSector(), founders));
+    assertEquals(ENTRIES, open(founders).lastIndex());
+    assertThrows(DamagedFileException.class, () -> open(withBadSector(), founders));
     Log log = open(withBadSector(), founders);
     assertEquals(0, log.lastIndex());
     assertTrue(log.standing().blank());
   }
 
   private Disk withBadSector() {
+    return failing((path, _) -> path.equals("ledger/log"));
+  }
+
+  /** The test takes a read's file and end. */
+  private Disk failing(BiPredicate<String, Long> fails) {
     var disk = new FileDisk(folder);
     InvocationHandler calls =
         (_, method, arguments) -> {
-          if (method.getName().equals("read") && arguments[0].equals("ledger/log")) {
-            throw new DamagedFileException("ledger/log", new IOException("Input/output error"));
+          if (method.getName().equals("read") && fails.test((String) arguments[0], (long) arguments[1] + (int) arguments[2])) {
+            throw new DamagedFileException((String) arguments[0], new IOException("Input/output error"));
           }
           return method.invoke(disk, arguments);
         };

@@ -4,7 +4,6 @@ import io.gridfold.api.Service;
 import io.gridfold.cli.admin.Confirmation;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.Disk;
-import io.gridfold.env.FailingDisk;
 import io.gridfold.env.Loss;
 import io.gridfold.env.NodeId;
 import io.gridfold.input.BackupWriter;
@@ -14,7 +13,6 @@ import io.gridfold.runtime.FolderLock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -118,7 +116,7 @@ public final class RecoverCommand implements Callable<Integer> {
     for (Path folder : real) {
       FolderLock.nodeOf(folder).ifPresent(node -> owners.put(folder.toString(), node));
       locks.add(FolderLock.toRead(folder));
-      disks.put(folder.toString(), readingRoundErrors(new FileDisk(folder)));
+      disks.put(folder.toString(), new FailingDisk(new FileDisk(folder)));
     }
     return disks;
   }
@@ -140,10 +138,5 @@ public final class RecoverCommand implements Callable<Integer> {
       out.append(ByteBuffer.wrap(writer.end()));
       out.commit();
     }
-  }
-
-  /** A file that cannot be opened, for want of permission perhaps, is the operator's to mend. */
-  static Disk readingRoundErrors(Disk disk) {
-    return new FailingDisk(disk, error -> !(error.getCause() instanceof FileSystemException));
   }
 }

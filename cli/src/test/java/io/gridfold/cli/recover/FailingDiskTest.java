@@ -26,7 +26,7 @@ class FailingDiskTest {
           Arrays.fill(bytes, (byte) 1);
           return bytes;
         };
-    return RecoverCommand.readingRoundErrors(
+    return new FailingDisk(
         (Disk)
             Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, read));
   }

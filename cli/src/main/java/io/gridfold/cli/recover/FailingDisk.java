@@ -1,18 +1,19 @@
-package io.gridfold.env;
+package io.gridfold.cli.recover;
 
+import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.FileSystemException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
- * A folder on a disk that may be failing. It cannot be changed. A page that cannot be read comes
- * back as bytes that pass no checksum, so it costs only the blocks that lie in it.
- *
- * @param isDamage which errors count, besides a bad sector
+ * A folder that may be the last copy of its data, on a disk that may be failing. It cannot be
+ * changed. A page that cannot be read comes back as bytes that pass no checksum, so it costs only
+ * the blocks that lie in it.
  */
-public record FailingDisk(Disk disk, Predicate<UncheckedIOException> isDamage) implements Disk {
+record FailingDisk(Disk disk) implements Disk {
   private static final int PAGE_BYTES = 4096;
 
   @Override
@@ -20,7 +21,8 @@ public record FailingDisk(Disk disk, Predicate<UncheckedIOException> isDamage) i
     try {
       return disk.read(path, offset, length);
     } catch (UncheckedIOException failure) {
-      if (!isDamage.test(failure)) {
+      // A file that cannot be opened, for want of permission perhaps, is the operator's to mend.
+      if (failure.getCause() instanceof FileSystemException) {
         throw failure;
       }
       return readByPages(path, offset, length);
@@ -91,6 +93,6 @@ public record FailingDisk(Disk disk, Predicate<UncheckedIOException> isDamage) i
   }
 
   private static UnsupportedOperationException refused(String verb, String path) {
-    return new UnsupportedOperationException("a reader must not " + verb + " " + path);
+    return new UnsupportedOperationException("recovery must not " + verb + " " + path);
   }
 }
