@@ -13,4 +13,4 @@ At first that held for members too. An independent test then stopped the writes 
 
 **Cost.** Each call to the disk enters and leaves a concurrent set.
 
-**Tests.** `FailingNodeTest.aReplicaWhoseDiskHangsIsUnreadyAndLosesItsCopy`, which failed before, and `FileDiskTest.aCallThatHangsStaysTheOldest`.
+**Tests.** `FailingNodeTest.aReplicaWhoseDiskHangsIsUnreadyAndLosesItsCopy`, and `membersGoOnBesideOneLongCallToTheirDisks`, which each failed before its mend, and `FileDiskTest.aCallThatHangsStaysTheOldest`.

@@ -48,6 +48,14 @@ final class FailingNodeTest {
     assertFalse(scene.replicas().contains(faulty), "it still counts as a copy");
   }
 
+  @Test
+  void membersGoOnBesideOneLongCallToTheirDisks() {
+    var members = health.inLedger("member", "leader");
+    members.forEach(member -> member.host().hangOneDiskCall());
+    scene.feed(leader, 15 * SECONDS);
+    assertTrue(members.stream().allMatch(Member::isReady), "a member is unready");
+  }
+
   private Member replicaOutsideTheLedger() {
     scene.write(leader, scene.newReadings(5));
     return scene.replicas().stream().filter(health.inLedger("none")::contains).findAny().get();

@@ -23,6 +23,7 @@ public final class Host {
   @Nullable List<String> configuredPeers;
   long wallSkewMillis;
   double clockRate = 1;
+  boolean hasHungCall;
   double stallChance;
   long stallNanos = 1;
   long syncNanos;
@@ -203,6 +204,11 @@ public final class Host {
     if (process != null) {
       process.heavyPoolHangs = true;
     }
+  }
+
+  /** From now on its disk shows a call that never returns, and serves all others. */
+  public void hangOneDiskCall() {
+    hasHungCall = true;
   }
 
   /** Makes each sync take this long, one after another. The thread that asks for it waits. */

@@ -157,6 +157,6 @@ final class ProcessDisk implements Disk {
 
   @Override
   public long oldestCall() {
-    return process.syncs.nextEnd(process.world.nowNanos());
+    return process.host.hasHungCall ? 1 : process.syncs.nextEnd(process.world.nowNanos());
   }
 }
