@@ -83,14 +83,15 @@ final class RaftLogFile {
   }
 
   /**
-   * Throws the error that {@link #read} met, unless the last start met one too. An error that passes
-   * may hit every member at once, so one start gives no log up.
+   * Throws the error that {@link #read} met, unless the last start met one too. An error that
+   * passes may hit every member at once, so one start gives no log up.
    */
   void stopAtFirstReadError() {
     String path = FOLDER + "/" + UNREADABLE;
-    if (disk.list(FOLDER).contains(UNREADABLE)) {
+    boolean metBefore = disk.list(FOLDER).contains(UNREADABLE);
+    if (metBefore && readError == null) {
       disk.delete(path);
-    } else if (readError != null) {
+    } else if (!metBefore && readError != null) {
       AtomicFile.write(disk, path, new byte[0]);
       throw readError;
     }

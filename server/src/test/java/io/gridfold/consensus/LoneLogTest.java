@@ -127,6 +127,8 @@ class LoneLogTest {
     assertThrows(DamagedFileException.class, () -> open(withBadSector(), founders));
     assertEquals(ENTRIES, open(founders).lastIndex());
     assertThrows(DamagedFileException.class, () -> open(withBadSector(), founders));
+    open(withBadSector(), founders).close();
+    // A start reads the log again when the member wakes.
     Log log = open(withBadSector(), founders);
     assertEquals(0, log.lastIndex());
     assertTrue(log.standing().blank());
@@ -141,8 +143,10 @@ class LoneLogTest {
     var disk = new FileDisk(folder);
     InvocationHandler calls =
         (_, method, arguments) -> {
-          if (method.getName().equals("read") && fails.test((String) arguments[0], (long) arguments[1] + (int) arguments[2])) {
-            throw new DamagedFileException((String) arguments[0], new IOException("Input/output error"));
+          if (method.getName().equals("read")
+              && fails.test((String) arguments[0], (long) arguments[1] + (int) arguments[2])) {
+            throw new DamagedFileException(
+                (String) arguments[0], new IOException("Input/output error"));
           }
           return method.invoke(disk, arguments);
         };
