@@ -1,4 +1,4 @@
-"""An interval must not be stored as a time with an offset. One over midnight is, if it starts off the quarter hours.
+"""An interval must not be stored as a time with an offset, even if it runs over midnight from an odd minute.
 
 The control starts on the hour.
 """

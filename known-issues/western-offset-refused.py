@@ -1,4 +1,4 @@
-"""Times with a western offset and no seconds must load. They are refused as intervals if no sensor has several early on.
+"""Times with a western offset and no seconds must load, even if no sensor has more than one.
 
 The control gives all the rows to one sensor.
 """

@@ -14,6 +14,6 @@ sections that do not match. The same mark shows whether a `z` was reached. A nam
 **Cost.** A time with no offset is parsed twice under a pattern with an optional UTC; not measured. `'.000Z'` and `'+00:00'` are now refused
 beside another `tz`, as `'Z'` is.
 
-**Left.** A written offset other than zero, such as `'+01:00'`, is plain text, and `tz` decides.
+**Left.** A written offset other than zero, such as `'+01:00'`, was [mended later](written-offset-yields-to-tz.md).
 
 **Test.** Rows in `TimeReaderTest`.

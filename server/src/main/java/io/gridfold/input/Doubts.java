@@ -16,6 +16,9 @@ final class Doubts {
   /** The most rows that wait. */
   private static final int MOST_ROWS = 1000;
 
+  /** To show an offset, a sensor may have to come up many times among hundreds. */
+  private static final int MOST_ROWS_FOR_OFFSET = 10_000;
+
   /**
    * A row that is good but for its doubts.
    *
@@ -71,9 +74,15 @@ final class Doubts {
       times.show(row.time, row.sensor, row.timeMillis);
     }
     waiting.add(row);
-    while (holdsRows() && (waiting.size() > MOST_ROWS || isSettled(waiting.element()))) {
+    while (holdsRows() && (waiting.size() > patience(waiting.element()) || isSettled(waiting.element()))) {
       judge(waiting.remove());
     }
+  }
+
+  private int patience(Row row) {
+    return row.time != null && row.time.sign().hasMinus() && !times.isSettled(row.time)
+        ? MOST_ROWS_FOR_OFFSET
+        : MOST_ROWS;
   }
 
   /** Judges the rows that still wait at the input's end. */

@@ -81,6 +81,10 @@ final class RowDraft {
   private void setTime(char[] text, int from, int until) {
     timeMillis = times.readInDoubt(text, from, until, clockMillis.getAsLong());
     Sign sign = times.sign(text, from, until, timeMillis);
+    if (sign == Sign.INTERVAL) {
+      batches.doubts.times.showInterval();
+      throw new BadInputException(TimeSlots.fault(new String(text, from, until - from)));
+    }
     boolean sure = sign == Sign.FINE || sign == Sign.NONE;
     spelling = sure ? null : new Spelling(sign, new String(text, from, until - from));
     if (sign == Sign.FINE) {
@@ -125,11 +129,6 @@ final class RowDraft {
     char[] joined = (date + ' ' + clock).toCharArray();
     if ((faultyFields & Field.TIME_PARTS) == 0) {
       setTrimmed(Field.TIME, joined, 0, joined.length);
-      try {
-        times.refuseInterval(date, clock);
-      } catch (BadInputException e) {
-        fail(Field.TIME, e.reason());
-      }
     }
   }
 

@@ -22,63 +22,75 @@ final class TimeDoubts {
     COARSE,
     /** It has eight digits, and is exact unless the times together show otherwise. */
     EIGHT_DIGITS,
-    /** It has an offset straight after its minutes. */
+    /** It has an offset straight after its minutes, and would be too long for an interval. */
     OFFSET,
-    /** It is an interval, unless other times show that its end is an offset. */
-    SLOT
+    /** It is an interval within its day, unless other times show that its end is an offset. */
+    DAY_SLOT,
+    /** The same, over midnight. */
+    NIGHT_SLOT,
+    /** It is an interval, since no place has its end as an offset. */
+    INTERVAL;
+
+    /** Whether it has a minus after its minutes that may be no offset. */
+    boolean hasMinus() {
+      return this == OFFSET || this == DAY_SLOT || this == NIGHT_SLOT || this == INTERVAL;
+    }
   }
 
   /** A time whose sign is neither of the first two. */
   record Spelling(Sign sign, String text) {}
 
-  /** The times of day that one sensor has had before one end. */
+  /** The times of day that count for one end, and the first sensor that had it. */
   private record Starts(byte[] sensor, Set<String> clocks) {}
 
   private static final long MINUTE_MILLIS = 60_000;
 
-  /** An interval, and a total that ends with it. */
-  private static final int MOST_STARTS = 2;
+  /** Totals of a minute, of five, and so on up to a day may all end together. */
+  private static final int MOST_STARTS = 12;
 
   private boolean hasFine;
   private boolean hasEightDigits;
   private boolean roundedToEight;
+  private boolean hasInterval;
 
   /** The first row whose time has eight digits and is on no whole minute. */
   private byte @Nullable [] oddSensor;
 
   private long oddMillis;
-  private final Map<String, Starts> firstSensorByEnd = new HashMap<>(0);
+  private final Map<String, Starts> startsByEnd = new HashMap<>(0);
   private final Set<String> offsets = new HashSet<>(0);
 
   void showFine() {
     hasFine = true;
   }
 
+  void showInterval() {
+    hasInterval = true;
+  }
+
   void show(Spelling time, byte[] sensor, long millis) {
     if (time.sign == Sign.EIGHT_DIGITS) {
       hasEightDigits = true;
       showEightDigits(sensor, millis);
-    } else if (time.sign == Sign.OFFSET || time.sign == Sign.SLOT) {
+    } else if (time.sign.hasMinus()) {
       showMinus(time, sensor);
     }
   }
 
   /**
-   * Intervals may share their end, as when a counter starts late, or has totals beside its quarter
-   * hours. But none starts in the day and ends the next morning, and no sensor has many with one
-   * end.
+   * Intervals may share their end, but one sensor has only a few such. Any number of counters may
+   * start late in one interval, so within the day only one sensor's starts count.
    */
   private void showMinus(Spelling time, byte[] sensor) {
     String end = TimeSlots.end(time.text);
-    if (offsets.contains(end)) {
+    if (hasInterval || offsets.contains(end)) {
       return;
     }
-    Starts first = firstSensorByEnd.computeIfAbsent(end, _ -> new Starts(sensor, new HashSet<>()));
-    if (Arrays.equals(first.sensor, sensor)) {
-      first.clocks.add(TimeSlots.start(time.text));
+    Starts starts = startsByEnd.computeIfAbsent(end, _ -> new Starts(sensor, new HashSet<>()));
+    if (time.sign == Sign.NIGHT_SLOT || Arrays.equals(starts.sensor, sensor)) {
+      starts.clocks.add(TimeSlots.start(time.text));
     }
-    if (first.clocks.size() > MOST_STARTS
-        || (time.sign == Sign.OFFSET && !TimeSlots.startsInEvening(time.text))) {
+    if (time.sign == Sign.OFFSET || starts.clocks.size() > MOST_STARTS) {
       offsets.add(end);
     }
   }
@@ -103,8 +115,8 @@ final class TimeDoubts {
   boolean isSettled(Spelling time) {
     return switch (time.sign) {
       case COARSE, EIGHT_DIGITS -> hasFine;
-      case SLOT -> offsets.contains(TimeSlots.end(time.text));
-      case NONE, FINE, OFFSET -> true;
+      case OFFSET, DAY_SLOT, NIGHT_SLOT, INTERVAL -> offsets.contains(TimeSlots.end(time.text));
+      case NONE, FINE -> true;
     };
   }
 
@@ -113,7 +125,7 @@ final class TimeDoubts {
     if (isSettled(time)) {
       return null;
     }
-    if (time.sign == Sign.SLOT) {
+    if (time.sign.hasMinus()) {
       return TimeSlots.fault(time.text);
     }
     return hasEightDigits && !roundedToEight ? null : TimeDigits.lost(time.text);

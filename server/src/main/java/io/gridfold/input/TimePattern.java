@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,16 @@ final class TimePattern {
               // Neither UTC-5 nor GMT Daylight Time does.
               + "(?![A-Za-z/]| \\w+ Time|(?:[ '(\\[]*|[ '\\]]*)(?:\\+|[-−][ ']*\\d))"
               + "|\\+00?(?::?00)?(?![\\d:.])");
+
+  /** Text that gives an offset other than zero. A minus may as well stand before a day. */
+  private static final Pattern WRITTEN_OFFSET =
+      Pattern.compile(
+          "(?:(?=\\+)|(?<=(?:(?i:UTC|GMT)|[sS]|:\\d\\d|\\.000)[ '(\\[\\]]{0,4})|(?=[-−]\\d\\d:?\\d\\d))"
+              + "(?<sign>[-+−])(?!0+(?::00)?(?![\\d:]))"
+              + "(?<hours>0?\\d|1[0-4])(?::?(?<minutes>00|30|45))?(?![\\d:.])");
+
+  /** An offset that the pattern has as text, and a formatter that marks its place. */
+  private record Written(ZoneOffset offset, DateTimeFormatter marking) {}
 
   /** No letter gives this field, so it can show that a parse has passed a place in the pattern. */
   private static final TemporalField MARK = JulianFields.RATA_DIE;
@@ -66,6 +77,8 @@ final class TimePattern {
 
   /** Null unless just some of the times may have a text that names UTC. */
   private final @Nullable DateTimeFormatter markingUtc;
+
+  private final List<Written> written = new ArrayList<>();
 
   TimePattern(String pattern, @Nullable ZoneId zone) {
     this.pattern = pattern;
@@ -104,6 +117,15 @@ final class TimePattern {
     withoutZoneName = formatter(rest, List.of());
     List<Integer> utc = endsOfUtc(rest);
     markingUtc = saysUtc || utc.isEmpty() ? null : formatter(rest, utc);
+    for (Matcher text = WRITTEN_OFFSET.matcher(rest); text.find(); ) {
+      int minutes =
+          60 * Integer.parseInt(text.group("hours"))
+              + Integer.parseInt(Objects.requireNonNullElse(text.group("minutes"), "0"));
+      written.add(
+          new Written(
+              ZoneOffset.ofTotalSeconds((text.group("sign").equals("+") ? 60 : -60) * minutes),
+              formatter(rest, List.of(pastQuotes(letters(rest), text.end())))));
+    }
   }
 
   /** The pattern with all quoted text blanked out by quotes. */
@@ -117,14 +139,18 @@ final class TimePattern {
     List<Integer> ends = new ArrayList<>();
     for (Matcher utc = NAMES_UTC.matcher(pattern); utc.find(); ) {
       if (!Character.isLetter(letters.charAt(utc.start()))) {
-        int end = utc.end();
-        while (letters.startsWith("'", end)) {
-          end++;
-        }
-        ends.add(end);
+        ends.add(pastQuotes(letters, utc.end()));
       }
     }
     return ends;
+  }
+
+  private static int pastQuotes(String letters, int from) {
+    int end = from;
+    while (letters.startsWith("'", end)) {
+      end++;
+    }
+    return end;
   }
 
   private static boolean isOptional(String letters, int at) {
@@ -164,11 +190,30 @@ final class TimePattern {
           dateAlone
               ? local.toLocalDate().atStartOfDay(stated).toEpochSecond()
               : Times.epochSecond(local, stated);
+      if (name.isEmpty() && parsed.query(TemporalQueries.offset()) == null) {
+        requireWrittenOffset(text, local, exact);
+      }
       long seconds = Math.clamp(exact, -1, Decimals.LIMIT / 1000);
       return seconds * 1000 + local.get(ChronoField.MILLI_OF_SECOND);
     } catch (DateTimeException e) {
       throw new BadInputException(
           "time " + quote(text) + " is not a valid time in time_format " + quote(pattern));
+    }
+  }
+
+  /** Such text may be something else, so it only checks the zone and never stands in for it. */
+  private void requireWrittenOffset(String text, LocalDateTime local, long epochSecond) {
+    for (Written one : written) {
+      if (local.toEpochSecond(one.offset) != epochSecond
+          && passesMark(one.marking, text, new ParsePosition(0))) {
+        throw new BadInputException(
+            "time "
+                + quote(text)
+                + " has the offset "
+                + one.offset
+                + ", but tz= gives another then; read it with XXX, xx or X in time_format, or give tz="
+                + one.offset);
+      }
     }
   }
 

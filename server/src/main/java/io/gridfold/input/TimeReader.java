@@ -44,7 +44,8 @@ final class TimeReader {
   /** Epoch milliseconds from 1970 to 24 hours after now, or {@link BadInputException}. */
   long read(char[] text, int from, int until, long nowMillis) {
     long millis = readInDoubt(text, from, until, nowMillis);
-    if (slot(text, from, until) == Sign.SLOT) {
+    Sign slot = slot(text, from, until);
+    if (slot.hasMinus() && slot != Sign.OFFSET) {
       throw new BadInputException(TimeSlots.fault(new String(text, from, until - from)));
     }
     return millis;
@@ -58,11 +59,9 @@ final class TimeReader {
             : pattern.read(new String(text, from, until - from));
     if (millis == Times.NOT_A_TIME) {
       millis = numeric(text, from, until);
-    } else if (pattern == null
-        && TimeSlots.of(text, from, until, zone) == TimeSlots.Kind.INTERVAL) {
-      throw new BadInputException(TimeSlots.fault(new String(text, from, until - from)));
     }
-    if (millis < 0 || millis - nowMillis > Times.DAY_MILLIS) {
+    if ((millis < 0 || millis - nowMillis > Times.DAY_MILLIS)
+        && slot(text, from, until) != Sign.INTERVAL) {
       String shown = new String(text, from, until - from);
       throw new BadInputException("time " + quote(shown) + rangeFault(millis, shown));
     }
@@ -76,20 +75,7 @@ final class TimeReader {
   }
 
   private Sign slot(char[] text, int from, int until) {
-    return switch (pattern == null ? TimeSlots.of(text, from, until, zone) : TimeSlots.Kind.PLAIN) {
-      case PLAIN -> Sign.NONE;
-      case OFFSET -> Sign.OFFSET;
-      case NIGHT, DAY, INTERVAL -> Sign.SLOT;
-    };
-  }
-
-  /** Throws {@link BadInputException} if the second of two columns may hold an interval. */
-  void refuseInterval(String date, String clock) {
-    if (pattern == null
-        && clock.indexOf('-') >= 0
-        && TimeSlots.of(date + ' ' + clock, zone, true) != TimeSlots.Kind.PLAIN) {
-      throw new BadInputException(TimeSlots.fault(date + ' ' + clock));
-    }
+    return pattern == null ? TimeSlots.of(text, from, until, zone) : Sign.NONE;
   }
 
   private String rangeFault(long millis, String text) {

@@ -1,5 +1,6 @@
 package io.gridfold.input;
 
+import io.gridfold.input.TimeDoubts.Sign;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -10,23 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a counting interval such as 07:00-08:00 from a time with no seconds and an offset. */
 final class TimeSlots {
-  /** What a time is, as far as it shows by itself. */
-  enum Kind {
-    /** It has no minus after its minutes, or its spelling or the zone makes that an offset. */
-    PLAIN,
-    /** It has a real offset, and would be an unlikely interval. */
-    OFFSET,
-    /** It has a real offset, or is an interval over midnight. */
-    NIGHT,
-    /** It has a real offset, or is an interval within its day. */
-    DAY,
-    INTERVAL
-  }
-
   private static final int MINUTE_CHARS = 16;
 
-  /** An interval over midnight starts at the end of a working day, or later. */
-  private static final int EVENING_HOUR = 16;
+  /** A shift or a night may last for hours, but only one from the evening on lasts longer. */
+  private static final int SHIFT_MINUTES = 12 * 60;
+
+  private static final int EVENING_MINUTE = 16 * 60;
+  private static final int DAY_MINUTES = 24 * 60;
 
   private static final Pattern MINUS_AFTER_MINUTES =
       Pattern.compile("(.{10})(.)(\\d\\d:\\d\\d) ?-(\\d\\d):?(\\d\\d)?");
@@ -36,62 +27,49 @@ final class TimeSlots {
 
   private TimeSlots() {}
 
-  static Kind of(char[] text, int from, int until, @Nullable ZoneId zone) {
+  static Sign of(char[] text, int from, int until, @Nullable ZoneId zone) {
     int at = from + MINUTE_CHARS;
     if (until - at < 3 || (text[at] != '-' && (text[at] != ' ' || text[at + 1] != '-'))) {
-      return Kind.PLAIN;
+      return Sign.NONE;
     }
-    return of(new String(text, from, until - from), zone, false);
+    return of(new String(text, from, until - from), zone);
   }
 
-  /**
-   * Judges any text.
-   *
-   * @param joined whether its date and the rest came from two columns
-   */
-  static Kind of(String time, @Nullable ZoneId zone, boolean joined) {
+  private static Sign of(String time, @Nullable ZoneId zone) {
     Matcher parts = MINUS_AFTER_MINUTES.matcher(time);
     if (!parts.matches()) {
-      return Kind.PLAIN;
+      return Sign.NONE;
     }
     LocalDateTime start;
     try {
       start = LocalDateTime.parse(parts.group(1) + 'T' + parts.group(3));
     } catch (DateTimeException _) {
-      return Kind.PLAIN;
+      return Sign.NONE;
     }
     int end =
         60 * Integer.parseInt(parts.group(4))
             + (parts.group(5) == null ? 0 : Integer.parseInt(parts.group(5)));
     boolean realOffset = (end % 60 == 0 && end <= 12 * 60) || ODD_OFFSETS.contains(end);
     if (!realOffset || !parts.group(2).equals(" ")) {
-      return realOffset ? Kind.PLAIN : Kind.INTERVAL;
+      return realOffset ? Sign.NONE : Sign.INTERVAL;
     }
-    if (zone != null) {
-      // The zone's own offset gives the same instant as the interval's start would.
-      boolean own =
-          zone.getRules().getValidOffsets(start).stream()
-              .anyMatch(offset -> offset.getTotalSeconds() == -60 * end);
-      return own ? Kind.PLAIN : Kind.INTERVAL;
+    // The zone's own offset gives the same instant as the interval's start would.
+    if (zone != null
+        && zone.getRules().getValidOffsets(start).stream()
+            .anyMatch(offset -> offset.getTotalSeconds() == -60 * end)) {
+      return Sign.NONE;
     }
-    if (joined || end == 0) {
-      return Kind.INTERVAL;
+    int from = 60 * start.getHour() + start.getMinute();
+    if (from < end || end == 0) {
+      return end == 0 ? Sign.INTERVAL : Sign.DAY_SLOT;
     }
-    int minutes = end - (60 * start.getHour() + start.getMinute());
-    if (minutes > 0) {
-      return Kind.DAY;
-    }
-    boolean shift = minutes == 0 || start.getHour() >= EVENING_HOUR;
-    return shift && start.getMinute() % 15 == 0 ? Kind.NIGHT : Kind.OFFSET;
+    boolean tooLong = end + DAY_MINUTES - from > SHIFT_MINUTES && from < EVENING_MINUTE;
+    return tooLong && from != end ? Sign.OFFSET : Sign.NIGHT_SLOT;
   }
 
-  /** The time of day before the minus, in a time that is not plain. */
+  /** The time of day before the minus. */
   static String start(String time) {
     return time.substring(MINUTE_CHARS - 5, MINUTE_CHARS);
-  }
-
-  static boolean startsInEvening(String time) {
-    return Integer.parseInt(start(time), 0, 2, 10) >= EVENING_HOUR;
   }
 
   /** The minus and what follows it. */

@@ -57,8 +57,8 @@ public final class Times {
                   ? " has no zone; add Z or an offset such as +01:00"
                   : " is not an RFC 3339 time such as 2027-01-05T08:00:00Z"));
     }
-    TimeSlots.Kind slot = TimeSlots.of(text.toCharArray(), 0, text.length(), zone);
-    if (slot == TimeSlots.Kind.DAY || slot == TimeSlots.Kind.INTERVAL) {
+    // A query's bound is one instant, so only what can be no offset is taken for an interval.
+    if (TimeSlots.of(text.toCharArray(), 0, text.length(), zone) == TimeDoubts.Sign.INTERVAL) {
       throw new BadInputException(TimeSlots.fault(text));
     }
     return millis;

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,7 +204,7 @@ class MisreadsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"22:00-06:00", "17:00-08:00", "21:45-06:00", "06:00-06:00"})
+  @ValueSource(strings = {"22:00-06:00", "17:00-08:00", "21:45-06:00", "06:00-06:00", "22:10-06:00", "15:00-03:00"})
   void anIntervalOverMidnightIsNoOffset(String night) {
     assertRefused(2, "interval", CSV, timed("a/2024-03-05 " + night));
     assertRefused(2, "interval", CSV, timed("a/2024-03-05 " + night, "a/2024-03-06 " + night));
@@ -211,13 +212,44 @@ class MisreadsTest {
   }
 
   @Test
+  void anOffsetShowsThoughEverySensorHasOneTimeOrThereAreHundreds() {
+    Instant midnight = Instant.parse("2024-07-05T00:00:00-05:00");
+    for (int[] shape : new int[][] {{18 * 60, 300, 1}, {0, 20, 700}}) {
+      var rows = new ArrayList<String>();
+      var expected = new ArrayList<Long>();
+      for (int minute = shape[0]; minute < shape[0] + shape[1]; minute++) {
+        for (int sensor = 0; sensor < shape[2]; sensor++) {
+          int id = shape[2] == 1 ? minute : sensor;
+          rows.add("s%d/2024-07-05 %02d:%02d-05:00".formatted(id, minute / 60, minute % 60));
+          expected.add(midnight.plusSeconds(60L * minute).toEpochMilli());
+        }
+      }
+      String body = timed(rows.toArray(String[]::new));
+      assertEquals(expected, times(CSV, body));
+      assertEquals(expected, times(CSV, body, "tz=UTC"));
+    }
+    assertEquals(
+        midnight.toEpochMilli() + 3 * 3_600_000, Times.parse("2024-07-05 03:00-05:00", null));
+  }
+
+  @Test
+  void totalsAndLateCountersThatEndTogetherAreNoOffset() {
+    String day = "a/2024-03-05 ";
+    assertRefused(
+        2, "interval", CSV, timed(day + "07:45-08:00", day + "07:00-08:00", day + "00:00-08:00"));
+    var late = IntStream.range(10, 60).mapToObj(n -> "s%d/2024-03-05 07:%d-08:00".formatted(n, n));
+    assertRefused(2, "interval", CSV, timed(late.toArray(String[]::new)));
+    String stays = timed(day + "09:10-17:25", day + "09:00-08:00");
+    assertEquals(2, parse(CSV, utf8(stays), "on_error=skip").rejected());
+  }
+
+  @Test
   void timesThatShareAnOffsetAreNoIntervals() {
     for (List<String> clocks :
         List.of(
             List.of("08:00"),
-            List.of("22:07"),
-            List.of("22:00", "23:00", "23:30"),
-            List.of("03:00", "03:01", "03:02"),
+            IntStream.range(10, 23).mapToObj("22:%d"::formatted).toList(),
+            IntStream.range(10, 23).mapToObj("03:%d"::formatted).toList(),
             List.of("03:00", "03:00", "09:00"),
             List.of("09:00", "22:00"))) {
       String[] rows =

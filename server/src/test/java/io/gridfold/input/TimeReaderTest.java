@@ -86,6 +86,14 @@ class TimeReaderTest {
           2027-01-05T15:00:00Z | 2027-01-05 07:00:00-08:00 |||
           2027-01-05T10:30:00Z | 2027-01-05T07:00-03:30 |||
           2027-01-05T00:00:00Z | 5.1.2027 || UTC | d.M.yyyy
+          2027-01-05T08:15:00Z | 5.1.27 9:15+01:00 || Europe/Oslo | d.M.yy H:mm'+01:00'
+          2027-06-02T08:15:00Z | 2.6.27 9:15+01:00 || +01:00 | d.M.yy H:mm'+01:00'
+          2027-06-02T07:15:00Z | 2.6.27 9:15 || Europe/Oslo | d.M.yy H:mm['+01:00']
+          2027-06-02T07:15:00Z | 2.6.27 9:15+02:00 || Europe/Oslo | d.M.yy H:mm['+01:00']['+02:00']
+          2027-06-02T07:15:00Z | 2.6.27 9:15+02:00 || UTC | d.M.yy H:mm['+01:00'][XXX]
+          2027-06-01T07:15:00Z | 1 9:15 2027-06-01 || Europe/Oslo | d H:mm yyyy-MM-01
+          2027-06-02T07:15:00Z | 2027-06-02-09-15-00 || Europe/Oslo | yyyy-MM-dd-HH-mm-00
+          2027-06-02T07:15:00Z | 2.6.27 9:15-2024 || Europe/Oslo | d.M.yy H:mm-2024
           """)
   void reads(Instant expected, String text, String unit, String tz, String pattern) {
     assertEquals(expected.toEpochMilli(), read(text, unit, tz, pattern));
@@ -120,6 +128,16 @@ class TimeReaderTest {
           leave tz= out | 2.6.27 9:15:00.000Z || Europe/Oslo | d.M.yy H:mm:ss'.000Z'
           leave tz= out | 2.6.27T00:00:00Z || Europe/Oslo | d.M.yy'T00:00:00Z'
           leave tz= out | 2.6.27 9:15+00:00 || Europe/Oslo | d.M.yy H:mm'+00:00'
+          tz=+01:00 | 2.6.27 9:15+01:00 || Europe/Oslo | d.M.yy H:mm'+01:00'
+          tz=+01:00 | 2.6.27 9:15 +0100 || UTC | d.M.yy H:mm +0100
+          tz=+01:00 | 2.6.27 9:15+01 || UTC | d.M.yy H:mm['+01']
+          tz=+01:00 | 2.6.27 9:15 (GMT+1) || UTC | d.M.yy H:mm '(GMT+1)'
+          tz=+05:30 | 2.6.27 9:15+05:30 || UTC | d.M.yy H:mm'+05:30'
+          tz=-05:00 | 2.6.27 9:15-05:00 || America/New_York | d.M.yy H:mm'-05:00'
+          tz=-05:00 | 2.6.27 9:15:00-05 || UTC | d.M.yy H:mm:ss'-05'
+          tz=-05:00 | 2.6.27 9:15:00.000-05 || UTC | d.M.yy H:mm:ss'.000-05'
+          tz=-05:00 | 2.6.27 9:15 UTC-5 || UTC | d.M.yy H:mm 'UTC'-5
+          tz=-03:30 | 2.6.27 9:15 -0330 || UTC | d.M.yy H:mm -0330
           tz= | 2.6.27 9:15 UTC-5 ||| d.M.yy H:mm 'UTC'-5
           tz= | 2.6.27 9:15 UTC +0100 ||| d.M.yy H:mm 'UTC' +0100
           leave tz= out | Jun 2 09:15 UTC 2027 || Europe/Oslo | MMM d HH:mm 'UTC' yyyy
