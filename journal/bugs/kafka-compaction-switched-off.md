@@ -6,7 +6,7 @@
 
 **Cause.** Holes were checked only if the present policy was `compact`, but they come from a past one.
 
-**Fix.** Every hole is checked, and the policy is never asked for.
+**Fix.** Every hole is checked, and the policy is asked for only [where the log is gone](kafka-false-gap.md).
 
 **Cost.** Every partition with transactions is fetched twice, and no longer only a compacted one. The effect on speed is not measured. Other partitions have no holes, and pay nothing.
 

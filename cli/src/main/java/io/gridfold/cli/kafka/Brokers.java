@@ -21,6 +21,9 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -120,6 +123,19 @@ final class Brokers implements AutoCloseable {
   /** Past the last record, also where an open transaction holds the consumer up. */
   Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
     return offsets(find(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED));
+  }
+
+  /** Whether the topic's policy is to compact, or this client may not ask. */
+  boolean mayCompact(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      return await(admin.describeConfigs(List.of(resource)).all()).values().stream()
+          .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+          .anyMatch(policy ->
+              policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+    } catch (ApiException notTold) {
+      return true;
+    }
   }
 
   @Override

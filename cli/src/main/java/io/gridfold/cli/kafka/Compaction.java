@@ -1,5 +1,6 @@
 package io.gridfold.cli.kafka;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Explains the offsets that a consumer is given no record for. Transactions leave such holes, but
  * their markers and aborted records are still in the log. What is not was taken by compaction, and
- * is a gap. A topic's policy says nothing of that, since it may have changed. One thread uses it.
+ * is a gap. A topic's policy may have changed, so it counts only where the log itself is gone. One
+ * thread uses it.
  */
 final class Compaction {
   /**
@@ -66,9 +68,13 @@ final class Compaction {
   }
 
   private Stretch fetch(TopicPartition partition, String topicId, long from, long holeUntil) {
+    Iterable<? extends RecordBatch> batches = logs.batches(partition, from);
+    if (!batches.iterator().hasNext()) {
+      return deleted(partition, topicId, from, holeUntil);
+    }
     var transactional = new TreeMap<Long, Long>();
     long until = holeUntil;
-    for (RecordBatch batch : logs.batches(partition, from)) {
+    for (RecordBatch batch : batches) {
       until = batch.nextOffset();
       Integer records = batch.countOrNull();
       boolean whole = records != null && records == until - batch.baseOffset();
@@ -77,5 +83,18 @@ final class Compaction {
       }
     }
     return new Stretch(partition, topicId, from, until, transactional);
+  }
+
+  /**
+   * Kafka has deleted what the consumer had already fetched. That left no hole in what it got, so
+   * unless the topic is compacted, all holes up to the log's start are those of transactions.
+   */
+  private Stretch deleted(TopicPartition partition, String topicId, long from, long holeUntil) {
+    long oldest = logs.brokers().oldest(List.of(partition)).getOrDefault(partition, from);
+    var transactional = new TreeMap<Long, Long>();
+    if (oldest > from && !logs.brokers().mayCompact(partition.topic())) {
+      transactional.put(from, oldest);
+    }
+    return new Stretch(partition, topicId, from, oldest > from ? oldest : holeUntil, transactional);
   }
 }

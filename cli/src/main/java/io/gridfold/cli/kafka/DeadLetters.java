@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -93,6 +94,15 @@ final class DeadLetters {
           "cannot keep bad records in " + file + ", so they stay unread: " + e, e);
     }
     waiting.reset();
+  }
+
+  /** Before the process ends, waits out a move that may have missed the latest lines. */
+  void outwaitMove() throws IOException {
+    repeatIfMoved();
+    while (!recent.isEmpty() && System.nanoTime() - recent.getLast().nanos < MOVE_NANOS) {
+      LockSupport.parkNanos(MOVE_NANOS / 50);
+      repeatIfMoved();
+    }
   }
 
   /**

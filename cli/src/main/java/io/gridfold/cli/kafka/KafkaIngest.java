@@ -2,6 +2,7 @@ package io.gridfold.cli.kafka;
 
 import io.gridfold.cli.data.Progress;
 import io.gridfold.cli.kafka.GroupOffsets.TopicMadeAgain;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -40,9 +41,9 @@ final class KafkaIngest {
     var stopped = new CompletableFuture<Boolean>();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(stopped)));
     try {
-      ingest(topics, exitAtEnd, notesFolder);
-      // Their file may have been moved since the last batch.
-      sink.keepBadRecords();
+      try (Closeable _ = sink::secureBadRecords) {
+        ingest(topics, exitAtEnd, notesFolder);
+      }
       sink.summarize();
       gaps.requireNone();
     } catch (IOException | RuntimeException e) {

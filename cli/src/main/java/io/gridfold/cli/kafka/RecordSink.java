@@ -86,6 +86,11 @@ final class RecordSink {
     deadLetters.keep();
   }
 
+  /** Returns once no move of their file can lose those that were kept. */
+  void secureBadRecords() throws IOException {
+    deadLetters.outwaitMove();
+  }
+
   int unkeptBytes() {
     return deadLetters.waitingBytes();
   }

@@ -1,6 +1,8 @@
 package io.gridfold.cli.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.data.Samples;
@@ -294,6 +296,41 @@ class KafkaGapsIT extends KafkaFixture {
     Result result = toEnd(live, "both");
     Samples.assertHolds(4, live, 0, "both");
     assertFails("deleted up to 3 records", result);
+  }
+
+  /** One fetch brings a whole transaction, and the ingest waits for the node with a part of it. */
+  @Test
+  void markersThatAreDeletedAfterTheyWereFetchedAreNoGap() throws Exception {
+    createTopic("fetched");
+    Process ingest = follow("fetched", properties("fetched", "max.poll.records=1"));
+    sendTo("fetched", 0, 0, 1);
+    Gridfold.await("the first commit", () -> committed(group("fetched")) == 1);
+    String group = group("fetched");
+    var text = new StringSerializer();
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", broker.address(),
+            "transactional.id", "fetched",
+            "compression.type", "gzip");
+    live.kill(0);
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      for (int n = 1; n < 30; n++) {
+        String padded = Samples.json(n) + " ".repeat(500_000);
+        producer.send(new ProducerRecord<>("fetched", 0, null, padded)).get();
+      }
+      producer.commitTransaction();
+      Gridfold.await("a write to fail", () -> log("fetched").contains("retrying"));
+      deleteBefore("fetched", 31);
+    } finally {
+      live.restart(0);
+    }
+    Gridfold.await("the last commit", () -> committed(group) == 31);
+    Samples.assertHolds(30, live, 0, "fetched");
+    ingest.destroy();
+    assertNotEquals(1, ingest.waitFor(), log("fetched"));
+    assertFalse(log("fetched").contains("deleted"), log("fetched"));
   }
 
   private long end(String topic) throws Exception {

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -145,6 +146,24 @@ class KafkaRecordsIT extends KafkaFixture {
   /**
    * A move to another file system is a copy and a deletion. The test's lock holds the ingest up.
    */
+  @Test
+  void deadLettersThatAreMovedAsTheIngestEndsLoseNothing() throws Exception {
+    createTopic("ending");
+    Path file = dir.resolve("gridfold-ending.rejected.ndjson");
+    String group = group("ending");
+    Process ingest = follow("ending", "--keep-going");
+    send("ending", List.of("early".getBytes(UTF_8)));
+    Gridfold.await("the first commit", () -> committed(group) == 1);
+    Files.copy(file, dir.resolve("ending.copy"));
+    send("ending", List.of("latest".getBytes(UTF_8)));
+    Gridfold.await("the second line", () -> Files.readString(file).contains("latest"));
+    ingest.destroy();
+    ingest.waitFor(2, TimeUnit.SECONDS);
+    Files.delete(file);
+    ingest.waitFor();
+    assertTrue(Files.exists(file) && Files.readString(file).contains("latest"), log("ending"));
+  }
+
   @Test
   void deadLettersThatAreMovedJustBeforeAWriteLoseNothing() throws Exception {
     createTopic("moved");
