@@ -12,6 +12,9 @@ taken as 00:00.
 
 **Cost.** Whoever meant American weeks by `'W'ww` gets other days now.
 
+An independent comparison with 0.4.0 found two slips of that fix. `'UTC–5'` with an en dash was taken for UTC, five hours wrong, and any dash now counts as a minus there.
+`HH'Z'MM/dd/yyyy` was refused, though that is its only month. Each has a row in `TimeReaderTest`, which failed before.
+
 **Test.** Rows in `TimeReaderTest`.
 
 **Follow-up.** An independent test found `HH MM` and `YYYY-'w'ww` misread in the same ways. `MM` after the hour is now a slip behind any text, if something else in the pattern gives the month, so `HH MM/dd/yyyy` still loads.

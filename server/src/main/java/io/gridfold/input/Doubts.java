@@ -74,7 +74,8 @@ final class Doubts {
       times.show(row.time, row.sensor, row.timeMillis);
     }
     waiting.add(row);
-    while (holdsRows() && (waiting.size() > patience(waiting.element()) || isSettled(waiting.element()))) {
+    while (holdsRows()
+        && (waiting.size() > patience(waiting.element()) || isSettled(waiting.element()))) {
       judge(waiting.remove());
     }
   }

@@ -40,7 +40,7 @@ final class TimePattern {
       Pattern.compile(
           "(?<![A-Za-z])(?:Z|(?i:UTC|GMT))"
               // Neither UTC-5 nor GMT Daylight Time does.
-              + "(?![A-Za-z/]| \\w+ Time|(?:[ '(\\[]*|[ '\\]]*)(?:\\+|[-−][ ']*\\d))"
+              + "(?![A-Za-z/]| \\w+ Time|(?:[ '(\\[]*|[ '\\]]*)(?:\\+|[\\p{Pd}−][ ']*\\d))"
               + "|\\+00?(?::?00)?(?![\\d:.])");
 
   /** Text that gives an offset other than zero. A minus may as well stand before a day. */
@@ -60,7 +60,7 @@ final class TimePattern {
 
   /** A month where minutes belong, and a count of nanoseconds where a fraction belongs. */
   private static final Pattern SLIP =
-      Pattern.compile("[Hh](:M|([-._]|''')?MM?(?!M))|s[^A-Za-z]+n{1,8}(?!n)");
+      Pattern.compile("[Hh](:M|[-._]?MM?(?!M))|s[^A-Za-z]+n{1,8}(?!n)");
 
   /** This is a month only if nothing else in the pattern gives one. */
   private static final Pattern MONTH_AFTER_HOUR = Pattern.compile("[Hh][^A-Za-z\\[\\]]*MM?(?!M)");

@@ -204,7 +204,15 @@ class MisreadsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"22:00-06:00", "17:00-08:00", "21:45-06:00", "06:00-06:00", "22:10-06:00", "15:00-03:00"})
+  @ValueSource(
+      strings = {
+        "22:00-06:00",
+        "17:00-08:00",
+        "21:45-06:00",
+        "06:00-06:00",
+        "22:10-06:00",
+        "15:00-03:00"
+      })
   void anIntervalOverMidnightIsNoOffset(String night) {
     assertRefused(2, "interval", CSV, timed("a/2024-03-05 " + night));
     assertRefused(2, "interval", CSV, timed("a/2024-03-05 " + night, "a/2024-03-06 " + night));

@@ -77,6 +77,8 @@ class TimeReaderTest {
           2027-06-02T08:15:00Z | 2.6.27 9:15 UTC+01:00 || Europe/Oslo | d.M.yy H:mm[' UTC'][XXX]
           2027-06-02T09:15:00Z | 2.6.27 9:15:00Z ||| d.M.yy H:mm':00Z'
           2027-06-02T14:15:00Z | 2.6.27 9:15 UTC-5 || -05:00 | d.M.yy H:mm 'UTC'-5
+          2027-06-02T14:15:00Z | 2.6.27 9:15 UTC–5 || -05:00 | d.M.yy H:mm 'UTC–5'
+          2027-01-05T08:00:00Z | 08Z01/05/2027 ||| HH'Z'MM/dd/yyyy
           2027-06-02T08:15:00Z | 2.6.27 9:15 UTC +0100 || +01:00 | d.M.yy H:mm 'UTC' +0100
           2027-06-02T08:15:00Z | 2.6.27 9:15 GMT Daylight Time || Europe/London | d.M.yy H:mm 'GMT Daylight Time'
           2027-01-05T08:00:00Z | 08 on Jan 5 2027 || UTC | HH' on 'MMM d yyyy
@@ -139,6 +141,7 @@ class TimeReaderTest {
           tz=-05:00 | 2.6.27 9:15 UTC-5 || UTC | d.M.yy H:mm 'UTC'-5
           tz=-03:30 | 2.6.27 9:15 -0330 || UTC | d.M.yy H:mm -0330
           tz= | 2.6.27 9:15 UTC-5 ||| d.M.yy H:mm 'UTC'-5
+          tz= | 2.6.27 9:15 UTC–5 ||| d.M.yy H:mm 'UTC–5'
           tz= | 2.6.27 9:15 UTC +0100 ||| d.M.yy H:mm 'UTC' +0100
           leave tz= out | Jun 2 09:15 UTC 2027 || Europe/Oslo | MMM d HH:mm 'UTC' yyyy
           fraction | 2027-06-02 09:06:00:123 || UTC | yyyy-MM-dd HH:mm:ss:n
