@@ -22,6 +22,8 @@ A power loss is SIGKILL and the loss of the page cache, but keeps unsynced write
 
 None of 433,973 owed queries failed, and no owed write. None of 106,907,253 readings was lost; 466,860 answers were exact, 3 undecided and none wrong.
 
+A second run, at 557edaee, was ready in time after each fault: the pair after 23 s, the node that had been away after 49, and all after 41. It was stopped during the check of its record, so it has **no verdict**.
+
 ## A rolling upgrade from 0.4.0: passed
 
 `known-issues/upgrade-under-load.py --from=...` has the seed and the load of the earlier upgrades, and their 45 s between restarts. The nodes were ready after 17, 19 and 20 s.

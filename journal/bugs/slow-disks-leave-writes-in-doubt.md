@@ -13,7 +13,7 @@ Six gaps left a few 503s on 2 of 12 seeds, since some commits take 2 s.
 A 429 now rests on a writer's refusal, which it remembered for only 4.5 s. A copy that the network repeated later was stored after all, as a test showed. So `WriterReplies` keeps the last refused id of each gateway for good.
 
 **What is left.** The first checkpoint, after about 15 s, stops all three disks for 3 s, and 400 to 1,400 writes that are on their way get 503. The simulator books a task's fourteen syncs in one piece, so a real disk may be kinder.
-`moreThanSlowDisksTakeGets429` spans that moment, and was [mended later](small-chunks-starve-in-full-cuts.md). On 16 seeds there was no 503 before it. The gateways' limit still comes and goes.
+`moreThanSlowDisksTakeGets429` spans that moment, and is still expected to fail, though [a second cause](small-chunks-starve-in-full-cuts.md) was mended. On 16 seeds there was no 503 before it. The gateways' limit still comes and goes.
 
 **Cost.** In such an overload a write waits for about a second in place of two before its 429. The stored rate did not fall: 5,100 to 5,900 rows a second, against 4,200 to 5,500.
 

@@ -18,4 +18,7 @@ each cut, so the other stream got one or two of its small chunks in. A chunk can
 
 **Cost.** None measured.
 
-**Test.** `WriteCreditTest.moreThanSlowDisksTakeGets429`, which fails on the corrected disk without this fix.
+**The new disk was too mild.** An independent check found that a task's later syncs never wait on it, and that real nodes with such disks still gave 624 to 910 503s a run, many for want of a leader.
+That cause is not traced. So every test has the earlier disk again, `moreThanSlowDisksTakeGets429` is again expected to fail, and `known-issues/slow-disks-still-leave-writes-in-doubt.py` shows it on real nodes.
+
+**Test.** `WriteCreditTest.itDoesIfNoCheckpointKeepsTheDiskToItself`, which alone has the milder disk, and fails without this fix.

@@ -262,8 +262,20 @@ class WriteCreditTest {
 
   /** It spans the first checkpoint, and cuts that are as large as they may be. */
   @Test
+  @ExpectedToFail("writes are left in doubt")
   void moreThanSlowDisksTakeGets429() {
     scene = new Scene(1, Feed.settings(), 3);
+    overloadSlowDisks();
+  }
+
+  @Test
+  void itDoesIfNoCheckpointKeepsTheDiskToItself() {
+    scene = new Scene(1, Feed.settings(), 3);
+    scene.world.hosts().forEach(host -> host.letSyncsTakeTurns());
+    overloadSlowDisks();
+  }
+
+  private void overloadSlowDisks() {
     scene.write(scene.rig.anyNode(), scene.newReadings(1));
     scene.world.hosts().forEach(host -> host.setSyncNanos(150 * MILLIS));
     var feed = new Feed(scene.rig, "d", scene.nodes(), 20_000, 0);

@@ -24,6 +24,7 @@ public final class Host {
   long wallSkewMillis;
   double clockRate = 1;
   boolean hasHungCall;
+  boolean syncsTakeTurns;
   double stallChance;
   long stallNanos = 1;
   long syncNanos;
@@ -204,6 +205,11 @@ public final class Host {
     if (process != null) {
       process.heavyPoolHangs = true;
     }
+  }
+
+  /** Other tasks' slow syncs may come between those of one task. That is the milder disk. */
+  public void letSyncsTakeTurns() {
+    syncsTakeTurns = true;
   }
 
   /** From now on its disk shows a call that never returns, and serves all others. */

@@ -133,7 +133,12 @@ final class SimProcess {
 
   void awaitSync() {
     if (host.syncNanos > 0) {
-      taskNanos = syncs.sync(world.nowNanos() + taskNanos, host.syncNanos) - world.nowNanos();
+      long atNanos = world.nowNanos() + taskNanos;
+      long endNanos =
+          host.syncsTakeTurns
+              ? syncs.sync(atNanos, host.syncNanos)
+              : syncs.book(atNanos, host.syncNanos);
+      taskNanos = endNanos - world.nowNanos();
     }
   }
 

@@ -53,7 +53,8 @@ final class SyncQueue {
     ofThisTask = null;
   }
 
-  private long book(long atNanos, long nanos) {
+  /** Gives the disk to a sync once all that were booked before it have ended. */
+  long book(long atNanos, long nanos) {
     freeAtNanos = Math.max(freeAtNanos, atNanos) + nanos;
     ends.add(freeAtNanos);
     return freeAtNanos;
