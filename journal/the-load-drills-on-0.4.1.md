@@ -2,7 +2,7 @@
 
 Three nodes of four cores shared one machine, under 400,000 readings and 2,000 queries a second, with ten minutes stored. The other cores were busy,
 so a search took 170 to 1,000 µs. Times are in ms. The first run was before the fixes for [merge lag](bugs/merge-lag-refuses-queries.md)
-and [large queries](bugs/large-query-searched-three-times.md). The other two were stopped before their answers were checked.
+and [large queries](bugs/large-query-searched-three-times.md). The next two were stopped before their answers were checked.
 
 | run | drill | queries missed | |
 | --- | --- | --- | --- |
@@ -13,6 +13,8 @@ and [large queries](bugs/large-query-searched-three-times.md). The other two wer
 | 3 | `kill`, `pause`, `slow`, `full-disk` | none | the worst took 655 on the node that had returned, and 164 on the others |
 | 3 | `feed-flood` at 4.8 million | none | 1.76 million stored, at p99 746 |
 | 3 | `outage` straight after that | 716 | **the median was 0.9 to 4.4 s, and the feed fell to 400,000 a second.** It had not recovered when the run was stopped after a minute. Not traced |
+| 4 | `backlog` | none | 12 million rows unfolded; p99 21, the worst 93 |
+| 4 | `crowd`, `one-district` | none | p99 14 to 45, the worst 193. All 80 checked answers of the run were exact |
 
 ## The node that returns
 

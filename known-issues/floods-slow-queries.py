@@ -1,4 +1,4 @@
-"""Queries must be answered within 200 ms while rows lie unfolded, a late feed catches up, or the feed is twice its limit.
+"""Queries must be answered within 200 ms while a late feed catches up, or the feed is twice its limit.
 A feed that is ten minutes late must be level within 300 s.
 
 It needs 20 quiet cores.
@@ -8,9 +8,8 @@ from harness.trial import Verdict, run
 
 
 def trial() -> Verdict:
-    backlog, outage, flood = bench(f"{THREE_NODES} --preload=10m --duration=0s --feed-limit=2.4e6 --drill=backlog,outage,feed-flood")
-    return verdict([backlog.refusals(), backlog.noted_over(3, r"after ([\d.]+) s"),
-                    outage.slowness(), outage.noted_over(300, r"after ([\d.]+) s"), flood.slowness()])
+    outage, flood = bench(f"{THREE_NODES} --preload=10m --duration=0s --feed-limit=2.4e6 --drill=outage,feed-flood")
+    return verdict([outage.slowness(), outage.noted_over(300, r"after ([\d.]+) s"), flood.slowness()])
 
 
 run(trial)
