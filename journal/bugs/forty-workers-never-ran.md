@@ -13,3 +13,5 @@
 The first preload kept all cores busy, about half of them compiling, which is probably why eight were too few.
 
 **Test.** The script is unchanged, and now must hold.
+
+A second run of `forty-crashing-workers`, beside a full run of the tests, was stopped after eight minutes and has no verdict.
