@@ -1,6 +1,7 @@
 """After a lone founder gets its newer ledger back, every node that answers must count all that the newer ledger acknowledged.
 
-Only the `ledger` folder is put back. The control puts the whole newer folder back.
+Only the `ledger` folder is put back, so the founder must stop before any node answers. Then the whole newer folder is put back,
+which the control does at once.
 """
 import shutil
 import time
@@ -34,14 +35,20 @@ def trial() -> Verdict:
     b.start()
     require("a and b to stop", lambda: not a.alive() and not b.alive(), 40)
 
-    # The recovery in docs/operations.md
-    if CONTROL:
-        put_back(a, newer)
-    else:
+    (b.dir / "stopped").unlink()
+    if not CONTROL:
         shutil.rmtree(a.dir / "ledger")
         shutil.copytree(newer / "ledger", a.dir / "ledger")
-    for node in (a, b):
-        (node.dir / "stopped").unlink(missing_ok=True)
+        (a.dir / "stopped").unlink()
+        a.start()
+        b.start()
+        require("a to stop or answer", lambda: not a.alive() or a.ready(), 60)
+        if counts := {node.name: got for node in (a, b, c) if (got := count(node)) is not None}:
+            return True, f"beside a founder with parts of two folders, the counts are {counts}, where {due} are due"
+        if a.alive() or "parts of two histories" not in a.log.read_text():
+            return True, "the founder has not stopped for its mixed folder"
+        b.stop()
+    put_back(a, newer)
     start(a, b)
     until(lambda: c.ready() or not c.alive(), 20)
     due += write(a, 3)

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftLogFile {
   static final String FOLDER = "ledger";
+  static final String LOG = "log";
+  static final String REACH = "reach";
 
   /** An empty file, which says that a start could not read the log. */
   private static final String UNREADABLE = "unreadable";
@@ -61,8 +63,8 @@ final class RaftLogFile {
 
   RaftLogFile(Disk disk) {
     this.disk = disk;
-    log = new FrameFile(disk, FOLDER, "log");
-    reach = new FrameFile(disk, FOLDER, "reach");
+    log = new FrameFile(disk, FOLDER, LOG);
+    reach = new FrameFile(disk, FOLDER, REACH);
   }
 
   /** Reads the frames up to the first bad one. */

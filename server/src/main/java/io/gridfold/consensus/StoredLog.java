@@ -1,6 +1,7 @@
 package io.gridfold.consensus;
 
 import io.gridfold.env.Disk;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ public record StoredLog(
     byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged, Group group) {
   /** Whether the folder has none of a member's files. Blocks on the disk. */
   public static boolean isMissing(Disk disk) {
-    return disk.list(RaftLogFile.FOLDER).isEmpty();
+    return Collections.disjoint(
+        disk.list(RaftLogFile.FOLDER), List.of(RaftLogFile.LOG, RaftLogFile.REACH));
   }
 
   /** Blocks on the disk, and does not change it. A folder with no log gives an empty one. */

@@ -5,15 +5,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A small file at the top of a node's folder that is read and replaced whole: a CRC-32C in eight
- * bytes, then the body. Both methods block on the disk.
+ * A small file in a node's folder that is read and replaced whole: a CRC-32C in eight bytes, then
+ * the body. Both methods block on the disk.
  */
 public final class CheckedFile {
   private CheckedFile() {}
 
   /** The body, or null if there is no such file. Throws {@link DamagedFileException}. */
   public static byte @Nullable [] read(Disk disk, String path) {
-    if (!disk.list("").contains(path)) {
+    int slash = path.lastIndexOf('/');
+    if (!disk.list(path.substring(0, Math.max(0, slash))).contains(path.substring(slash + 1))) {
       return null;
     }
     byte[] file = disk.read(path, 0, (int) disk.size(path));

@@ -13,7 +13,7 @@ import io.gridfold.identity.IdentityMessage.ThisIs;
 import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.History;
+import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
@@ -34,12 +34,7 @@ public final class Admission {
    * @param clusterId 0 if it names none
    */
   public record Remembered(
-      long clusterId, List<Start> starts, SpareSeeds.Saved seeds, History history) {
-    /** The id as clients see it. */
-    public @Nullable String shownClusterId() {
-      return clusterId == 0 ? null : OwnCluster.show(clusterId);
-    }
-  }
+      long clusterId, List<Start> starts, SpareSeeds.Saved seeds, HistoryFiles histories) {}
 
   private final Context context;
   private final Contacts contacts;
@@ -77,6 +72,11 @@ public final class Admission {
     context.view().onAdvance(cluster::onAdvance);
     context.view().onAdvance(addresses::onAdvance);
     context.feed().onLevel(addresses::onEntries);
+  }
+
+  /** An id as clients see it, or null for 0. */
+  public static @Nullable String showClusterId(long clusterId) {
+    return clusterId == 0 ? null : OwnCluster.show(clusterId);
   }
 
   public Consensus consensus() {

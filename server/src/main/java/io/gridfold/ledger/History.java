@@ -1,11 +1,7 @@
 package io.gridfold.ledger;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.gridfold.env.CheckedFile;
-import io.gridfold.env.DamagedFileException;
-import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Stored;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,13 +23,16 @@ public record History(
     @JsonProperty("spans") List<Span> spans) {
   public static final History NONE = new History(0, null, 0, List.of());
 
-  private static final String PATH = "history";
   private static final int MOST_SPANS = 500;
+
+  /** In place of a nonce, for cuts of starts that left no record, as those of 0.4.0 do. */
+  private static final long UNKNOWN = 0;
 
   /**
    * The cuts that one start wrote, which end where the next span begins.
    *
-   * @param startedMillis when it began, by the earliest clock that it heard, or 0 if not known
+   * @param startedMillis when it began, by the earliest clock that it heard. 0 if only a map has
+   *     told of it; otherwise its founder had stored it before any other node heard of it
    * @param doubtMillis how much later that was by the latest
    */
   public record Span(
@@ -66,31 +65,35 @@ public record History(
 
   /**
    * The history of a ledger that has this map at this cut. A map names only the founder's latest
-   * start, so the earlier ones are taken from here, if that one is here too.
+   * start, so the earlier ones are taken from here, unless this has other cuts in its place.
    */
   public History of(ClusterMap map, long atCut) {
     if (!(founderIn(map) instanceof NodeInfo member) || member.incarnation() == 0) {
       return NONE;
     }
     int latest = spans.stream().map(Span::bootNonce).toList().indexOf(member.bootNonce());
-    return new History(
-        map.header().clusterId(),
-        member.id(),
-        atCut,
-        latest < 0
-            ? List.of(new Span(member.incarnation(), member.bootNonce(), 0, 0))
-            : List.copyOf(spans.subList(0, latest + 1)));
+    var mapped = new Span(member.incarnation(), member.bootNonce(), 0, 0);
+    List<Span> known;
+    if (latest >= 0) {
+      known = List.copyOf(spans.subList(0, latest + 1));
+    } else if (clusterId == map.header().clusterId() && cut < mapped.firstCut) {
+      known = followedBy(new Span(cut + 1, UNKNOWN, 0, 0), mapped);
+    } else {
+      known = List.of(mapped);
+    }
+    return new History(map.header().clusterId(), member.id(), atCut, known);
   }
 
   /** With a start that is about to write the next cut. */
   public History continuedBy(long bootNonce, long nowMillis) {
     return new History(
-        clusterId,
-        founder,
-        cut,
-        Stream.concat(spans.stream(), Stream.of(new Span(cut + 1, bootNonce, nowMillis, 0)))
-            .skip(Math.max(0, spans.size() + 1 - MOST_SPANS))
-            .toList());
+        clusterId, founder, cut, followedBy(new Span(cut + 1, bootNonce, nowMillis, 0)));
+  }
+
+  private List<Span> followedBy(Span... later) {
+    return Stream.concat(spans.stream(), Stream.of(later))
+        .skip(Math.max(0, spans.size() + later.length - MOST_SPANS))
+        .toList();
   }
 
   /** With another node's clock at the last start, so that one wrong clock decides nothing. */
@@ -121,7 +124,8 @@ public record History(
   public Standing standingOf(History node) {
     OptionalLong fork = firstDifference(node, node.cut);
     if (fork.isEmpty()) {
-      return Standing.KEPT;
+      // Such a start lies among cuts that this history has long passed.
+      return lacksAStartOf(node) ? Standing.SECOND : Standing.KEPT;
     }
     long at = fork.orElseThrow();
     boolean first =
@@ -137,6 +141,21 @@ public record History(
   public boolean ranBeside(History other, long afterCut) {
     return firstDifference(other, other.cut).stream()
         .anyMatch(at -> at > afterCut && at >= spans.getLast().firstCut);
+  }
+
+  /**
+   * Whether the other has a start, after the last common one, that its founder had stored. That
+   * tells two histories apart where this one does not know who wrote those cuts.
+   */
+  private boolean lacksAStartOf(History other) {
+    if (clusterId != other.clusterId) {
+      return false;
+    }
+    long forgottenCut = spans.size() < MOST_SPANS ? 0 : spans.getFirst().firstCut;
+    return other.spans.reversed().stream()
+        .filter(theirs -> theirs.bootNonce != UNKNOWN)
+        .takeWhile(theirs -> spans.stream().noneMatch(ours -> ours.bootNonce == theirs.bootNonce))
+        .anyMatch(theirs -> theirs.startedMillis != 0 && theirs.firstCut > forgottenCut);
   }
 
   private boolean beganBefore(Span ours, Span theirs) {
@@ -159,24 +178,9 @@ public record History(
   private @Nullable Span spanAt(long at) {
     for (Span span : spans.reversed()) {
       if (span.firstCut <= at) {
-        return span;
+        return span.bootNonce == UNKNOWN ? null : span;
       }
     }
     return null;
-  }
-
-  /** A missing or damaged file counts as {@link #NONE}. Blocks on the disk. */
-  public static History read(Disk disk) {
-    try {
-      byte[] body = CheckedFile.read(disk, PATH);
-      return body == null ? NONE : Stored.decode(body, History.class);
-    } catch (DamagedFileException _) {
-      return NONE;
-    }
-  }
-
-  /** Says whether there was room. Blocks on the disk. */
-  public boolean write(Disk disk) {
-    return CheckedFile.write(disk, PATH, Stored.encode(this));
   }
 }

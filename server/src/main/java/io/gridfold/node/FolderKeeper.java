@@ -66,6 +66,14 @@ final class FolderKeeper {
       condemn("this folder has " + unknown.orElseThrow());
       return false;
     }
+    Optional<String> foreign = histories.foreignFile();
+    if (foreign.isPresent()) {
+      stop(
+          ("this folder has parts of two histories of its cluster: the ledger does not continue"
+                  + " '%s'. Put back one whole folder")
+              .formatted(foreign.orElseThrow()));
+      return false;
+    }
     context.loop().every(Tuning.SECONDS, this::scrub);
     wake();
     return true;

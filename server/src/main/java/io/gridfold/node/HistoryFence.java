@@ -97,8 +97,10 @@ final class HistoryFence {
     if (from.equals(told.founder())) {
       onFounders(from, process, told);
     } else {
-      if (histories.ofFounder().hasGoneOn()) {
-        context.send(from, new TellHistory(histories.ofFounder()));
+      History own = histories.ofFounder();
+      // No node may take over a start that a crash could still strike from the founder's list.
+      if (own.hasGoneOn() && (histories.isStored() || own.standingOf(told) != Standing.KEPT)) {
+        context.send(from, new TellHistory(own));
       }
       var _ = heeds(from, process, told);
     }

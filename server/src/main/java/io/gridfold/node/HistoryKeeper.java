@@ -4,17 +4,30 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.History;
+import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.NodeInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Knows the {@link History} of this node's folder and of its view, and keeps the former at most
- * about a second old. A lone founder has its ledger for the cut, so it writes the file once after
+ * about a second old. A lone founder has its ledger for the cut, so it writes the files once after
  * each start. Owned by the main loop.
  */
 final class HistoryKeeper {
   private final Context context;
   private final Pacer writer;
+  private final HistoryFiles found;
+
+  /** The lone founder's starts that the view has shown before this node's start. */
+  private final Set<Long> loggedStarts = new HashSet<>();
+
   private History written;
+
+  /** What this process has last written to every part of the folder. */
+  private List<History.Span> spansInParts = List.of();
 
   /** The founder's, which may go on past the view. */
   private History founders;
@@ -22,11 +35,29 @@ final class HistoryKeeper {
   private boolean started;
   private boolean writing;
 
-  HistoryKeeper(Context context, History found) {
+  HistoryKeeper(Context context, HistoryFiles found) {
     this.context = context;
-    written = found;
-    founders = found;
+    this.found = found;
+    written = found.newest();
+    founders = written;
+    context.view().onAdvance(this::noteStart);
     writer = new Pacer(context.loop(), () -> Tuning.SECONDS, this::write);
+  }
+
+  private void noteStart() {
+    if (!started && History.founderIn(context.map()) instanceof NodeInfo founder) {
+      loggedStarts.add(founder.bootNonce());
+    }
+  }
+
+  /** A file of this folder that is of another history. The start must be registered. */
+  Optional<String> foreignFile() {
+    return found.foreignTo(ofView());
+  }
+
+  /** Whether every later start from this folder will know of the founder's present one. */
+  boolean isStored() {
+    return !spansInParts.isEmpty();
   }
 
   /** Whether the ledger has accounted for the folder. */
@@ -59,7 +90,10 @@ final class HistoryKeeper {
   void begin() {
     if (ofFounder().founder() == null && ofView().founder() != null) {
       founders =
-          ofView().continuedBy(context.view().bootNonce(), context.env().wallClock().millis());
+          found
+              .ofLedger(loggedStarts)
+              .of(context.map(), context.view().cut())
+              .continuedBy(context.view().bootNonce(), context.env().wallClock().millis());
     }
   }
 
@@ -97,14 +131,18 @@ final class HistoryKeeper {
     if (!writing && isDue()) {
       writing = true;
       History now = ofView();
+      boolean all = !now.spans().equals(spansInParts);
       context
           .loop()
           .offload(
               context.env().io(),
-              () -> now.write(context.env().disk()),
+              () -> HistoryFiles.write(context.env().disk(), now, all),
               hadRoom -> {
                 writing = false;
-                written = hadRoom ? now : written;
+                if (hadRoom) {
+                  written = now;
+                  spansInParts = now.spans();
+                }
                 wake();
               });
     }

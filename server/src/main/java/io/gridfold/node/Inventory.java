@@ -10,7 +10,7 @@ import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.ledger.Change;
-import io.gridfold.ledger.History;
+import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
@@ -54,7 +54,7 @@ record Inventory(
     List<TileFolders.Found> tiles = TileFolders.list(disk);
     long tileCut =
         tiles.stream().mapToLong(tile -> new StoredTile(disk, tile.folder()).cut()).max().orElse(0);
-    return new Inventory(identity, History.read(disk).cut(), tiles, tileCut, stream);
+    return new Inventory(identity, HistoryFiles.read(disk).newest().cut(), tiles, tileCut, stream);
   }
 
   /** The newest cut that the folder showed. */
@@ -96,6 +96,7 @@ record Inventory(
 
   private static DataLossException stop(String verdict) {
     return new DataLossException(
-        verdict + " (if you put the newer ledger back, delete the file '" + VERDICT + "')");
+        "%s (if you put the newer ledger back, or all of a lone founder's folder, delete the file '%s')"
+            .formatted(verdict, VERDICT));
   }
 }

@@ -11,7 +11,7 @@ import io.gridfold.identity.IdentityMessage;
 import io.gridfold.identity.SpareSeeds;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
-import io.gridfold.ledger.History;
+import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
@@ -70,7 +70,7 @@ public final class Node {
    * says whether there is one.
    */
   public boolean recallCluster() {
-    service.foldersClusterId = remember().shownClusterId();
+    service.foldersClusterId = Admission.showClusterId(readClusterId());
     return service.foldersClusterId != null;
   }
 
@@ -94,14 +94,18 @@ public final class Node {
 
   /** A node must know its folder's cluster before it says a word to any peer. */
   private Admission.Remembered remember() {
-    // An earlier process may have ended between renaming these files and syncing their names.
-    env.disk().syncFolder("");
-    Identity identity = Identity.read(env.disk());
     return new Admission.Remembered(
-        identity == null ? 0 : identity.clusterId(),
+        readClusterId(),
         Start.read(env.disk()),
         SpareSeeds.Saved.read(env.disk()),
-        History.read(env.disk()));
+        HistoryFiles.read(env.disk()));
+  }
+
+  private long readClusterId() {
+    // An earlier process may have ended between renaming the small files and syncing their names.
+    env.disk().syncFolder("");
+    Identity identity = Identity.read(env.disk());
+    return identity == null ? 0 : identity.clusterId();
   }
 
   /**

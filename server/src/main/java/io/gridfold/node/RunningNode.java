@@ -89,7 +89,7 @@ final class RunningNode {
             send -> Consensus.start(env, options, machine, send));
     Consensus consensus = admission.consensus();
     view.onAdvance(this::advance);
-    var histories = new HistoryKeeper(context, remembered.history());
+    var histories = new HistoryKeeper(context, remembered.histories());
     keeper = new FolderKeeper(context, consensus, histories);
     fence = new HistoryFence(context, histories, keeper);
     spareSeeds = new SpareSeeds(context, config.contacts(), remembered.seeds());

@@ -8,6 +8,7 @@ import io.gridfold.env.Loss;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.LogFile;
 import io.gridfold.ledger.History;
+import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.StoredLedger;
 import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ public final class Salvage {
           && LogFile.list(disk).isEmpty()) {
         throw new IllegalArgumentException(name + " holds no data of a Gridfold node");
       }
-      History filed = History.read(disk);
+      History filed = HistoryFiles.read(disk).newest();
       History history = ledger.cut() > filed.cut() ? filed.of(ledger.map(), ledger.cut()) : filed;
       return new Found(name, disk, identities, history);
     }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +88,125 @@ final class TwoHistoriesTest {
     early.host().disk().wipe();
     assertTrue(scene.world.runUntil(early::isReady, 30 * SECONDS));
     assertEquals(List.of(DUE), counts(early));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ledger/.*", "ledger/.*|history", "tiles/.*", "(?!intake/).*"})
+  void aFounderWithOnlyAPartOfTheFirstPutBackStops(String part) {
+    writeTheFirstHistory(true);
+    restartTheFounder();
+    stop(late);
+    SimDisk.Image newer = founder.host().disk().snapshot();
+    writeTheSecondHistory(0);
+    putBack(founder, part, newer);
+    if (!part.startsWith("tiles")) {
+      // The newer ledger waits to hear from it.
+      scene.rig.cluster().release(late);
+    }
+    assertNeverAnswers(founder);
+
+    restartOn(newer);
+    scene.rig.cluster().release(late);
+    assertTrue(scene.world.runUntil(late::isReady, 30 * SECONDS));
+    List.of(founder, late).forEach(node -> assertEquals(List.of(DUE), counts(node)));
+  }
+
+  @Test
+  void soDoesOneWithOnlyTheNewerLedgerOfAnEarlierRelease() {
+    writeTheFirstHistory(true);
+    restartTheFounder();
+    stop(late);
+    histories(founder).forEach(founder.host().disk()::loseFile);
+    SimDisk.Image newer = founder.host().disk().snapshot();
+    writeTheSecondHistory(0);
+    putBack(founder, "ledger/.*", newer);
+    scene.rig.cluster().release(late);
+    assertNeverAnswers(founder);
+  }
+
+  @Test
+  void soDoesAnotherNodeThatKeepsOnlyTheTilesOfTheSecond() {
+    writeTheFirstHistory(true);
+    restartTheFounder();
+    stop(late);
+    SimDisk.Image newer = founder.host().disk().snapshot();
+    SimDisk.Image earlier = early.host().disk().snapshot();
+    writeTheSecondHistory(0);
+    stop(early);
+    restartOn(newer);
+    scene.rig.cluster().release(late);
+    assertTrue(scene.world.runUntil(late::isReady, 30 * SECONDS));
+    putBack(early, "(?!tiles/).*", earlier);
+    scene.rig.cluster().release(early);
+    assertNeverAnswers(early);
+  }
+
+  /** A folder of 0.4.0 has no such file, so its list begins after the second history's last cut. */
+  @ParameterizedTest
+  @ValueSource(strings = {"history", "ledger/history", ".*history"})
+  void theNodeOfTheSecondStopsThoughTheFounderLacksTheFile(String lacking) {
+    writeTheFirstHistory(true);
+    scene.passCuts(founder, 100);
+    restartTheFounder();
+    stop(late);
+    histories(founder).stream()
+        .filter(path -> path.matches(lacking))
+        .forEach(founder.host().disk()::loseFile);
+    SimDisk.Image newer = founder.host().disk().snapshot();
+    writeTheSecondHistory(0);
+
+    restartOn(newer);
+    scene.rig.cluster().release(late);
+    assertNeverAnswers(early);
+    List.of(founder, late).forEach(node -> assertEquals(List.of(DUE), counts(node)));
+  }
+
+  @Test
+  void andThoughItsOwnIsDamaged() {
+    writeTheFirstHistory(true);
+    scene.passCuts(founder, 100);
+    stop(late);
+    SimDisk.Image newer = founder.host().disk().snapshot();
+    writeTheSecondHistory(0);
+    stop(early);
+    early.host().disk().flipBit("history");
+
+    restartOn(newer);
+    scene.nodes().forEach(scene.rig.cluster()::release);
+    assertNeverAnswers(early);
+  }
+
+  /** A part's copy of the history is written once after each start, and so shows no later cut. */
+  @Test
+  @ExpectedToFail("it answers")
+  void aFounderStopsOnTilesThatItWroteJustAfterItsFolderWasCopied() {
+    writeTheFirstHistory(false);
+    scene.awaitTrim();
+    stop(late);
+    SimDisk.Image newer = founder.host().disk().snapshot();
+    writeTheSecondHistory(100);
+    putBack(founder, "tiles/.*", newer);
+    assertNeverAnswers(founder);
+  }
+
+  /** Neither history has a record of its starts, as if 0.4.0 had made them all. */
+  @Test
+  @ExpectedToFail("it answers")
+  void aNodeOfASecondHistoryThatAnEarlierReleaseBeganStops() {
+    writeTheFirstHistory(true);
+    scene.passCuts(founder, 100);
+    restartTheFounder();
+    stop(late);
+    histories(founder).forEach(founder.host().disk()::loseFile);
+    SimDisk.Image newer = founder.host().disk().snapshot();
+    scene.swallow((_, message) -> message instanceof TellHistory);
+    writeTheSecondHistory(0);
+
+    stop(early);
+    restartOn(newer);
+    scene.swallow((_, _) -> false);
+    scene.nodes().forEach(scene.rig.cluster()::release);
+    assertNeverAnswers(early);
   }
 
   /** Its seed gives the new node the second history's map. */
@@ -232,6 +352,36 @@ final class TwoHistoriesTest {
     }
     scene.world.runFor(2 * SECONDS);
     assertFalse(hasStopped(founder));
+  }
+
+  private void restartTheFounder() {
+    founder.host().crash();
+    scene.world.runFor(3 * SECONDS);
+    scene.passCuts(founder, 10);
+    scene.world.runFor(2 * SECONDS);
+  }
+
+  private static List<String> histories(Member node) {
+    return node.host().disk().paths().stream().filter(path -> path.endsWith("history")).toList();
+  }
+
+  /** Replaces the files whose paths match with those of another folder. */
+  private static void putBack(Member node, String paths, SimDisk.Image folder) {
+    node.host().crash();
+    SimDisk disk = node.host().disk();
+    SimDisk.Image own = disk.snapshot();
+    var all = new TreeSet<>(disk.paths());
+    disk.rollBack(folder);
+    all.addAll(disk.paths());
+    all.stream().filter(path -> !path.matches(paths)).forEach(path -> disk.rollBack(path, own));
+  }
+
+  private void assertNeverAnswers(Member node) {
+    for (int second = 0; second < 10; second++) {
+      assertEquals(List.of(), counts(node), "it answers");
+      scene.world.runFor(SECONDS);
+    }
+    assertTrue(hasStopped(node), "it goes on");
   }
 
   private void restartOn(SimDisk.Image folder) {

@@ -50,7 +50,9 @@ class DamagedFolderIT {
       cluster.write(0, "speed", new Readings().next(ROWS));
       Gridfold.await(
           "the buffer's files to go",
-          () -> Path.of(node.dir(), "intake").toFile().list().length == 0);
+          () ->
+              Path.of(node.dir(), "intake").toFile().list((_, name) -> name.endsWith(".log")).length
+                  == 0);
       cluster.kill(0);
     }
     Path segment = segments(node).getFirst();
