@@ -67,7 +67,8 @@ public final class RowSet {
 
   private void resize(int capacity) {
     links = Arrays.copyOf(links, capacity);
-    heads = new int[Integer.highestOneBit(capacity)];
+    // A whole batch is just under a power of two.
+    heads = new int[Integer.highestOneBit(capacity + capacity / 512)];
     for (int row = 0; row < size(); row++) {
       link(row, Pairs.high(links[row]));
     }

@@ -25,7 +25,7 @@ record BodyParser(
     boolean gzip,
     MemoryBudget.Lease lease,
     long nowMillis) {
-  private static final int BATCH_ROWS = 8192;
+  private static final int BATCH_ROWS = Rows.batchSize(8192);
 
   /** A body up to this size is parsed in one piece, under a lease for its worst case. */
   private static final int SMALL_BYTES = 128 << 10;

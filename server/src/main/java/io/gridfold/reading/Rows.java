@@ -20,6 +20,16 @@ public record Rows(
   public static final int MAX_SENSOR_BYTES = 64;
   public static final Rows NONE = new RowsBuilder(0).build();
 
+  /**
+   * The rows for a batch that is kept: just under a power of two. The collector gives an array of
+   * 512 KiB or more whole regions of 1 MiB, so one that passes such a size by its header takes
+   * twice what any account counts.
+   */
+  public static int batchSize(int most) {
+    int power = Integer.highestOneBit(most);
+    return power - power / 1024;
+  }
+
   /** The rows of all the parts, in order. A lone part is not copied. */
   public static Rows join(List<Rows> parts) {
     if (parts.size() == 1) {

@@ -87,7 +87,9 @@ public final class RowsBuilder {
       grow(Math.max(size + moreRows, Math.max(8, 2 * size)));
     }
     if (sensorOffsets[size] + moreBytes > sensorBytes.length) {
-      sensorBytes = Arrays.copyOf(sensorBytes, 2 * (sensorOffsets[size] + moreBytes));
+      int needed = sensorOffsets[size] + moreBytes;
+      long usable = Math.max(needed, (long) Rows.MAX_SENSOR_BYTES * timeMillis.length);
+      sensorBytes = Arrays.copyOf(sensorBytes, (int) Math.min(2L * needed, usable));
     }
   }
 

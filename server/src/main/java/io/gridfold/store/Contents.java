@@ -74,10 +74,8 @@ final class Contents {
     this.node = node;
     this.cut = cut;
     StoreSettings settings = node.settings;
-    // A power of two fills a tail's index. Any more doubles it, on a small heap to a whole region.
     batchRows =
-        Integer.highestOneBit(
-            Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16));
+        Rows.batchSize(Math.min(BULK_FACTOR * settings.tailRows(), settings.segmentRows() / 16));
     segments.forEach(segment -> node.totalsCache.enroll(segment.run()));
     version =
         new Version(

@@ -1,9 +1,15 @@
 package io.gridfold.store;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.cell.Tail;
+import io.gridfold.env.MemoryAccount;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a tile's rows take until they are in files, on a node of the default size. */
 class TailMemoryTest {
@@ -27,6 +33,21 @@ class TailMemoryTest {
     rig.checkpoint();
     rig.add(List.of(LATE));
     assertTrue(rig.store.size().memoryBytes() < 1_000, rig.store.size()::toString);
+  }
+
+  /** The collector gives an array of half a region a whole one, which no account counts. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 40, 64})
+  void aSmallNodesTailsTakeNoRegionsOfTheirOwn(int sensorBytes) {
+    long cacheBytes = new MemoryAccount(512).memoryBytes() / 8;
+    var small = new Rig(StoreSettings.standard(cacheBytes, 0), Feed.Kind.TRAFFIC, 1);
+    String sensor = "x".repeat(sensorBytes);
+    small.add(IntStream.range(0, 30_000).mapToObj(i -> new Reading(sensor, i, 2, 3, 4)).toList());
+    List<Tail> tails = ((Version) small.store.current()).closed();
+    assertFalse(tails.isEmpty());
+    for (Tail tail : tails) {
+      assertTrue(tail.contents().sensorBytes().length + 16 <= 512 << 10);
+    }
   }
 
   @Test
