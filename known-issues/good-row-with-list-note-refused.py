@@ -1,4 +1,4 @@
-"""Valid CSV with no bad row must load, as in 0.4.0. A quoted note of two lines, each a list, is taken for stray quotes.
+"""Valid CSV with no bad row must load, as in 0.4.0. A quoted note of two lines, each a list, was taken for stray quotes.
 
 The control has the note on one line.
 """

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  * What each column of a CSV input holds.
  *
  * @param fields for each column, the mask of the fields that it holds
+ * @param columns for each field, the column that holds it, or -1
  * @param named the columns up to the last that has a name, which every row must have
  * @param missing the mask of the needed fields that no column holds
  * @param repeated the mask of the fields that two columns match equally well
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  *     too
  */
 record CsvLayout(
-    char separator, int[] fields, int named, int missing, int repeated, boolean padded) {
+    char separator, int[] fields, int[] columns, int named, int missing, int repeated, boolean padded) {
   private static final Pattern PAIR = Pattern.compile("[ (]*+[-+.\\d]++ *+, *+[-+.\\d]++[ )]*+");
 
   static CsvLayout of(char separator, List<String> names, InputOptions options) {
@@ -49,10 +50,12 @@ record CsvLayout(
       if (ranks[field.index()] > 0 && (unused & field.bit()) == 0) {
         fields[columns[field.index()]] |= field.bit();
         found |= field.bit();
+      } else {
+        columns[field.index()] = -1;
       }
     }
     int missing = options.neededFields() & ~Field.withJoinedTime(found);
-    return new CsvLayout(separator, fields, named, missing, repeated & ~unused, padded);
+    return new CsvLayout(separator, fields, columns, named, missing, repeated & ~unused, padded);
   }
 
   /** The decimal mark, until a position shows another. */
@@ -62,12 +65,11 @@ record CsvLayout(
 
   /** The column that holds a field, or -1. */
   int column(Field field) {
-    for (int column = 0; column < fields.length; column++) {
-      if ((fields[column] & field.bit()) != 0) {
-        return column;
-      }
-    }
-    return -1;
+    return columns[field.index()];
+  }
+
+  boolean hasFieldAfter(int column) {
+    return Arrays.stream(columns).anyMatch(other -> other > column);
   }
 
   /** Whether a line's cells have numbers where the position belongs. */

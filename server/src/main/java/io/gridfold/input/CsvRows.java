@@ -22,6 +22,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private boolean afterWholeNumber;
   private boolean maybeSplitNumber;
   private boolean hidesRows;
+  private final StrayQuotes strayQuotes;
   private final WideLines wideLines;
 
   CsvRows(
@@ -33,6 +34,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     this.linesLeftOut = linesLeftOut;
     this.layout = layout;
     this.draft = draft;
+    strayQuotes = new StrayQuotes(layout, options.times);
     wideLines = new WideLines(layout);
     hasHeader = options.columns == null;
     joinsTime = layout.column(Field.DATE) >= 0;
@@ -88,7 +90,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     if (quoted) {
       // Had a stray quote opened the row, the quotes of the hidden row's time would have closed it.
       hidesRows &= cells != 2 || fields != Field.TIME.bit();
-      hidesRows |= StrayQuotes.hideRows(layout, cells - 1, text, from, until);
+      hidesRows |= strayQuotes.hideRows(cells - 1, text, from, until);
       wideLines.addQuoted(cells, text, from, until);
     }
     int first = RowDraft.skipBlanks(text, from, until);

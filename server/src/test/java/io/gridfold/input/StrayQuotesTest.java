@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stray quotes in any column are refused, and a note of several lines in any column loads. */
@@ -105,6 +107,65 @@ class StrayQuotesTest {
           read(CSV, HEAD + "\n" + ONE),
           read(CSV, with(HEAD, column, "note") + with(ONE, column, '"' + note + '"')));
     }
+  }
+
+  @Test
+  void aListBehindTheFieldsIsANote() {
+    String note = "\"pm10, pm25, no2, o3, so2, co\n12, 8, 30, 41, 2, 0.3\"";
+    String csv = HEAD + ",note,unit\n" + ONE + "," + note + ",ppm\n" + TWO + ",ok,ppm\n";
+    assertEquals(read(CSV, HEAD + "\n" + ONE + "\n" + TWO), read(CSV, csv));
+    assertEquals(2, read(CSV, csv, SKIP).size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5 Mar 2024, time_format=d MMM yyyy, tz=UTC",
+    "240305, time_format=yyMMdd, tz=UTC",
+    "1.709625600123E12, time_unit=ms, tz=UTC",
+    "8, time_unit=s, tz=UTC"
+  })
+  void noRowIsHiddenHoweverItsTimeIsSpelt(String time, String option, String zone) {
+    for (int column = 0; column <= 5; column++) {
+      for (String unit : List.of("", ",unit")) {
+        String row = "car," + time + ",52.2,13.4,20" + unit;
+        String csv =
+            with(HEAD + unit, column, "note")
+                + with(row, column, "\"slow")
+                + with(row, column, "rim 17\"");
+        assertRefused(2, "hide the rows", CSV, csv, option, zone);
+      }
+    }
+  }
+
+  @Test
+  void norDoDittoMarksInDifferentColumnsHideATimeInWords() {
+    String row = "car,5 Mar 2024,52.2,13.4,20,";
+    for (String between : List.of("", row + "Corso,Rome\n")) {
+      String csv = HEAD + ",street,city\n" + row + "\",Rome\n" + between + row + "Corso,\"\n";
+      assertRefused(2, "hide the rows", CSV, csv, "time_format=d MMM yyyy", "tz=UTC", SKIP);
+    }
+  }
+
+  /** Any text may come where a time belongs, and the reader of times must only say no. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "x", "-", "1e999", "été d'avant"})
+  void aListWithNoTimeLoadsUnderAnyOptions(String cell) {
+    String note = "\"counts\n1," + cell + ",3,4,5,6\"";
+    String head = HEAD + ",note\n";
+    assertEquals(1, read(CSV, head + ONE + "," + note).size());
+    String worded = head + "car,5 Mar 2024,52.2,13.4,20," + note;
+    assertEquals(1, read(CSV, worded, "time_format=d MMM yyyy", "tz=UTC").size());
+  }
+
+  /** The limit only parts a second from the many minutes that quadratic work would take. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theWorkForANoteDoesNotGrowWithTheColumns() {
+    int columns = 150_000;
+    String head = HEAD + ",x".repeat(columns) + "\n";
+    assertEquals(1, read(CSV, head + ONE + ",\"\n\"".repeat(columns)).size());
+    String lines = ",\"" + "\n1:00".repeat(columns) + '"';
+    assertEquals(1, read(CSV, head + ONE + lines + ",".repeat(columns - 1)).size());
   }
 
   @Test
