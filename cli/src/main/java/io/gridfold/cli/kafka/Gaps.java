@@ -18,6 +18,7 @@ final class Gaps {
 
   private final Set<String> ofUnknownSize = new TreeSet<>();
   private long deleted;
+  private long told;
 
   /** Counts the offsets in a range, which may be empty. */
   synchronized void deleted(TopicPartition partition, String topicId, long from, long until) {
@@ -40,17 +41,26 @@ final class Gaps {
     add("Kafka lost the end of partition " + partition + ", with any unread records there");
   }
 
+  /** Comes before each commit, since no later run can see a gap that a commit has passed. */
+  synchronized void tell() {
+    if (deleted > told) {
+      told = deleted;
+      Progress.say("so far, " + deletions());
+    }
+  }
+
   synchronized void requireNone() throws IOException {
     var gaps = new ArrayList<>(ofUnknownSize);
     if (deleted > 0) {
-      gaps.addFirst(
-          "Kafka had deleted up to "
-              + Progress.count(deleted, "record")
-              + " before they were read");
+      gaps.addFirst(deletions());
     }
     if (!gaps.isEmpty()) {
       throw new IOException(String.join("; ", gaps) + ". The others are stored");
     }
+  }
+
+  private String deletions() {
+    return "Kafka had deleted up to " + Progress.count(deleted, "record") + " before they were read";
   }
 
   private void add(String gap) {

@@ -240,6 +240,7 @@ final class Offsets implements ConsumerRebalanceListener {
   }
 
   void commit() {
+    starts.gaps().tell();
     if (!uncommitted.isEmpty() && group.commit(consumer, uncommitted)) {
       lastCommitted.putAll(uncommitted);
       uncommitted.clear();

@@ -198,6 +198,7 @@ class KafkaGapsIT extends KafkaFixture {
       long old = System.currentTimeMillis() - 60_000;
       producer.send(new ProducerRecord<>("keyed", 0, old, "first", Samples.json(0))).get();
       toEnd(live, "keyed").succeeded();
+      toEnd(live, "keyed", "--group=following").succeeded();
       for (int n : new int[] {100, 101, 102, 1}) {
         producer.send(new ProducerRecord<>("keyed", 0, old, "same", Samples.json(n))).get();
       }
@@ -210,6 +211,12 @@ class KafkaGapsIT extends KafkaFixture {
                 .contains("keyed 0 5"));
     assertFails("deleted up to 3 records", toEnd(live, "keyed"));
     Samples.assertHolds(3, live, 0, "keyed");
+
+    // One that follows the topic may never end in order, so it tells before it commits.
+    Process following = follow("keyed", "--group=following");
+    Gridfold.await("the commit", () -> committed("following") == 6);
+    following.destroyForcibly().waitFor();
+    assertTrue(log("keyed").contains("deleted up to 3 records"), log("keyed"));
     toEnd(live, "keyed", "--group=new").succeeded();
 
     // What went before the first start is no gap for a later run, which has no notes.
