@@ -50,7 +50,8 @@ final class TimeSlots {
         60 * Integer.parseInt(parts.group(4))
             + (parts.group(5) == null ? 0 : Integer.parseInt(parts.group(5)));
     boolean realOffset = (end % 60 == 0 && end <= 12 * 60) || ODD_OFFSETS.contains(end);
-    if (!realOffset || !parts.group(2).equals(" ")) {
+    // An interval's end is spelt like its start, with a colon.
+    if (!realOffset || !parts.group(2).equals(" ") || time.indexOf(':', MINUTE_CHARS) < 0) {
       return realOffset ? Sign.NONE : Sign.INTERVAL;
     }
     // The zone's own offset gives the same instant as the interval's start would.

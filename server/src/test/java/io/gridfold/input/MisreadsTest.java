@@ -165,6 +165,19 @@ class MisreadsTest {
     assertRefused(1, "interval", NDJSON, row, "tz=Europe/Berlin");
   }
 
+  /** An interval's two ends are spelt alike, and these are what strftime and SQL print. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-0500", " -0500", "-05", " -05"})
+  void anEndWithNoColonIsAnOffset(String offset) {
+    for (String clock : List.of("03:00", "18:07", "22:00")) {
+      assertEquals(
+          read(CSV, timed("a/2024-07-05T" + clock + ":00-05:00")),
+          read(CSV, timed("a/2024-07-05 " + clock + offset), "tz=Europe/Berlin"));
+    }
+    assertRefused(2, "interval", CSV, timed("a/2024-07-05 07:00-0715"));
+    assertRefused(2, "interval", CSV, timed("a/2024-07-05 07:00 -08:00"));
+  }
+
   /** Each row is a sensor and a time, with a slash between them. */
   private static String timed(String... rows) {
     var text = new StringBuilder(HEADER);
