@@ -11,3 +11,6 @@
 **Cost.** A first row that starts with `#`, is cut short and also has a word for a number passes as a comment. A comment of four cells with a number among them is still refused if no row follows.
 
 **Tests.** `MisreadsTest.aCommentWhoseCellsDoNotSuitTheColumnsIsNoRow`.
+
+**Where no fix is possible.** `#started,TIME,60` has the form of `#17,TIME,52.5`, a row that was cut short, and a sensor may be any word. So it is a bad row wherever a row may stand, though 0.4.0 passed over it.
+Passing over both would drop the row with no dead letter. The script `comment-like-a-short-row-refused` shows it, and the changelog has the remedy.

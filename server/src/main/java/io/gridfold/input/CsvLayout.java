@@ -17,7 +17,13 @@ import java.util.stream.Stream;
  *     too
  */
 record CsvLayout(
-    char separator, int[] fields, int[] columns, int named, int missing, int repeated, boolean padded) {
+    char separator,
+    int[] fields,
+    int[] columns,
+    int named,
+    int missing,
+    int repeated,
+    boolean padded) {
   private static final Pattern PAIR = Pattern.compile("[ (]*+[-+.\\d]++ *+, *+[-+.\\d]++[ )]*+");
 
   static CsvLayout of(char separator, List<String> names, InputOptions options) {

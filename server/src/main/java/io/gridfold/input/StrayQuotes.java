@@ -37,9 +37,7 @@ final class StrayQuotes {
     String first = cell.substring(0, at - from);
     String last = cell.substring(Math.max(cell.lastIndexOf('\n'), cell.lastIndexOf('\r')) + 1);
     boolean endsItsRow = column + cells(first).size() >= layout.named();
-    if (endsItsRow
-        && cells(last).size() == column + 1
-        && showsData(column, last + first)) {
+    if (endsItsRow && cells(last).size() == column + 1 && showsData(column, last + first)) {
       return true;
     }
     // Nearly any short text is a legal sensor, and exports have it as it is.
@@ -57,25 +55,27 @@ final class StrayQuotes {
     return (endsItsRow || !mayBeSensor)
         && cell.lines()
             .skip(1)
-            .anyMatch(line -> layout.fits(cells(line)) && (CsvLines.holdsTime(line) || showsDate(cells(line))));
+            .anyMatch(line ->
+                layout.fits(cells(line)) && (CsvLines.holdsTime(line) || showsDate(cells(line))));
   }
 
   /**
    * Judges the start of one row joined to the rest of another. Either may be a bad row, so a date
-   * is enough. So is a position, where a field follows that would be the other row's. Behind the fields, only a line with a time could be a lost reading.
+   * is enough. So is a position, where a field follows that would be the other row's. Behind the
+   * fields, only a line with a time could be a lost reading.
    */
   private boolean showsData(int column, String line) {
     List<String> cells = cells(line);
     return showsDate(cells)
-        || (layout.fits(cells) && (layout.hasFieldAfter(column) || CsvLines.holdsTime(line) || hasTime(cells)));
+        || (layout.fits(cells)
+            && (layout.hasFieldAfter(column) || CsvLines.holdsTime(line) || hasTime(cells)));
   }
 
   /**
    * With more quotes in a row, or quotes in different columns, the halves do not meet. Each is then
    * counted from its own end of the row, and they must show both a date and a position.
    */
-  private boolean areEndsOfRows(
-      int column, int width, String first, String last) {
+  private boolean areEndsOfRows(int column, int width, String first, String last) {
     List<String> end = cells(first);
     int opening = width - end.size();
     if (opening < column) {
@@ -109,7 +109,9 @@ final class StrayQuotes {
     String time =
         layout.column(Field.TIME) >= 0
             ? cell(cells, layout.column(Field.TIME))
-            : cell(cells, layout.column(Field.DATE)) + ' ' + cell(cells, layout.column(Field.CLOCK));
+            : cell(cells, layout.column(Field.DATE))
+                + ' '
+                + cell(cells, layout.column(Field.CLOCK));
     try {
       times.readInDoubt(time.toCharArray(), 0, time.length(), StoredReadings.CLOCK_MILLIS);
       return true;

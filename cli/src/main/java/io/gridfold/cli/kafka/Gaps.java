@@ -60,7 +60,9 @@ final class Gaps {
   }
 
   private String deletions() {
-    return "Kafka had deleted up to " + Progress.count(deleted, "record") + " before they were read";
+    return "Kafka had deleted up to "
+        + Progress.count(deleted, "record")
+        + " before they were read";
   }
 
   private void add(String gap) {
