@@ -15,7 +15,10 @@ The first mend read the log as `recover` does, with filler for the page. An inde
 if `ledger/reach` could not be read either, and the shorter log was then written back. One passing error on all three members shortened all their logs too. It was undone.
 An error that lasts through two starts, on two members, on disks that take writes meanwhile, still counts as two lost disks.
 
+An independent test of the core then found that the rule of two starts also stopped a running node outside the ledger, when its scrubber wrote such a log again.
+That node knows that it is no member, so its log now counts as lost at once.
+
 **What is left.** A node still stops on an error while it writes, opens or syncs; on a folder that is ahead of its ledger; and when the only copy of something is gone.
 In each, going on could lose readings or show too few. The guarantees list them.
 
-**Tests.** `DiskErrorsTest`, `FailingDiskTest`, and three in `LoneLogTest`. The keeping of the buffer's file has none.
+**Tests.** `DiskErrorsTest`, `FailingDiskTest`, `OutsidersLogTest`, and three in `LoneLogTest`. The keeping of the buffer's file has none.

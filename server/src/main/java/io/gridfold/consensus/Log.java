@@ -59,6 +59,11 @@ final class Log {
    */
   void account(NodeId self, DamageReports reports) {
     file.stopAtFirstReadError();
+    accountOutside(self, reports);
+  }
+
+  /** The same for a node that knows that it is no member, and whose log nobody needs. */
+  void accountOutside(NodeId self, DamageReports reports) {
     alone = standing.known().voters().equals(List.of(self));
     DamagedFileException damage = file.damage();
     if (!alone) {

@@ -78,7 +78,11 @@ final class Participant implements Consensus {
     if (known.index() > log.standing().known().index()) {
       log.know(known, log.standing().blank());
     }
-    log.account(options.self(), reports);
+    if (file != null && known.index() > 0 && !known.has(options.self())) {
+      log.accountOutside(options.self(), reports);
+    } else {
+      log.account(options.self(), reports);
+    }
     file = log.file();
     return log;
   }
