@@ -239,8 +239,14 @@ public final class AdminCommands {
         one.done.isDone() || refuseIfOutdated(one) || settleIfRun(one) || refuseIfBlocked(one));
   }
 
+  /**
+   * Only the creation of a missing dataset is sent again past a change to it. Any other command
+   * ends at that entry, which may well be its own.
+   */
   private boolean refuseIfOutdated(Pending one) {
-    return isOutdatedWrite(one.command.name(), one.writerSaw)
+    return one.command.kind() == AdminCommand.Kind.CREATE
+        && !isShown(one)
+        && isOutdatedWrite(one.command.name(), one.writerSaw)
         && one.done.completeExceptionally(outdated(one.writerSaw));
   }
 

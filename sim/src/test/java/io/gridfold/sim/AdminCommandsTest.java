@@ -27,6 +27,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command that was refused or held up never undoes a later one. */
@@ -364,6 +365,48 @@ class AdminCommandsTest {
     slow.host().resume();
     world.runFor(5 * SECONDS);
     late.join();
+    assertEquals(1, count());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"member, 2", "member, 10", "member, 90", "leader, 2", "leader, 10", "leader, 90"})
+  void soDoesADeletionJustAfterAStall(String role, int seconds) {
+    Member stalled = rig.health().inLedger(role).getFirst();
+    world.runFor(SECONDS);
+    stalled.host().pause();
+    world.runFor(seconds * SECONDS);
+    stalled.host().resume();
+    await(stalled, node -> node.delete("noise")).join();
+    assertEquals(List.of(), datasetsLater());
+  }
+
+  @Test
+  void andALongerRetentionOrACreationThatChangesNothing() {
+    await(slow, node -> node.setRetention("noise", 60_000)).join();
+    var late = lieAtPausedNode(node -> node.setRetention("noise", 600_000));
+    slow.host().resume();
+    assertEquals(List.of(600_000L), retentionsLater());
+    late.join();
+
+    var creation = lieAtPausedNode(node -> node.create("noise"));
+    slow.host().resume();
+    world.runFor(5 * SECONDS);
+    creation.join();
+  }
+
+  /** The node had passed it on before it stood still, so it is still waiting for the entry. */
+  @Test
+  void aDeletionThatWasUnderWayAtAStallDoesNotRunAfterItsCopyHas() {
+    delayCommands(3 * SECONDS);
+    slow.service().orElseThrow().delete("noise");
+    world.runFor(200 * MILLIS);
+    slow.host().pause();
+    delayCommands(0);
+    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> node.write("noise", oneRow())).join();
+    world.runFor(2 * SECONDS);
+    slow.host().resume();
+    assertEquals(UNTOUCHED, datasetsLater());
     assertEquals(1, count());
   }
 
