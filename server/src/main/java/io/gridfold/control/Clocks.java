@@ -85,13 +85,17 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis, lo
     return horizon(middleMillis, retentionMillis);
   }
 
-  /** Where a new retention puts it. A clock that no later one agrees with may expire too much. */
+  /** Where a new retention puts it. */
   long agreedHorizon(long retentionMillis) {
-    boolean agreed = latestMillis - earlyMiddleMillis <= OFF_MILLIS;
-    return horizon(agreed ? earlyMiddleMillis : earliestMillis, retentionMillis);
+    return horizon(agreedMillis(), retentionMillis);
   }
 
-  private static long horizon(long nowMillis, long retentionMillis) {
+  /** A clock that no later one agrees with may expire too much. */
+  long agreedMillis() {
+    return latestMillis - earlyMiddleMillis <= OFF_MILLIS ? earlyMiddleMillis : earliestMillis;
+  }
+
+  static long horizon(long nowMillis, long retentionMillis) {
     return retentionMillis == 0 ? 0 : Math.max(0, nowMillis - retentionMillis);
   }
 }

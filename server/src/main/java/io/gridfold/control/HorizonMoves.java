@@ -2,6 +2,7 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Change;
+import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Dataset;
@@ -28,19 +29,32 @@ record HorizonMoves(Context context, LastHeartbeats heartbeats, Draft draft) {
 
   /** Sets a retention, and puts the horizon where it belongs at once. */
   void set(Dataset dataset, long retentionMillis, Clocks clocks) {
-    boolean longer = dataset.retentionMillis() != 0 && retentionMillis > dataset.retentionMillis();
     long horizonMillis =
         Math.clamp(
             dataset.horizonMillis(),
             clocks.agreedHorizon(retentionMillis),
-            longer
-                ? clocks.agreedHorizon(retentionMillis)
-                : clocks.highestHorizon(retentionMillis));
+            highestHorizon(dataset, retentionMillis, clocks));
     if (horizonMillis < dataset.horizonMillis() && draft.map.has(Feature.FALLING_HORIZONS)) {
       lower(dataset, retentionMillis, horizonMillis);
     } else {
       raise(dataset, retentionMillis, Math.max(horizonMillis, dataset.horizonMillis()));
     }
+  }
+
+  /**
+   * By a clock that has lost the time, a horizon would fall to where it needs years to rise again.
+   * It then falls only by as much as the retention grows.
+   */
+  private static long highestHorizon(Dataset dataset, long retentionMillis, Clocks clocks) {
+    long addedMillis =
+        dataset.retentionMillis() == 0
+            ? 0
+            : Math.max(0, retentionMillis - dataset.retentionMillis());
+    long nowMillis = addedMillis > 0 ? clocks.agreedMillis() : clocks.middleMillis();
+    long horizonMillis = Clocks.horizon(nowMillis, retentionMillis);
+    return retentionMillis != 0 && ClusterClock.isUnset(nowMillis)
+        ? Math.max(horizonMillis, dataset.horizonMillis() - addedMillis)
+        : horizonMillis;
   }
 
   void raise(Dataset dataset, long retentionMillis, long horizonMillis) {

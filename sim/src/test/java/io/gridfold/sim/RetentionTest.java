@@ -27,6 +27,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a retention drops, refuses and lets in again, also when the clocks are wrong. */
@@ -172,6 +173,48 @@ class RetentionTest {
     assertFalse(lags());
     assertEquals(1, write(31, 29).expired());
     assertEquals(3, count());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 30", "3, 40", "3, 25", "2, 30", "2, 40"})
+  void norDoesARetentionThatIsSetWhileClocksAreUnset(int unset, int days) {
+    write(20, 1);
+    retain(30 * DAY);
+    rig.cluster().members().stream()
+        .limit(unset)
+        .forEach(member -> member.host().skewWallClock(-World.EPOCH_MILLIS));
+    world.runFor(2 * SECONDS);
+    retain(days * DAY);
+    skewAllClocks(0);
+    world.runFor(10 * SECONDS);
+    int keptDays = Math.max(days, 30);
+    assertEquals(1, write(keptDays + 1, days - 1).expired());
+    assertEquals(3, count());
+  }
+
+  @Test
+  void norOneThatIsLengthenedBesideTheUnsetClockOfAPair() {
+    retain(30 * DAY);
+    Member lost = rig.health().inLedger("member").getLast();
+    rig.cluster().holdDown(lost);
+    lost.host().crash();
+    gateway.host().skewWallClock(-World.EPOCH_MILLIS);
+    world.runFor(5 * SECONDS);
+    retain(40 * DAY);
+    assertEquals(1, write(41, 39).expired());
+    retain(0);
+    assertEquals(0, write(41).expired());
+  }
+
+  @Test
+  @ExpectedToFail("the horizon lags")
+  void aFirstRetentionThatIsSetWhileClocksAreUnsetWorksOnceTheyAreRight() {
+    skewAllClocks(-World.EPOCH_MILLIS);
+    world.runFor(2 * SECONDS);
+    retain(30 * DAY);
+    skewAllClocks(0);
+    world.runFor(60 * SECONDS);
+    assertFalse(lags(), "the horizon lags");
   }
 
   @Test
