@@ -7,7 +7,7 @@
 **Cause.** Each start was a sign of life, so the node was never silent for `give-up`.
 
 **Fix.** The leader counts the starts that are heard for less than five times `down`. Once three or more have gone on for `give-up`, the node gets no new work, its vote goes
-to another if there is one, and it is given up whenever it is silent, with no wait for a reboot. One start that lasts ends all that.
+to another if there is one, and it is given up whenever it is silent, with no wait for a reboot. One start that lasts, and [catches up](slow-crash-loop-is-never-given-up.md), ends all that.
 
 | option | why not |
 | --- | --- |

@@ -88,7 +88,7 @@ final class LastHeartbeats {
       known.checked.clear();
     }
     known.beat = beat;
-    known.crashLoop.onHeartbeat(watchedNanos);
+    known.crashLoop.onHeartbeat(watchedNanos, beat.ready());
     known.heardAtNanos = watchedNanos;
     known.wholeAtNanos = beat.whole() ? watchedNanos : known.wholeAtNanos;
     known.lacking = new HashSet<>(beat.holdings().lacking());
@@ -122,9 +122,9 @@ final class LastHeartbeats {
     known(node).crashLoop.onStart(watchedNanos);
   }
 
-  /** Whether the node has for long died soon after each start, and its last has not yet lasted. */
+  /** Whether the node has for long died after each start, soon or before it had caught up. */
   boolean keepsCrashing(NodeId node) {
-    return nodes.get(node) instanceof Known known && known.crashLoop.hasLasted();
+    return nodes.get(node) instanceof Known known && known.crashLoop.hasLasted(silentNanos(node));
   }
 
   long silentNanos(NodeId node) {

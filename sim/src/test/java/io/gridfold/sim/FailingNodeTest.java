@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.tile.TileMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is of no use, but never silent for long. Others must take over as if it were dead. */
 final class FailingNodeTest {
@@ -40,6 +43,41 @@ final class FailingNodeTest {
   }
 
   @Test
+  void aReplicaThatAlwaysDiesBeforeItHasCaughtUpLosesItsCopy() {
+    Member faulty = replicaOutsideTheLedger();
+    scene.awaitTrim();
+    // Its copy of the tile takes longer than it lives.
+    scene.swallow((to, message) -> to.equals(faulty.host()) && message instanceof TileMessage);
+    scene.rig.cluster().holdDown(faulty);
+    faulty.host().crash();
+    faulty.host().disk().wipe();
+    scene.rig.cluster().release(faulty);
+    for (int start = 0; start < 8; start++) {
+      scene.feed(leader, 7 * SECONDS);
+      assertFalse(faulty.isReady() && start == 0, "it has caught up");
+      restart(faulty);
+    }
+    assertFalse(scene.replicas().contains(faulty), "it still counts as a copy");
+    scene.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "none"})
+  void oneThatCatchesUpBetweenItsCrashesCostsNoCopyAndNoWrite(String role) {
+    Member faulty =
+        role.equals("none") ? replicaOutsideTheLedger() : health.inLedger(role).getFirst();
+    for (int start = 0; start < 6; start++) {
+      restart(faulty);
+      scene.write(leader, scene.newReadings(5));
+      scene.ask(leader);
+      scene.feed(leader, 7 * SECONDS);
+      scene.awaitTrim();
+      scene.rig.audit().checkHealed();
+    }
+    scene.finish();
+  }
+
+  @Test
   void aReplicaWhoseDiskHangsIsUnreadyAndLosesItsCopy() {
     Member faulty = replicaOutsideTheLedger();
     faulty.host().setSyncNanos(1_000 * SECONDS);
@@ -64,12 +102,16 @@ final class FailingNodeTest {
   /** It dies each time that it has joined, and is away for a little longer than {@code down}. */
   private void crashFor(Member node, long nanos) {
     for (long end = scene.world.nowNanos() + nanos; scene.world.nowNanos() < end; ) {
-      node.host().crash();
-      assertTrue(scene.world.runUntil(node.host()::isUp, 10 * SECONDS));
-      node.host().pause();
-      scene.feed(leader, 1_200 * MILLIS);
-      node.host().resume();
+      restart(node);
       assertTrue(scene.world.runUntil(node::isReady, 10 * SECONDS));
     }
+  }
+
+  private void restart(Member node) {
+    node.host().crash();
+    assertTrue(scene.world.runUntil(node.host()::isUp, 10 * SECONDS));
+    node.host().pause();
+    scene.feed(leader, 1_200 * MILLIS);
+    node.host().resume();
   }
 }
