@@ -11,6 +11,9 @@ held a second replica of the same tile, so that tile had no majority meanwhile, 
 **Fix.** A sixth of a second after each renewal, a node leaves a parent that has neither answered nor been followed by any cut. The longest waits fell from 1,055 and 1,112 ms to 721 and 872.
 With links of 20 ms each way and the simulation's small credits, where the median is already 0.4 s, they are still 1.1 to 1.4 s, and nothing is refused.
 
+On real nodes with this fix, seven on four machines, a machine with a member and a second node was paused just after a drain, 12 times. All 1,637 writes to the others got 200.
+That was a pause and not a partition, under a light feed, and it was not run without the fix.
+
 **Cost.** No message in a sound cluster. While a parent is that silent and no cut comes, one more subscription for each renewal.
 
 **Test.** `DistantMachineTest.aMachineWithTwoNodesThatIsCutOffAfterADrainHoldsNoWriteForASecond`.

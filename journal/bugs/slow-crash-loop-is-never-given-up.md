@@ -3,7 +3,7 @@
 **Found by** reading [the fix for crash loops](crash-loop-is-never-given-up.md), and then shown in the simulation and on real nodes.
 
 **How it showed.** Four nodes had `give-up=30s`, and copied tiles at 30 kB a second. One member lost its disk, and was then killed 18 s after each start, which was too soon for its copies.
-After six starts it still had its vote, and all three tiles had two sound copies, though the fourth node stood by. Queries and writes went on.
+After seven starts it still had its vote, and all three tiles had two sound copies, though the fourth node stood by. Queries and writes went on.
 
 **Cause.** Any start that was heard for 15 s ended the count of a crash loop, whether or not the node had been of any use.
 

@@ -398,7 +398,7 @@ class AdminCommandsTest {
   @Test
   void aDeletionThatWasUnderWayAtAStallDoesNotRunAfterItsCopyHas() {
     delayCommands(3 * SECONDS);
-    slow.service().orElseThrow().delete("noise");
+    var first = slow.service().orElseThrow().delete("noise");
     world.runFor(200 * MILLIS);
     slow.host().pause();
     delayCommands(0);
@@ -408,6 +408,7 @@ class AdminCommandsTest {
     slow.host().resume();
     assertEquals(UNTOUCHED, datasetsLater());
     assertEquals(1, count());
+    assertTrue(first.isDone());
   }
 
   private <T> CompletableFuture<T> lieAtPausedNode(Function<Service, CompletableFuture<T>> call) {
