@@ -46,6 +46,18 @@ record Dictionary(Image image, int size, int directoryOffset) {
     return page == pages() ? directoryOffset : Pairs.high(entry(page));
   }
 
+  /**
+   * Throws {@link io.gridfold.env.DamagedFileException} unless every word of the image is sound:
+   * those of the directory, and the blocks on both sides of it.
+   */
+  void checkImage() {
+    var _ = hashes();
+    if (!image.areSound(0, directoryOffset)
+        || !image.areSound(directoryOffset + pages(), image.words())) {
+      throw image.damaged("a block fails its checksum");
+    }
+  }
+
   /** Works out the directory of a writable image again from the pages, the last first. */
   void mendDirectory() {
     for (int page = pages() - 1; page >= 0; page--) {

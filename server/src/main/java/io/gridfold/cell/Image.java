@@ -74,6 +74,22 @@ record Image(
     return holds(offset, words) && copyAndCheck(offset, words, buffer(words));
   }
 
+  /** Whether these words are sound blocks, end to end. It needs nothing that leads to them. */
+  boolean areSound(int fromWord, int untilWord) {
+    int offset = fromWord;
+    long sum = 0;
+    for (int at = fromWord; at < untilWord && at - offset < WEIGHTS.length; at++) {
+      long word = unchecked(at);
+      if (word == seal(sum, offset, at - offset)) {
+        offset = at + 1;
+        sum = 0;
+      } else {
+        sum += (word ^ (word >>> 32)) * WEIGHTS[at - offset];
+      }
+    }
+    return offset == untilWord;
+  }
+
   /**
    * Undoes one flipped bit in a block of a writable image, by trying each. Says whether the block
    * now passes its check.
@@ -127,7 +143,11 @@ record Image(
       some = some.lanewise(VectorOperators.XOR, some.lanewise(VectorOperators.LSHR, 32));
       sums = sums.add(some.mul(LongVector.fromArray(Planes.WORDS, WEIGHTS, at)));
     }
-    return sums.reduceLanes(VectorOperators.ADD) + ~Pairs.of(offset, words) * ODD;
+    return seal(sums.reduceLanes(VectorOperators.ADD), offset, words);
+  }
+
+  private static long seal(long sum, int offset, int words) {
+    return sum + ~Pairs.of(offset, words) * ODD;
   }
 
   /** Builds an image in memory. One thread uses it at a time. */

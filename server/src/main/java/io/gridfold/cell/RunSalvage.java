@@ -36,6 +36,16 @@ public final class RunSalvage {
     return run.rows() - salvage.savedRows;
   }
 
+  /** Whether every word passes its check, also in the blocks that a salvage does not need. */
+  public static boolean isSound(String name, byte[] bytes) {
+    try {
+      Run.open(name, MemorySegment.ofArray(bytes)).sensors().checkImage();
+      return true;
+    } catch (DamagedFileException _) {
+      return false;
+    }
+  }
+
   /** Whether these bytes have another outline. It may change them, and throws as {@link #read}. */
   public static boolean isAnother(String name, byte[] bytes, long[] outline) {
     long[] found = Run.openMending(new Image(name, MemorySegment.ofArray(bytes))).outline();

@@ -90,11 +90,13 @@ public final class StoredTile {
 
   /**
    * Another segment under this name passes all its own checks, and its rows may be of any dataset.
-   * Damage fails the manifest's checksum too, but leaves the size and the outline as they were.
+   * Damage fails the manifest's checksum too, but fails one of those as well, and leaves the size
+   * and the outline as they were.
    */
   private static boolean isAnother(String path, byte[] bytes, Manifest.Entry entry) {
     return Checksums.crc32c(bytes) != entry.crc32c()
-        && ((entry.outline() instanceof long[] outline
+        && (RunSalvage.isSound(path, bytes)
+            || (entry.outline() instanceof long[] outline
                 && RunSalvage.isAnother(path, bytes, outline))
             || bytes.length != entry.bytes());
   }

@@ -1,9 +1,11 @@
 package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cell.Run;
+import io.gridfold.cell.RunSalvage;
 import io.gridfold.env.AtomicFile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Loss;
@@ -16,6 +18,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No damage to a segment changes a reading, and a salvage accounts for every one. */
 class DamagedSegmentTest {
@@ -74,6 +78,12 @@ class DamagedSegmentTest {
   }
 
   @Test
+  void noneLeavesItSoundEnoughToPassForAnother() {
+    assertTrue(RunSalvage.isSound(PATH, rig.disk.bytes(PATH)));
+    withEachBitFlipped(bit -> assertFalse(RunSalvage.isSound(PATH, rig.disk.bytes(PATH))));
+  }
+
+  @Test
   void aFlippedBitCostsASalvageOneLeafOrOnePageOfSensorsAtMost() {
     withEachBitFlipped(bit -> {
       // Mending a block of cells takes thousands of tries, so this takes a few bits of each word.
@@ -99,15 +109,16 @@ class DamagedSegmentTest {
     assertTrue(losses.getFirst().what().startsWith("tile/manifest is missing"));
   }
 
-  /** As when a folder has been put together from two copies. */
-  @Test
-  void aSoundSegmentThatIsNotTheManifestsIsLeftOut() {
+  /** As when a folder has been put together from two copies. One other sensor leaves the outline as it is. */
+  @ParameterizedTest
+  @CsvSource({"x, 1", "y, 0"})
+  void aSoundSegmentThatIsNotTheManifestsIsLeftOut(String suffix, int added) {
     var other =
         new Rig(new StoreSettings(8, 512, 3, 512, 512, 2_000, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
     other.add(
         IntStream.range(0, ROWS)
             .mapToObj(
-                i -> new Reading("%06d".formatted(i) + (i % 4 == 0 ? "" : "x"), i, i, i, i + 1))
+                i -> new Reading("%06d".formatted(i) + (i % 4 == 0 ? "" : i == 81 ? suffix : "x"), i, i, i, i + added))
             .toList());
     other.checkpoint();
     rig.disk.delete(PATH);
