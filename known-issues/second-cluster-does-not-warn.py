@@ -1,4 +1,4 @@
-"""A cluster that was founded by mistake must warn once a node of the first one calls it. Neither its status nor its logs do.
+"""A cluster that was founded by mistake must warn once a node of the first one calls it, in its status and its logs.
 
 In the control that node is a founder, c, which returns to its earlier folder.
 """

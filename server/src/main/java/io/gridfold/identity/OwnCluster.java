@@ -44,6 +44,15 @@ final class OwnCluster {
 
   /** Whether a peer that names this cluster, or 0 for none, may be listened to. */
   boolean accepts(NodeId peer, long clusterId) {
+    if (ignores(peer, clusterId)) {
+      return false;
+    }
+    id = id == 0 ? clusterId : id;
+    return true;
+  }
+
+  /** Whether the peer is in another cluster, of which it then warns. */
+  boolean ignores(NodeId peer, long clusterId) {
     if (isOther(clusterId)) {
       notices.raise(
           ("Node %s is in cluster %s, and ignores a node %s that is in cluster %s. If one of the two"
@@ -51,10 +60,8 @@ final class OwnCluster {
                   + " nodes on their earlier folders. Keep every folder until you know which has your"
                   + " data.")
               .formatted(context.self(), show(id), peer, show(clusterId)));
-      return false;
     }
-    id = id == 0 ? clusterId : id;
-    return true;
+    return isOther(clusterId);
   }
 
   void onAdvance() {

@@ -61,7 +61,7 @@ final class Sightings {
   }
 
   void onWhereabouts(NodeId from, Whereabouts news) {
-    if (cluster.isOther(news.clusterId()) || name.waitsFor() != null) {
+    if (cluster.ignores(from, news.clusterId()) || name.waitsFor() != null) {
       return;
     }
     for (Sighting sighting : news.sightings()) {

@@ -109,7 +109,10 @@ class DamagedSegmentTest {
     assertTrue(losses.getFirst().what().startsWith("tile/manifest is missing"));
   }
 
-  /** As when a folder has been put together from two copies. One other sensor leaves the outline as it is. */
+  /**
+   * As when a folder has been put together from two copies. One other sensor leaves the outline as
+   * it is.
+   */
   @ParameterizedTest
   @CsvSource({"x, 1", "y, 0"})
   void aSoundSegmentThatIsNotTheManifestsIsLeftOut(String suffix, int added) {
@@ -117,8 +120,13 @@ class DamagedSegmentTest {
         new Rig(new StoreSettings(8, 512, 3, 512, 512, 2_000, 1 << 20, 0), Feed.Kind.TRAFFIC, 1);
     other.add(
         IntStream.range(0, ROWS)
-            .mapToObj(
-                i -> new Reading("%06d".formatted(i) + (i % 4 == 0 ? "" : i == 81 ? suffix : "x"), i, i, i, i + added))
+            .mapToObj(i ->
+                new Reading(
+                    "%06d".formatted(i) + (i % 4 == 0 ? "" : i == 81 ? suffix : "x"),
+                    i,
+                    i,
+                    i,
+                    i + added))
             .toList());
     other.checkpoint();
     rig.disk.delete(PATH);

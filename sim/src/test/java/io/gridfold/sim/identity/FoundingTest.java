@@ -1,5 +1,6 @@
 package io.gridfold.sim.identity;
 
+import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.identity.Contacts;
+import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
@@ -147,6 +149,45 @@ class FoundingTest {
     last.host().crash();
     last.host().disk().wipe();
     scene.assertServe(scene.founders);
+  }
+
+  @Test
+  void thatClusterWarnsOfANodeThatIsNoFounder() {
+    var scene = new Scene(1, 4);
+    Member joiner = scene.nodes.getLast();
+    String real = Scene.service(joiner).clusterId();
+    scene.stop(joiner);
+    unmountAll(scene);
+    scene.world.runFor(SECONDS);
+    scene.call(scene.founders.getFirst(), Service::bootstrap).resultNow();
+    scene.rig.cluster().release(joiner);
+    for (int look = 0; look < 3; look++) {
+      scene.world.runFor(10 * SECONDS);
+      scene.founders.forEach(node -> assertTrue(scene.warnings(node).contains(real)));
+    }
+  }
+
+  /** Either outcome would do: the founding is refused, or it ends and the two clusters warn. */
+  @Test
+  @ExpectedToFail("but its ledger to cluster")
+  void noFounderExitsIfItsOldClusterCallsAmidTheFounding() {
+    for (int seed = 1; seed <= 5; seed++) {
+      var scene = new Scene(seed, 4);
+      Member first = scene.founders.getFirst();
+      Host old = scene.nodes.getLast().host();
+      old.pause();
+      unmountAll(scene);
+      scene.nodes.forEach(scene.rig.cluster()::unwatch);
+      scene.world.runFor(3 * SECONDS);
+      first
+          .host()
+          .run(() -> {
+            var _ = Scene.service(first).bootstrap();
+          });
+      scene.world.runFor(5 * MILLIS);
+      old.resume();
+      scene.world.runFor(10 * SECONDS);
+    }
   }
 
   @Test
