@@ -7,8 +7,8 @@
 **Cause.** The node's kernel still accepts connections, and nginx waited 60 s for a reply. It counts no failure when the client gives up first.
 
 **Fix.** It waits 8 s, since a node replies within 5. Watches, exports and backups keep the 60 s in a location of their own, as does the last resort, which `bootstrap` takes.
-At first a watch of posted regions counted as a change, and so broke off after 8 s; an independent test found that. Other posted queries still count as changes, and get 503 at a paused node.
+At first a watch of posted regions counted as a change, and so broke off after 8 s; an independent test found that.
 
-**What is left.** A client that gives up within 8 s still hides the fault from nginx, and a shorter wait would cut off replies that are on time. `known-issues/nginx-keeps-paused-node-for-brief-clients.py` shows it.
+[Clients that give up within 8 s, and other posted queries](nginx-keeps-paused-node-for-brief-clients.md), were mended later.
 
 **Test.** `ProxyTest.theExamplePassesOverANodeThatStaysSilent`, which ran out of time before, and `butItWaitsLongerForAStream`.

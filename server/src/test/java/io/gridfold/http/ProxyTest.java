@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProxyTest {
   private static final Duration LONG = Duration.ofMinutes(1);
   private static final String ROW = "tug,1799136000000,53.5,9.9,4.25\n";
+  private static final String REGION = "{\"type\":\"Polygon\",\"coordinates\":[[[9,53],[10,53],[10,54],[9,53]]]}";
   private static final String DEFAULTS =
       "server { listen 127.0.0.1:8080; location / { proxy_pass http://127.0.0.1:8402; } }";
 
@@ -137,8 +138,14 @@ class ProxyTest {
 
   /** The first node takes the request and stays silent, as a paused one does. */
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE", "PUT", "POST"})
-  void theExampleNeverRepeatsAChangeThatHasReachedANode(String method) throws Exception {
+  @CsvSource({
+    "DELETE," + SPEED,
+    "PUT," + SPEED,
+    "POST,/v1/nodes/d/drain",
+    "POST," + SPEED + "/readings",
+    "POST,/write?db=speed"
+  })
+  void theExampleNeverRepeatsAChangeThatHasReachedANode(String method, String path) throws Exception {
     try (var paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       startProxy(
           Files.readString(Path.of("../deploy/nginx.conf"))
@@ -147,7 +154,6 @@ class ProxyTest {
               .replace("proxy_connect_timeout", "proxy_read_timeout 1s; proxy_connect_timeout"));
       node.write(ROW).ok();
       List<String> before = List.copyOf(node.service.calls);
-      String path = method.equals("POST") ? "/v1/nodes/d/drain" : SPEED;
       String status =
           Programs.output(curl(path, "-X" + method, "--no-fail", "-o", "reply", "-w%{http_code}"));
       assertEquals("503", status);
@@ -169,6 +175,40 @@ class ProxyTest {
     }
   }
 
+  /** The first node takes requests and stays silent, and nginx waits a second for it. */
+  private void startProxyBefore(ServerSocket paused) throws Exception {
+    startProxy(
+        Files.readString(Path.of("../deploy/nginx.conf"))
+            .replace("127.0.0.1:8400", "127.0.0.1:" + paused.getLocalPort())
+            .replace("timeout 8s", "timeout 1s"));
+    node.write(ROW).ok();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evenIfItsClientsGiveUpFirst(boolean writes) throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      startProxyBefore(paused);
+      ProcessBuilder brief =
+          writes
+              ? curl(SPEED + "/readings", "-m0.5", "--data-binary", TestNode.HEADER + ROW)
+              : curl(SPEED + "/aggregate", "-m0.5");
+      assertEquals(28, brief.start().waitFor(), "curl's status for a time-out");
+      Thread.sleep(1500);
+      for (int i = 0; i < 4; i++) {
+        assertEquals("200", status("PUT", SPEED));
+      }
+    }
+  }
+
+  @Test
+  void aPostedQueryGoesOnFromASilentNode() throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      startProxyBefore(paused);
+      assertEquals("200", status("POST", SPEED + "/aggregate", "--json", REGION));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     SPEED + "/readings, false",
@@ -181,8 +221,7 @@ class ProxyTest {
         Files.readString(Path.of("../deploy/nginx.conf")).replace("timeout 8s", "timeout 100ms"));
     node.write(ROW).ok();
     node.service.gate = new CompletableFuture<>();
-    String region = "{\"type\":\"Polygon\",\"coordinates\":[[[9,53],[10,53],[10,54],[9,53]]]}";
-    Process stream = (posted ? curl(path, "--json", region) : curl(path)).start();
+    Process stream = (posted ? curl(path, "--json", REGION) : curl(path)).start();
     try {
       eventually("it arrives", () -> !node.service.held.isEmpty());
       Thread.sleep(500);

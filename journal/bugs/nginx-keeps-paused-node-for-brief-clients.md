@@ -1,0 +1,21 @@
+# Behind the shipped nginx, brief clients hid a paused node, and a posted query failed at it
+
+**Found by** an independent test of [the 8 s time-out](nginx-never-skips-paused-node.md), and a reading of the file.
+
+**How it showed.** With clients that wait 5 s, a third of the requests got no reply for as long as the pause lasted. A `POST` of regions to `aggregate` got 503 where a `GET` went on to the next node.
+
+**Cause.** nginx drops a request whose client has gone, and counts no failure. And the file took every `POST` but a watch for a change.
+
+**Fix.** `proxy_ignore_client_abort` for queries and for a write's first try, so the time-out is reached and the node is passed over. One map now sorts requests into streams, queries, writes and other changes.
+A write still goes to a second node only if it was never sent to the first, or was declined. The script now has 18 of 450 requests with no reply: those of the first 8 s, and nginx's trial of the node every 10 s.
+
+| option | why not |
+| --- | --- |
+| the same for admin commands | a deletion that its client has given up could be passed on seconds later, after a later command. A write with no reply may count at any later cut anyway |
+| a shorter time-out | it cuts off replies that are on time |
+| `least_conn` | a client that sends one request at a time would still meet the node every third time |
+
+**Cost.** Behind nginx, a query whose client has gone runs to its end, 5 s at most. Streams still end with their clients.
+
+**Tests.** `ProxyTest.evenIfItsClientsGiveUpFirst` and `aPostedQueryGoesOnFromASilentNode` failed with the old file. `theExampleNeverRepeatsAChangeThatHasReachedANode` now has writes too.
+`known-issues/nginx-keeps-paused-node-for-brief-clients.py` holds, unchanged.
