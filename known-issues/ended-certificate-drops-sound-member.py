@@ -1,4 +1,4 @@
-"""A member whose certificate has ended stays `up`. Another that restarts cannot reach it, and is dropped in its place.
+"""A member whose certificate has ended must not stay `up`, so that another that restarts is dropped in its place.
 
 In the control the new certificate lasts a day. Needs openssl and faketime.
 """

@@ -43,6 +43,7 @@ public final class Heart {
   private long sequence;
   private long loadsSentAtNanos;
   private boolean caughtUp;
+  private boolean aside;
 
   /**
    * {@code othersCaughtUp} says whether this node's shares of the ledger and the buffer are whole.
@@ -85,6 +86,11 @@ public final class Heart {
   /** Whether this node's Raft member has long stood still. */
   public boolean isStalled() {
     return isolation.isStalled();
+  }
+
+  /** While this is on, the node counts as down, though it still answers. A leader does not. */
+  public void setAside(boolean on) {
+    aside = on;
   }
 
   /** Replaces what this node adds to the status's warnings. */
@@ -146,7 +152,8 @@ public final class Heart {
     boolean relayed = relays.isLeaf() && !context.missesLeader();
     NodeId to = relayed ? relays.parent() : context.view().leader();
     isolation.advance(periodNanos(context));
-    if (to != null && !isolation.isCutOff()) {
+    boolean silent = isolation.isCutOff() || (aside && !context.self().equals(context.view().leader()));
+    if (to != null && !silent) {
       context.send(to, new Heartbeats(List.of(beat), relayed));
     }
     beater.later();

@@ -104,6 +104,11 @@ public final class Sequencer {
     }
   }
 
+  /** Offers the lead to any other voter, if this node has it. */
+  public void resign() {
+    consensus.handOver(voters);
+  }
+
   /** Null unless this node leads. */
   @Nullable Controller controller() {
     return controller;

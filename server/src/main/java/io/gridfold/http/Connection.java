@@ -173,6 +173,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void belongTo(Client next) {
+    if (!next.isStranger()) {
+      shared.arrivals.vouchFor(next.address());
+    }
     if (!next.equals(client) || overLimit) {
       client = next;
       overLimit = !shared.connectionLimit.assign(channel, next);

@@ -49,8 +49,17 @@ record HttpLimits(
 
   /** The limits of this process. */
   static HttpLimits forMemory(long memoryBytes) {
-    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
-    return of(memoryBytes, system.getMaxFileDescriptorCount());
+    return of(memoryBytes, files());
+  }
+
+  private static long files() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
+  }
+
+  /** Whether the clients' half of the files holds the {@link Arrivals} too. */
+  boolean hasFilesForArrivals() {
+    return sockets() + Arrivals.MOST <= files() / 2;
   }
 
   /**

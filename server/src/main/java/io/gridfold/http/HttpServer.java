@@ -51,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
     this.service = service;
     service.onTokens(settings.tokens().digest());
     var router = new Router(authenticator, Routes.of(settings, service, shared, clock));
+    boolean inTurn = settings.tls() != null && limits.hasFilesForArrivals();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(settings.loops())
@@ -58,8 +59,8 @@ public final class HttpServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
-            .handler(new SocketLimit(shared))
+                inTurn ? new Greetings.AcceptAll() : new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
+            .handler(inTurn ? new Greetings(shared) : new SocketLimit(shared))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -2,6 +2,7 @@ package io.gridfold.http;
 
 import io.gridfold.api.Service;
 import io.gridfold.env.Meters;
+import io.netty.channel.Channel;
 import io.netty.util.internal.PlatformDependent;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -27,6 +28,7 @@ final class Shared {
   final Account stranger;
   final AtomicInteger connections = new AtomicInteger();
   final ConnectionLimit connectionLimit;
+  final Arrivals<Channel> arrivals = new Arrivals<>();
   final WatchLimit watches;
   final RateLimit strangersRate =
       new RateLimit(HttpLimits.STRANGERS_REQUESTS_A_SECOND, System.nanoTime());

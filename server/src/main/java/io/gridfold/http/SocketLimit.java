@@ -9,7 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
  * needs. While the closing of those that {@link ConnectionLimit} has evicted lags behind, new
  * connections wait in the kernel, where they take no file. The listener's event loop owns it.
  */
-final class SocketLimit extends ChannelInboundHandlerAdapter {
+sealed class SocketLimit extends ChannelInboundHandlerAdapter permits Greetings {
   private final Shared shared;
 
   SocketLimit(Shared shared) {
@@ -26,7 +26,16 @@ final class SocketLimit extends ChannelInboundHandlerAdapter {
   }
 
   private void count(ChannelHandlerContext listener, int change) {
-    int open = shared.connections.addAndGet(change);
-    listener.channel().config().setAutoRead(open < shared.limits.sockets());
+    shared.connections.addAndGet(change);
+    onCount(listener);
+  }
+
+  /** Runs whenever a socket has been let in, or has closed. */
+  void onCount(ChannelHandlerContext listener) {
+    listener.channel().config().setAutoRead(hasRoom());
+  }
+
+  final boolean hasRoom() {
+    return shared.connections.get() < shared.limits.sockets();
   }
 }

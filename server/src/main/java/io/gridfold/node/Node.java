@@ -145,6 +145,14 @@ public final class Node {
     service.warnings = sentences;
   }
 
+  /**
+   * While this is on, the node is unready and counts as down, so the ledger replaces or drops it.
+   * It still answers its peers. A leader must hand over first, and each call tries that once.
+   */
+  public void standAside(boolean on) {
+    service.standAside(on);
+  }
+
   public Service service() {
     return service;
   }

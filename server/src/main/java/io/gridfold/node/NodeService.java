@@ -210,6 +210,12 @@ final class NodeService implements Service {
     return unconditional.cancelDrain(node);
   }
 
+  void standAside(boolean on) {
+    if (running instanceof RunningNode node) {
+      env.loop().execute(() -> node.standAside(on));
+    }
+  }
+
   @Override
   public CompletableFuture<ClusterStatus> status() {
     return onLoop((node, done) -> node.statusDesk.status(node.ownWarnings(), done::complete));

@@ -51,6 +51,7 @@ final class RunningNode {
   private @Nullable Registrar registrar;
   private @Nullable Inventory found;
   private boolean serving;
+  private boolean aside;
 
   RunningNode(
       Env env,
@@ -133,8 +134,18 @@ final class RunningNode {
     context.view().onAdvance(() -> watcher.accept(context.view()));
   }
 
+  /** See {@link Node#standAside}. */
+  void standAside(boolean on) {
+    aside = on;
+    roles.heart.setAside(on);
+    if (on) {
+      sequencer.resign();
+    }
+  }
+
   boolean isReady() {
     return serving
+        && !aside
         && roles.clock.isKnown()
         && roles.heart.hasCaughtUp()
         && !roles.heart.isStalled()
@@ -142,6 +153,9 @@ final class RunningNode {
   }
 
   String whyUnready() {
+    if (aside) {
+      return "this node's certificate is not valid by its clock, so it counts as down";
+    }
     if (roles.heart.isStalled()) {
       return "this node's disk stands still, so it counts as down";
     }

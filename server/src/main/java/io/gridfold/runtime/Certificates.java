@@ -27,9 +27,10 @@ import javax.net.ssl.SSLException;
  *
  * @param clients for clients, which prove themselves by token
  * @param peers mutual TLS, which checks a peer's name against its certificate in place of a host
+ * @param starts when the node's certificate starts to be valid
  * @param ends when the node's certificate ends, or one that vouches for it
  */
-public record Certificates(SslContext clients, PeerTls.Sides peers, Instant ends) {
+public record Certificates(SslContext clients, PeerTls.Sides peers, Instant starts, Instant ends) {
   /** The text of the three files. */
   public record Pem(String authority, String certificate, String key) {
     /** Leaves the key out. */
@@ -52,23 +53,29 @@ public record Certificates(SslContext clients, PeerTls.Sides peers, Instant ends
     if (ends.isBefore(Instant.now())) {
       throw new IOException("the certificate ended at " + ends + "; 'gridfold init' renews it");
     }
+    Instant starts = chain.getFirst().getNotBefore().toInstant();
+    if (starts.isAfter(Instant.now())) {
+      throw new IOException(
+          "the certificate starts at %s, but this machine's clock shows %s; set the clock right, here or where the certificate was made"
+              .formatted(starts, Instant.now()));
+    }
     try {
       var peers =
           new PeerTls.Sides(
               server(pem)
                   .protocols("TLSv1.3")
-                  .trustManager(trusted)
+                  .trustManager(new PeerTrust(trusted))
                   .clientAuth(ClientAuth.REQUIRE)
                   .build(),
               SslContextBuilder.forClient()
                   .sslProvider(SslProvider.OPENSSL)
                   .protocols("TLSv1.3")
                   .keyManager(stream(pem.certificate()), stream(pem.key()))
-                  .trustManager(trusted)
+                  .trustManager(new PeerTrust(trusted))
                   .endpointIdentificationAlgorithm(null)
                   .build());
       shakeHands(peers);
-      return new Certificates(server(pem).protocols("TLSv1.3", "TLSv1.2").build(), peers, ends);
+      return new Certificates(server(pem).protocols("TLSv1.3", "TLSv1.2").build(), peers, starts, ends);
     } catch (SSLException | RuntimeException e) {
       Throwable cause = e;
       while (cause.getCause() != null) {

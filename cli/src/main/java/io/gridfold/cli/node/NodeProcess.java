@@ -67,7 +67,7 @@ final class NodeProcess {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http), "shutdown"));
       announce();
       if (secrets != null) {
-        secrets.follow(http, node::setWarnings);
+        secrets.follow(http, node);
       }
       var clients = new EarlyClients(System::nanoTime);
       node.beginWarmUp(clients::follow);

@@ -4,6 +4,7 @@ import io.gridfold.env.Meters;
 import io.gridfold.env.NodeId;
 import io.gridfold.http.HttpServer;
 import io.gridfold.http.Tokens;
+import io.gridfold.node.Node;
 import io.gridfold.runtime.Certificates;
 import io.gridfold.runtime.SecurityFolder;
 import io.gridfold.runtime.transport.PeerTls;
@@ -16,7 +17,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,13 +71,15 @@ final class Secrets {
   }
 
   /** Goes on until the process ends. */
-  void follow(HttpServer http, Consumer<List<String>> onWarnings) {
+  void follow(HttpServer http, Node node) {
+    var withdrawal = new Withdrawal(self, node.service()::status, node::standAside);
     Runnable loop =
         () -> {
           try {
             while (true) {
               reload(http);
-              report(http, onWarnings);
+              report(http, node);
+              withdrawal.review(isValid(Instant.now()));
               Thread.sleep(PERIOD);
             }
           } catch (InterruptedException e) {
@@ -103,7 +105,7 @@ final class Secrets {
   }
 
   /** A warning is logged when it is new, and again each day. */
-  private void report(HttpServer http, Consumer<List<String>> onWarnings) {
+  private void report(HttpServer http, Node node) {
     Instant now = Instant.now();
     Instant ends = certificates.value().ends();
     http.setObstacle(now.isAfter(ends) ? "this node's certificate ended at " + ends : null);
@@ -116,10 +118,14 @@ final class Secrets {
       }
     }
     if (!warnings.equals(warned)) {
-      onWarnings.accept(warnings);
+      node.setWarnings(warnings);
     }
     warned = warnings;
     warnedOn = today;
+  }
+
+  private boolean isValid(Instant now) {
+    return !now.isBefore(certificates.value().starts()) && !now.isAfter(certificates.value().ends());
   }
 
   private void measure() {
@@ -129,10 +135,19 @@ final class Secrets {
 
   private List<String> warnings(Instant now, Instant ends) {
     var warnings = new ArrayList<String>();
-    if (now.plus(NOTICE).isAfter(ends)) {
+    Instant starts = certificates.value().starts();
+    if (now.isAfter(ends)) {
       warnings.add(
-          "The certificate of node %s %s at %s. Renew it with 'gridfold init'."
-              .formatted(self, now.isAfter(ends) ? "ended" : "ends", ends));
+          "The certificate of node %s ended at %s. Renew it with 'gridfold init' before you restart any node."
+              .formatted(self, ends));
+    } else if (now.isBefore(starts)) {
+      warnings.add(
+          "The certificate of node %s starts at %s, which its clock has not reached. Set that right before you restart any node."
+              .formatted(self, starts));
+    } else if (now.plus(NOTICE).isAfter(ends)) {
+      warnings.add(
+          "The certificate of node %s ends at %s. Renew it with 'gridfold init'."
+              .formatted(self, ends));
     }
     if (tokens.problem() instanceof String problem) {
       warnings.add("Node " + self + " keeps its old tokens: " + problem + ".");

@@ -9,6 +9,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.env.NodeId;
 import io.gridfold.runtime.Certificates;
 import io.gridfold.runtime.SecurityFolder;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -150,6 +167,65 @@ class SecretsFolderTest {
     assertRefused("ended at", a.authority(), ended.certificate(), ended.key());
     assertRefused("node.pem", a.authority(), a.certificate().substring(0, 200), a.key());
     assertRefused("is for CN=b", a.authority(), read("nodes/b/node.pem"), read("nodes/b/node.key"));
+  }
+
+  @Test
+  void aClockBeforeTheCertificatesStartIsNamed() throws Exception {
+    var a = new SecurityFolder(dir.resolve("nodes/a")).certificates();
+    var own = new PEMParser(new StringReader(a.certificate())).readObject();
+    var key = new PEMParser(new StringReader(read("ca.key"))).readObject();
+    var model = (X509CertificateHolder) own;
+    var early =
+        new X509v3CertificateBuilder(
+                model.getIssuer(),
+                model.getSerialNumber(),
+                Date.from(Instant.now().plus(Duration.ofDays(1))),
+                model.getNotAfter(),
+                model.getSubject(),
+                model.getSubjectPublicKeyInfo())
+            .build(
+                new JcaContentSignerBuilder("SHA256withECDSA")
+                    .build(new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) key)));
+    var text = new StringWriter();
+    try (var writer = new JcaPEMWriter(text)) {
+      writer.writeObject(early);
+    }
+    assertRefused("this machine's clock shows", a.authority(), text.toString(), a.key());
+  }
+
+  @Test
+  void peersAcceptAnEndedCertificateOnlyBrieflyAndOnlyFromTheirAuthority() throws Exception {
+    var a = new SecurityFolder(dir.resolve("nodes/a")).certificates();
+    var authority = new Authority(new Authority.Pem(a.authority(), read("ca.key")));
+    greet(a, authority, 1);
+    assertThrows(DecoderException.class, () -> greet(a, authority, 6));
+    assertThrows(DecoderException.class, () -> greet(a, Authority.create(), 1));
+  }
+
+  /** The node is dialled by one whose certificate ended so long ago. */
+  private static void greet(Certificates.Pem node, Authority issuer, int minutes) throws Exception {
+    var ended = issuer.issue("b", List.of("localhost"), Duration.ofDays(1).minusMinutes(minutes));
+    var client =
+        SslContextBuilder.forClient()
+            .keyManager(stream(ended.certificate()), stream(ended.key()))
+            .trustManager(stream(node.authority()))
+            .endpointIdentificationAlgorithm(null)
+            .build();
+    var server = Certificates.of(node, new NodeId("a")).peers().accepting();
+    var tls = server.newHandler(ByteBufAllocator.DEFAULT);
+    var accepting = new EmbeddedChannel(tls);
+    var dialling = new EmbeddedChannel(client.newHandler(ByteBufAllocator.DEFAULT));
+    while (dialling.readOutbound() instanceof Object bytes) {
+      accepting.writeInbound(bytes);
+      while (accepting.readOutbound() instanceof Object reply) {
+        dialling.writeInbound(reply);
+      }
+    }
+    assertTrue(tls.handshakeFuture().isSuccess());
+  }
+
+  private static InputStream stream(String text) {
+    return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
   }
 
   private static void assertRefused(String why, String authority, String certificate, String key) {
