@@ -152,7 +152,8 @@ public final class Heart {
     boolean relayed = relays.isLeaf() && !context.missesLeader();
     NodeId to = relayed ? relays.parent() : context.view().leader();
     isolation.advance(periodNanos(context));
-    boolean silent = isolation.isCutOff() || (aside && !context.self().equals(context.view().leader()));
+    boolean silent =
+        isolation.isCutOff() || (aside && !context.self().equals(context.view().leader()));
     if (to != null && !silent) {
       context.send(to, new Heartbeats(List.of(beat), relayed));
     }

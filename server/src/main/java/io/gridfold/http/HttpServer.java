@@ -59,7 +59,9 @@ public final class HttpServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                inTurn ? new Greetings.AcceptAll() : new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
+                inTurn
+                    ? new Greetings.AcceptAll()
+                    : new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
             .handler(inTurn ? new Greetings(shared) : new SocketLimit(shared))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(

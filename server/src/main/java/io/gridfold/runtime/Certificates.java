@@ -75,7 +75,8 @@ public record Certificates(SslContext clients, PeerTls.Sides peers, Instant star
                   .endpointIdentificationAlgorithm(null)
                   .build());
       shakeHands(peers);
-      return new Certificates(server(pem).protocols("TLSv1.3", "TLSv1.2").build(), peers, starts, ends);
+      return new Certificates(
+          server(pem).protocols("TLSv1.3", "TLSv1.2").build(), peers, starts, ends);
     } catch (SSLException | RuntimeException e) {
       Throwable cause = e;
       while (cause.getCause() != null) {

@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProxyTest {
   private static final Duration LONG = Duration.ofMinutes(1);
   private static final String ROW = "tug,1799136000000,53.5,9.9,4.25\n";
-  private static final String REGION = "{\"type\":\"Polygon\",\"coordinates\":[[[9,53],[10,53],[10,54],[9,53]]]}";
+  private static final String REGION =
+      "{\"type\":\"Polygon\",\"coordinates\":[[[9,53],[10,53],[10,54],[9,53]]]}";
   private static final String DEFAULTS =
       "server { listen 127.0.0.1:8080; location / { proxy_pass http://127.0.0.1:8402; } }";
 
@@ -145,7 +146,8 @@ class ProxyTest {
     "POST," + SPEED + "/readings",
     "POST,/write?db=speed"
   })
-  void theExampleNeverRepeatsAChangeThatHasReachedANode(String method, String path) throws Exception {
+  void theExampleNeverRepeatsAChangeThatHasReachedANode(String method, String path)
+      throws Exception {
     try (var paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       startProxy(
           Files.readString(Path.of("../deploy/nginx.conf"))

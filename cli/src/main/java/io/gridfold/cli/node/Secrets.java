@@ -125,7 +125,8 @@ final class Secrets {
   }
 
   private boolean isValid(Instant now) {
-    return !now.isBefore(certificates.value().starts()) && !now.isAfter(certificates.value().ends());
+    return !now.isBefore(certificates.value().starts())
+        && !now.isAfter(certificates.value().ends());
   }
 
   private void measure() {
