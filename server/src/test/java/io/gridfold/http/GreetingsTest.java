@@ -72,7 +72,7 @@ class GreetingsTest {
       Thread.sleep(100);
       assertEquals(limits.sockets(), greeted.size());
       assertEquals(OTHER, Client.unknown(greeted.get(1)).address());
-      List.copyOf(greeted).forEach(Channel::close);
+      List.copyOf(greeted).forEach(channel -> channel.close().syncUninterruptibly());
       eventually("all are greeted", () -> greeted.size() == 401);
     } finally {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
