@@ -6,6 +6,6 @@
 
 **Cause.** For each such cell, `StrayQuotes` built a list as wide as the row, and `CsvLayout.column` searched all columns for a field.
 
-**Fix.** `CsvLayout` keeps each field's column, and the list is a view. A limit on the columns would have refused files that 0.4.0 took.
+**Fix.** `CsvLayout` keeps each field's column, and the list is a view. The [limit on columns](wide-rows-end-node.md) alone would have left 10 s for each row.
 
-**Test.** `StrayQuotesTest.theWorkForANoteDoesNotGrowWithTheColumns`.
+**Test.** `WideCsvTest.theWorkForANoteDoesNotGrowWithTheColumns`.

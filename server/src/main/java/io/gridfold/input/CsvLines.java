@@ -11,6 +11,12 @@ final class CsvLines {
   /** The comma comes last, since rows with the other separators may hold decimal commas. */
   static final String SEPARATORS = "\t;|,";
 
+  /**
+   * As wide as a spreadsheet. Each cell that is split off takes some 50 bytes, so the rest of a
+   * wider line stays one further cell.
+   */
+  static final int MAX_COLUMNS = 16_384;
+
   private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
 
   /** A date, a time of day or an epoch number, also where it is glued to other text. */
@@ -21,7 +27,7 @@ final class CsvLines {
 
   static List<String> cells(String line, char separator) {
     if (line.indexOf('"') < 0) {
-      return Arrays.asList(line.split(separator == '|' ? "\\|" : String.valueOf(separator), -1));
+      return Arrays.asList(line.split(separator == '|' ? "\\|" : String.valueOf(separator), MAX_COLUMNS + 1));
     }
     try {
       return CsvReader.builder().fieldSeparator(separator).ofSingleCsvRecord(line).getFields();
@@ -32,7 +38,7 @@ final class CsvLines {
 
   /** The cells of a line whose separator is unknown. */
   static List<String> pieces(String line) {
-    return List.of(ANY_SEPARATOR.split(line.replace("\"", ""), -1));
+    return List.of(ANY_SEPARATOR.split(line.replace("\"", ""), MAX_COLUMNS + 1));
   }
 
   static boolean isEmpty(String line) {

@@ -39,6 +39,9 @@ final class LaterHeader {
   }
 
   void keep(int column, char[] text, int from, int until) {
+    if (column > CsvLines.MAX_COLUMNS) {
+      return;
+    }
     int length = until - from;
     if (size + length > kept.length) {
       kept = Arrays.copyOf(kept, 2 * (size + length));
@@ -64,7 +67,7 @@ final class LaterHeader {
   }
 
   private List<String> cells(int count, String sensor) {
-    String[] cells = new String[count];
+    String[] cells = new String[Math.min(count, CsvLines.MAX_COLUMNS + 1)];
     int sensorColumn = layout.column(Field.SENSOR);
     Arrays.setAll(cells, column -> column == sensorColumn ? sensor : DATA);
     for (int at = 0, start = 0; at < places.size(); start = places.getInt(at + 1), at += 2) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,17 +154,6 @@ class StrayQuotesTest {
     assertEquals(1, read(CSV, head + ONE + "," + note).size());
     String worded = head + "car,5 Mar 2024,52.2,13.4,20," + note;
     assertEquals(1, read(CSV, worded, "time_format=d MMM yyyy", "tz=UTC").size());
-  }
-
-  /** The limit only parts a second from the many minutes that quadratic work would take. */
-  @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void theWorkForANoteDoesNotGrowWithTheColumns() {
-    int columns = 150_000;
-    String head = HEAD + ",x".repeat(columns) + "\n";
-    assertEquals(1, read(CSV, head + ONE + ",\"\n\"".repeat(columns)).size());
-    String lines = ",\"" + "\n1:00".repeat(columns) + '"';
-    assertEquals(1, read(CSV, head + ONE + lines + ",".repeat(columns - 1)).size());
   }
 
   @Test
