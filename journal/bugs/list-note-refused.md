@@ -14,4 +14,4 @@ A date of eight characters or more counts in the other checks too, if that reade
 
 **Cost.** Behind the fields, a row with no time that two stray quotes hide is not reported, as was already so in the last column. With `time_unit`, any number is a time, so a list of just a row's width is now refused in the last column too.
 
-**Tests.** In `StrayQuotesTest`: `aListBehindTheFieldsIsANote`, `noRowIsHiddenHoweverItsTimeIsSpelt` and `norDoDittoMarksInDifferentColumnsHideATimeInWords`; and the script `good-row-with-list-note-refused`.
+**Tests.** In `StrayQuotesTest`: `aListBehindTheFieldsIsANote`, `noRowIsHiddenHoweverItsTimeIsSpelt` and `norDoDittoMarksInSeveralColumnsHideATimeInWords`; and the script `good-row-with-list-note-refused`.

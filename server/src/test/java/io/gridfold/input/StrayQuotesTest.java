@@ -136,13 +136,12 @@ class StrayQuotesTest {
     }
   }
 
-  @Test
-  void norDoDittoMarksInDifferentColumnsHideATimeInWords() {
-    String row = "car,5 Mar 2024,52.2,13.4,20,";
-    for (String between : List.of("", row + "Corso,Rome\n")) {
-      String csv = HEAD + ",street,city\n" + row + "\",Rome\n" + between + row + "Corso,\"\n";
-      assertRefused(2, "hide the rows", CSV, csv, "time_format=d MMM yyyy", "tz=UTC", SKIP);
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void norDoDittoMarksInSeveralColumnsHideATimeInWords(int column) {
+    String row = with("car,5 Mar 2024,52.2,13.4,20", column, "\",\",\"");
+    String csv = with(HEAD, column, "note,note,note") + row + row;
+    assertRefused(2, "hide the rows", CSV, csv, "time_format=d MMM yyyy", "tz=UTC", SKIP);
   }
 
   /** Any text may come where a time belongs, and the reader of times must only say no. */
