@@ -25,3 +25,6 @@ Up to 10,000 rows wait for the proof, which is about 2 MB for each parsing threa
 
 **Tests.** In `MisreadsTest`: `totalsAndLateCountersThatEndTogetherAreNoOffset`, `anOffsetShowsThoughEverySensorHasOneTimeOrThereAreHundreds` and `anIntervalOverMidnightIsNoOffset`; and both scripts.
 `timesThatShareAnOffsetAreNoIntervals` took one or three times of the night for offsets, which are the texts of these bugs. It now has 13.
+
+An independent test showed that a whole day of 1,500 stations, in order of time, is refused too, since its proof comes after 13,500 rows. The known issue and the upgrade step now say so.
+Any longer wait has the same end at more stations, and costs every parsing thread memory.
