@@ -27,7 +27,8 @@ final class CsvLines {
 
   static List<String> cells(String line, char separator) {
     if (line.indexOf('"') < 0) {
-      return Arrays.asList(line.split(separator == '|' ? "\\|" : String.valueOf(separator), MAX_COLUMNS + 1));
+      return Arrays.asList(
+          line.split(separator == '|' ? "\\|" : String.valueOf(separator), MAX_COLUMNS + 1));
     }
     try {
       return CsvReader.builder().fieldSeparator(separator).ofSingleCsvRecord(line).getFields();

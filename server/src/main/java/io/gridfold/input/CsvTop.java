@@ -236,7 +236,9 @@ final class CsvTop {
           ? fatal(
               passed.size(),
               "the only line has "
-                  + (cells.size() > CsvLines.MAX_COLUMNS ? "over " + CsvLines.MAX_COLUMNS : cells.size())
+                  + (cells.size() > CsvLines.MAX_COLUMNS
+                      ? "over " + CsvLines.MAX_COLUMNS
+                      : cells.size())
                   + " cells but columns= lists "
                   + named
                   + ". Add a comma to columns= for each column to pass over, or put quotes around a"
@@ -312,7 +314,10 @@ final class CsvTop {
 
   private @Nullable String fault(CsvLayout candidate) {
     if (candidate.fields().length > CsvLines.MAX_COLUMNS) {
-      return "the header has over " + CsvLines.MAX_COLUMNS + " columns, which is the limit. " + Input.LOST_LINE_ENDS;
+      return "the header has over "
+          + CsvLines.MAX_COLUMNS
+          + " columns, which is the limit. "
+          + Input.LOST_LINE_ENDS;
     }
     if (candidate.missing() != 0) {
       return options.names.missing(Field.first(candidate.missing()), "column");
