@@ -7,7 +7,7 @@ requests with a token took 4 to 8 s on new connections. A connection that was op
 
 **Cause.** A loop greeted each connection as it accepted it, so the queue formed in the kernel's backlog, which is first come, first served.
 
-**Fix.** With TLS, `Greetings` accepts connections as fast as they come, into a room like the backlog, where they have no TLS state yet. There `Arrivals` lets the addresses take turns, four connections in each round of the loop.
+**Fix.** With TLS, `Greetings` accepts connections as fast as they come, into a room like the backlog, where they have no TLS state yet. There `AddressLines` lets the addresses take turns, four connections in each round of the loop.
 A full room stops the accepting, as a full node did before. Only a flood is turned away: the room is half full, and the address has 128 waiting in a line that is over a second old and has shown no token.
 
 One core then absorbed 42,000 connections a second, and probes took 0.2 to 1 s on a crowded machine. Bursts of 900 and 5,000 connections with a token, from one address, had the same outcomes as before.

@@ -7,7 +7,7 @@ import io.netty.util.UncheckedBooleanSupplier;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Accepts TLS connections as fast as they come, and lets a few of the {@link Arrivals} begin in
+ * Accepts TLS connections as fast as they come, and lets a few of the {@link AddressLines} begin in
  * each round of the loop. The kernel's backlog is first come, first served, so there a flood of
  * handshakes would hold up everybody. The listener's event loop owns it.
  */
@@ -40,7 +40,7 @@ final class Greetings extends SocketLimit {
     }
   }
 
-  private final Arrivals<Channel> arrivals;
+  private final AddressLines<Channel> arrivals;
   private boolean roundIsDue;
 
   Greetings(Shared shared) {
@@ -54,7 +54,7 @@ final class Greetings extends SocketLimit {
     if (!arrivals.offer(Client.unknown(channel).address(), channel, System.nanoTime())) {
       channel.unsafe().closeForcibly();
     }
-    listener.channel().config().setAutoRead(arrivals.size() < Arrivals.MOST);
+    listener.channel().config().setAutoRead(arrivals.size() < AddressLines.MOST);
   }
 
   @Override
@@ -76,7 +76,7 @@ final class Greetings extends SocketLimit {
       super.channelRead(listener, arrivals.take());
     }
     roundIsDue = false;
-    listener.channel().config().setAutoRead(arrivals.size() < Arrivals.MOST);
+    listener.channel().config().setAutoRead(arrivals.size() < AddressLines.MOST);
     planRound(listener);
   }
 

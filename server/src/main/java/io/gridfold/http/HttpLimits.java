@@ -57,9 +57,9 @@ record HttpLimits(
         .getMaxFileDescriptorCount();
   }
 
-  /** Whether the clients' half of the files holds the {@link Arrivals} too. */
-  boolean hasFilesForArrivals() {
-    return sockets() + Arrivals.MOST <= files() / 2;
+  /** Whether the clients' half of the files holds the {@link AddressLines} too. */
+  boolean hasFilesForLines() {
+    return sockets() + AddressLines.MOST <= files() / 2;
   }
 
   /**

@@ -51,7 +51,7 @@ public final class HttpServer implements AutoCloseable {
     this.service = service;
     service.onTokens(settings.tokens().digest());
     var router = new Router(authenticator, Routes.of(settings, service, shared, clock));
-    boolean inTurn = settings.tls() != null && limits.hasFilesForArrivals();
+    boolean inTurn = settings.tls() != null && limits.hasFilesForLines();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(settings.loops())

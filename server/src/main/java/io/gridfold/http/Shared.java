@@ -28,7 +28,7 @@ final class Shared {
   final Account stranger;
   final AtomicInteger connections = new AtomicInteger();
   final ConnectionLimit connectionLimit;
-  final Arrivals<Channel> arrivals = new Arrivals<>();
+  final AddressLines<Channel> arrivals = new AddressLines<>();
   final WatchLimit watches;
   final RateLimit strangersRate =
       new RateLimit(HttpLimits.STRANGERS_REQUESTS_A_SECOND, System.nanoTime());

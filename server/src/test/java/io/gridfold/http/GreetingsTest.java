@@ -26,9 +26,9 @@ import org.junit.jupiter.api.Test;
 class GreetingsTest {
   private static final InetAddress FLOOD = InetAddress.ofLiteral("127.0.0.9");
   private static final InetAddress OTHER = InetAddress.ofLiteral("127.0.0.1");
-  private static final long LATER = Arrivals.PATIENCE_NANOS + 1;
+  private static final long LATER = AddressLines.PATIENCE_NANOS + 1;
 
-  private final Arrivals<String> arrivals = new Arrivals<>();
+  private final AddressLines<String> arrivals = new AddressLines<>();
 
   /** The crowd is also past the limit on sockets, so most of it waits for others to close. */
   @Test
@@ -87,7 +87,7 @@ class GreetingsTest {
 
   @Test
   void onlyALastingFloodIsTurnedAway() {
-    crowd(Arrivals.MOST / 2 - 1);
+    crowd(AddressLines.MOST / 2 - 1);
     assertTrue(arrivals.offer(FLOOD, "flood", LATER));
     crowd(1);
     assertFalse(arrivals.offer(FLOOD, "flood", LATER));
@@ -97,7 +97,7 @@ class GreetingsTest {
 
   @Test
   void aCrowdThatHasShownATokenIsNot() {
-    crowd(Arrivals.MOST / 2);
+    crowd(AddressLines.MOST / 2);
     arrivals.vouchFor(FLOOD);
     assertTrue(arrivals.offer(FLOOD, "feed", LATER));
   }

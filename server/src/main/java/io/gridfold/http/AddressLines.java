@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * New connections that wait for their handshakes, in one line for each address. The lines take
  * turns. The listener's event loop owns it, but any thread may vouch.
  */
-final class Arrivals<T> {
+final class AddressLines<T> {
   /** As many as the kernel's backlog usually holds. */
   static final int MOST = 4096;
 
