@@ -17,8 +17,10 @@ An error that lasts through two starts, on two members, on disks that take write
 
 An independent test of the core then found that the rule of two starts also stopped a running node outside the ledger, when its scrubber wrote such a log again.
 That node knows that it is no member, so its log now counts as lost at once.
+The mark of the first start also outlived the repair, so a passing error months later counted as the second, and cost a sound log. It now goes once the new log is durable.
+A first try did not sync its folder, and the script still showed the bug, since a power loss brought the mark back.
 
 **What is left.** A node still stops on an error while it writes, opens or syncs; on a folder that is ahead of its ledger; and when the only copy of something is gone.
 In each, going on could lose readings or show too few. The guarantees list them.
 
-**Tests.** `DiskErrorsTest`, `FailingDiskTest`, `OutsidersLogTest`, and three in `LoneLogTest`. The keeping of the buffer's file has none.
+**Tests.** `DiskErrorsTest`, `FailingDiskTest`, `OutsidersLogTest`, and four in `LoneLogTest`. The keeping of the buffer's file has none.

@@ -89,13 +89,19 @@ final class RaftLogFile {
    * passes may hit every member at once, so one start gives no log up.
    */
   void stopAtFirstReadError() {
-    String path = FOLDER + "/" + UNREADABLE;
-    boolean metBefore = disk.list(FOLDER).contains(UNREADABLE);
-    if (metBefore && readError == null) {
-      disk.delete(path);
-    } else if (!metBefore && readError != null) {
-      AtomicFile.write(disk, path, new byte[0]);
+    if (readError == null) {
+      forgetReadErrors();
+    } else if (!disk.list(FOLDER).contains(UNREADABLE)) {
+      AtomicFile.write(disk, FOLDER + "/" + UNREADABLE, new byte[0]);
       throw readError;
+    }
+  }
+
+  private void forgetReadErrors() {
+    readError = null;
+    if (disk.list(FOLDER).contains(UNREADABLE)) {
+      disk.delete(FOLDER + "/" + UNREADABLE);
+      disk.syncFolder(FOLDER);
     }
   }
 
@@ -113,6 +119,9 @@ final class RaftLogFile {
     reaching = false;
     log.replace(StoredBody.of(whole));
     firstFrameBytes = log.size();
+    if (readError != null) {
+      forgetReadErrors();
+    }
   }
 
   /** Durably adds a change. */

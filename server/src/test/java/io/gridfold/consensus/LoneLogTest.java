@@ -134,6 +134,19 @@ class LoneLogTest {
     assertTrue(log.standing().blank());
   }
 
+  @Test
+  void afterARepairTheNextReadErrorIsAFirstOneAgain() throws IOException {
+    NodeId[] founders = {SELF, new NodeId("b"), new NodeId("c")};
+    write(founders);
+    assertThrows(DamagedFileException.class, () -> open(withBadSector(), founders));
+    Log repaired = open(withBadSector(), founders);
+    repaired.append(new RaftEntry(1, 1, new byte[] {7}, null));
+    repaired.sync();
+    repaired.close();
+    assertThrows(DamagedFileException.class, () -> open(withBadSector(), founders));
+    assertEquals(1, open(founders).lastIndex());
+  }
+
   private Disk withBadSector() {
     return failing((path, _) -> path.equals("ledger/log"));
   }
