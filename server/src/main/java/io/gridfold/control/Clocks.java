@@ -1,6 +1,7 @@
 package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Voters;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * middle one, so one wrong clock moves it neither way.
  *
  * @param earlyMiddleMillis the middle one, or the earlier one if only two are up
- * @param middleMillis the same, or the later one of those two
+ * @param middleMillis the same, or the later one of those two. It alone allows for the heartbeats'
+ *     ages, or a silent member would pass for a clock that has gone back
  */
 record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis, long latestMillis) {
   /** Well above the age that the heartbeat of a node that is up can have. */
@@ -24,20 +26,20 @@ record Clocks(long earliestMillis, long earlyMiddleMillis, long middleMillis, lo
   /** Null until a majority has been heard. */
   static @Nullable Clocks read(ClusterMap map, LastHeartbeats heartbeats) {
     List<NodeId> voters = map.header().voters().current();
-    long[] clocks =
-        voters.stream()
-            .filter(map::isUp)
-            .map(heartbeats::last)
-            .filter(Objects::nonNull)
-            .mapToLong(Heartbeat::wallMillis)
-            .sorted()
-            .toArray();
-    if (clocks.length < Voters.majority(voters.size())) {
+    List<Heartbeat> beats =
+        voters.stream().filter(map::isUp).map(heartbeats::last).filter(Objects::nonNull).toList();
+    int count = beats.size();
+    if (count < Voters.majority(voters.size())) {
       return null;
     }
-    long latest = clocks[clocks.length - 1];
-    return new Clocks(
-        clocks[0], clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2], latest);
+    long[] told = beats.stream().mapToLong(Heartbeat::wallMillis).sorted().toArray();
+    long[] byNow =
+        beats.stream()
+            .mapToLong(
+                beat -> beat.wallMillis() + heartbeats.silentNanos(beat.node()) / Tuning.MILLIS)
+            .sorted()
+            .toArray();
+    return new Clocks(told[0], told[(count - 1) / 2], byNow[count / 2], told[count - 1]);
   }
 
   /** A node with a wrong clock goes by the cluster's, which a second wrong one could mislead. */

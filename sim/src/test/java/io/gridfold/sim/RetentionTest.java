@@ -129,6 +129,34 @@ class RetentionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norBesideAMemberThatHasJustFallenSilent(boolean setsAgain) {
+    rig.health().inLedger("member").getLast().host().pause();
+    world.runFor(3 * SECONDS / 2);
+    retain(60_000);
+    long before = horizon();
+    gateway.host().skewWallClock(-DAY);
+    world.runFor(SECONDS);
+    if (setsAgain) {
+      retain(60_000);
+    }
+    assertEquals(before, horizon());
+  }
+
+  @Test
+  @ExpectedToFail("the horizon fell")
+  void norBesideAMemberWhoseHeartbeatsComeLate() {
+    var distant = rig.health().inLedger("member").getLast().host();
+    world.network().setDelay((from, _, _) -> from.equals(distant) ? 2 * SECONDS : 0);
+    world.runFor(5 * SECONDS);
+    retain(60_000);
+    long before = horizon();
+    gateway.host().skewWallClock(-DAY);
+    world.runFor(SECONDS);
+    assertTrue(horizon() >= before, "the horizon fell");
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {-30 * DAY, 30 * DAY})
   void aRetentionThatIsSetBesideOneWrongClockDropsJustWhatItShould(long skewMillis) {
     write(3, 0);
