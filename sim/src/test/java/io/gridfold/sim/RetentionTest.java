@@ -265,6 +265,20 @@ class RetentionTest {
     assertTrue(Math.abs(world.nowMillis() - 60_000 - horizon()) <= 1_000);
   }
 
+  /** The middle one of the three clocks is then the paused member's last heartbeat. */
+  @Test
+  @ExpectedToFail("the horizon falls")
+  void settingItAgainLowersNoHorizonBesideOneWrongClockAndOnePausedMember() {
+    rig.health().inLedger("member").getLast().host().pause();
+    world.runFor(SECONDS / 2);
+    retain(60_000);
+    long before = horizon();
+    gateway.host().skewWallClock(-10_000);
+    world.runFor(SECONDS / 3);
+    retain(60_000);
+    assertTrue(horizon() >= before, "the horizon falls");
+  }
+
   private void outage(long nanos) {
     List<Member> members = rig.cluster().members();
     members.forEach(rig.cluster()::holdDown);
