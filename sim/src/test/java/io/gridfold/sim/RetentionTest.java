@@ -267,7 +267,6 @@ class RetentionTest {
 
   /** The middle one of the three clocks is then the paused member's last heartbeat. */
   @Test
-  @ExpectedToFail("the horizon falls")
   void settingItAgainLowersNoHorizonBesideOneWrongClockAndOnePausedMember() {
     rig.health().inLedger("member").getLast().host().pause();
     world.runFor(SECONDS / 2);
