@@ -12,9 +12,19 @@ and [large queries](bugs/large-query-searched-three-times.md). The next two were
 | 2 | `crowd`, `one-district` | none | p99 19 to 38, the worst 156 |
 | 3 | `kill`, `pause`, `slow`, `full-disk` | none | the worst took 655 on the node that had returned, and 164 on the others |
 | 3 | `feed-flood` at 4.8 million | none | 1.76 million stored, at p99 746 |
-| 3 | `outage` straight after that | 716 | **the median was 0.9 to 4.4 s, and the feed fell to 400,000 a second.** It had not recovered when the run was stopped after a minute. Not traced |
+| 3 | `outage` straight after that | 716 | **the median was 0.9 to 4.4 s, and the feed fell to 400,000 a second.** It had not recovered when the run was stopped after a minute. [Traced later](bugs/outage-after-a-flood.md) |
 | 4 | `backlog` | none | 12 million rows unfolded; p99 21, the worst 93 |
 | 4 | `crowd`, `one-district` | none | p99 14 to 45, the worst 193. All 80 checked answers of the run were exact |
+
+## The open scripts, at 63eb7a20
+
+Each ran once, on 16 cores of their own unless it says otherwise. The machine's other cores were busy. No node crashed. [The outage after a flood](bugs/outage-after-a-flood.md) has its own page, with six runs.
+
+| run | seen |
+| --- | --- |
+| `large-requests-refused` | **It held.** No write of 300,000 rows was refused, but they come one each 3 s, so several at once were not tried. Beside 10,000 queries a second, all 22 huge series were answered, within 2,820 ms, and no query was missed. All 134 checked answers were exact. One run does not close it |
+| `feed-outgrows-memory` | **No verdict.** It held 2 million readings a second for 245 s of its 330, with no query missed, at p99 48 and 37. It was then stopped, with 44 GB on the disk. The page cache was not limited, so the shortage that the script is about never came. It checks no answers |
+| 100 nodes of `512m` at a quarter of the load: `--preload 2m --warm-up 10s --duration 60s --seed 5` | The first 20 s of queries collapsed: 2,710 were missed, and the warm-up had 9,157 refused writes. The feed was level after 30 s. The timed minute then missed and refused nothing, at p99 159. 0.4.0 did much the same on 20 cores. It was stopped before its report, so **no answer was seen checked**. Larger boxes were not tried, and `many-cold-nodes` stays open |
 
 ## The node that returns
 

@@ -1,0 +1,38 @@
+# A late feed, straight after a flood, makes queries take seconds
+
+**Found by** [the load drills](../the-load-drills-on-0.4.1.md). **It is not fixed.** `known-issues/outage-after-a-flood.py` has the run.
+
+## Every run
+
+Each is one run of `bench --preload=10m --drill=feed-flood,outage --seed=7`. Half size is half the load on two cores and `8g` a node. The machine's other cores were busy.
+No node crashed. All were stopped before their answers were checked, and all but the fifth before the feed was level.
+
+| | build | size | queries missed in the outage | seen |
+| --- | --- | --- | --- | --- |
+| 1 | 0.4.1 | half | 11,311 | the median reached 5.8 s. It was 12 ms after a minute, once the hot index had ended |
+| 2 | 0.4.1, logging its indexes | half | 17,391 | the same, and one node fell 10 s behind. Other work probably shared its cores |
+| 3 | 0.4.0 | half | | spoiled: other work took half of its cores, and the flood already missed 6,236 |
+| 4 | 0.4.0 | half | 1 | the same course, but milder: p99 2.2 to 4.6 s for 30 s. Its warm-up was quicker too, so this does not tell whether 0.4.1 is worse |
+| 5 | 0.4.1 | full | none | the median was about 1 s for 25 s, and later about 0.3 s for 30. Level after 289 s, at p99 1,890. 44,166 attempts to write were refused, which the script counts as a failure. One node made 25 full collections in the flood |
+| 6 | with smaller heads (below) | full | 45,415 | the median was 6 s, and it had not recovered when it was stopped after a minute |
+
+## Cause
+
+1. A flood's refused rows come back in no order, so each tile's index gets a dozen [lanes](../floods-of-rows.md#lanes) and about 60 slabs in place of 6. A search visits them all.
+2. The slabs and heads fill the indexes' share of the heap while the pool still has room. The oldest bins are dropped, but those take little heap. So most of the index goes: from 6.3 to 1.1 GB in run 5.
+3. What is left is worse than no index. Each query searches the flood's slabs and the segments too, and leaves the short path for a keeper. A search takes 3 to 6 ms in place of 0.2, in code that is still being compiled.
+4. The late rows lie among stored times, so each is looked for in the segments, which was 70 to 90% of the cost of adding. The pace cannot slow them below about 400,000 a second.
+
+The index ends once two million rows on end have missed its range, and queries then recover. Without it the cores only just suffice, which is the second slow spell of run 5.
+
+## What failed
+
+**Heads gave way before the heap's share was full**, down to an eighth of it, so that no bin need be dropped. That put the first drop off by about 15 s. But smaller heads make more lanes:
+a tile had 92 slabs, lost all but its last minute, and did not end its index. That is run 6, and the change was not kept.
+
+## Not tried
+
+- Ending an index at once when it has many lanes and must shrink for the heap. It would skip the third step, but not the cold code, and would cost the whole index after a shorter flood.
+- Letting late writes give way to queries, as history does. A feed might then never catch up while queries are heavy.
+
+Runs vary from no miss to thousands, so either needs many runs at full size before it can be trusted.
