@@ -12,6 +12,8 @@ A date of eight characters or more counts in the other checks too, if that reade
 
 **Where no fix is possible.** Before a field, such a note is byte for byte two stray quotes around a row with a bad time, which would store a wrong reading. It stays refused: `list-note-before-a-field-refused`.
 
-**Cost.** Behind the fields, a row with no time that two stray quotes hide is not reported, as was already so in the last column. With `time_unit`, any number is a time, so a list of just a row's width is now refused in the last column too.
+**Cost.** Behind the fields, a row with no time that two stray quotes hide is not reported, as was already so in the last column. With `time_unit`, any whole number is a time, so a list of those with just a row's width is now refused in the last column too.
+
+**Follow-up.** An independent test found that any `time_unit` made a time of `52.338261` too, so notes with a line of coordinates were refused. A number with a fraction now counts only from 1973 on: `aTimeUnitMakesNoTimeOfAMeasurement`.
 
 **Tests.** In `StrayQuotesTest`: `aListBehindTheFieldsIsANote`, `noRowIsHiddenHoweverItsTimeIsSpelt` and `norDoDittoMarksInSeveralColumnsHideATimeInWords`; and the script `good-row-with-list-note-refused`.

@@ -16,6 +16,9 @@ final class StrayQuotes {
 
   private static final int SHORTEST_DATE_CHARS = 8;
 
+  /** A unit makes a time of any number. One with a fraction, before 1973, is a measurement. */
+  private static final long EARLY_MILLIS = 100_000_000_000L;
+
   private final CsvLayout layout;
   private final TimeReader times;
 
@@ -113,8 +116,9 @@ final class StrayQuotes {
                 + ' '
                 + cell(cells, layout.column(Field.CLOCK));
     try {
-      times.readInDoubt(time.toCharArray(), 0, time.length(), StoredReadings.CLOCK_MILLIS);
-      return true;
+      long millis =
+          times.readInDoubt(time.toCharArray(), 0, time.length(), StoredReadings.CLOCK_MILLIS);
+      return millis >= EARLY_MILLIS || time.chars().allMatch(Character::isDigit);
     } catch (BadInputException _) {
       return false;
     }

@@ -117,6 +117,14 @@ class StrayQuotesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"13.088345,52.338261,13.761161,52.675454", "0.5,1.5,2.5,3.5,4.5,5.5"})
+  void aTimeUnitMakesNoTimeOfAMeasurement(String numbers) {
+    String row = "car,1709625600,52.5,13.4,47.5";
+    String csv = HEAD + ",note\n" + row + ",\"Area:\n" + numbers + "\"\n";
+    assertEquals(read(CSV, HEAD + "\n" + row, "time_unit=s"), read(CSV, csv, "time_unit=s"));
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "5 Mar 2024, time_format=d MMM yyyy, tz=UTC",
     "240305, time_format=yyMMdd, tz=UTC",
