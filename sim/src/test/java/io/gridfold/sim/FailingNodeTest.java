@@ -94,6 +94,16 @@ final class FailingNodeTest {
     assertTrue(members.stream().allMatch(Member::isReady), "a member is unready");
   }
 
+  @Test
+  @ExpectedToFail("it looks well")
+  void aMemberWhoseTilesHangDoesNotLookWell() {
+    Member faulty = health.inLedger("member").getFirst();
+    faulty.host().hangOneDiskCall();
+    scene.feed(leader, 35 * SECONDS);
+    boolean named = health.warns("disk") || !health.shows(faulty, "up");
+    assertTrue(named || !faulty.isReady(), "it looks well");
+  }
+
   private Member replicaOutsideTheLedger() {
     scene.write(leader, scene.newReadings(5));
     return scene.replicas().stream().filter(health.inLedger("none")::contains).findAny().get();

@@ -17,7 +17,7 @@ public final class ClusterOptions {
       split = ",",
       paramLabel = "URL",
       description = "Nodes to ask. Give several for failover. Default: http://127.0.0.1:8400.")
-  private List<String> urls = List.of("http://127.0.0.1:8400");
+  private @Nullable List<String> urls;
 
   @Option(
       names = "--token-file",
@@ -31,12 +31,16 @@ public final class ClusterOptions {
       description = "The PEM certificate that the nodes' certificates are signed with.")
   private @Nullable Path caFile;
 
+  boolean namesNodes() {
+    return urls != null;
+  }
+
   public Gridfold connect() throws IOException {
     return builder().build();
   }
 
   ClientBuilder builder() throws IOException {
-    ClientBuilder builder = Gridfold.at(urls);
+    ClientBuilder builder = Gridfold.at(urls == null ? List.of("http://127.0.0.1:8400") : urls);
     try {
       String token =
           tokenFile == null ? System.getenv("GRIDFOLD_TOKEN") : Files.readString(tokenFile);

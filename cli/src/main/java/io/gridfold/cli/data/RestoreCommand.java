@@ -59,7 +59,8 @@ public final class RestoreCommand implements Callable<Integer> {
           file + " must be a regular file, since it is checked before it is loaded");
     }
     if (dryRun) {
-      check(merge ? Retention.ofAll(cluster.connect()) : Map.of()).requireSomeKept();
+      boolean asks = merge || cluster.namesNodes();
+      check(asks ? Retention.ofAll(cluster.connect()) : Map.of()).requireSomeKept();
       return 0;
     }
     try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {

@@ -133,6 +133,7 @@ class SafeCommandsIT {
     }
     Path file = dir.resolve("saved.backup");
     other.write(0, "saved", daysOld(64));
+    assertSays(1, run(other, "", "restore", "--dry-run", file), "saved", "--merge");
     assertSays(
         0, run(other, "", "restore", "--merge", "--dry-run", file), "for ever", "for 20 days");
     assertSays(0, run(other, "", "restore", "--merge", file), "Restored 3 readings");
