@@ -98,6 +98,15 @@ final class CsvLines {
                     .anyMatch(cell -> holdsTime(cell) && Times.isDigit(cell.charAt(0))));
   }
 
+  /** The line, but without its quotes if one is left open and hides a reading's cells. */
+  static String unhidden(String line) {
+    if (line.chars().filter(c -> c == '"').count() % 2 == 0) {
+      return line;
+    }
+    String bare = line.replace("\"", "");
+    return holdsReading(bare) ? bare : line;
+  }
+
   static boolean isNumber(String cell) {
     char[] text = cell.strip().replace(',', '.').toCharArray();
     return Decimals.scan(text, 0, text.length, '.', 0, true) != Decimals.NOT_A_NUMBER;

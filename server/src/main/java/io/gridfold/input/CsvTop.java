@@ -82,7 +82,7 @@ final class CsvTop {
       if (layout == null && options.columns == null) {
         takeAsHeader(line);
       } else if (layout == null && options.columns != null) {
-        takeAsFirstRow(line, options.columns);
+        takeAsFirstRow(line.startsWith("#") ? line : CsvLines.unhidden(line), options.columns);
       }
       faultIfAlone = ++filledLines == 1 ? gluedLines(line) : null;
     }
@@ -332,7 +332,7 @@ final class CsvTop {
   /** Sorted and joined files have rows above a header, and those must not pass for titles. */
   private void refuseRowsAbove(CsvLayout header) {
     for (int i = 0; i < passed.size(); i++) {
-      String line = passed.get(i);
+      String line = CsvLines.unhidden(passed.get(i));
       if (!line.startsWith("#")
           && (header.fits(cells(line, header.separator())) || CsvLines.holdsReading(line))) {
         throw fatal(i, "this row is above the header, which is on line " + (passed.size() + 1));

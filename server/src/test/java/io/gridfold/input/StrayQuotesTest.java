@@ -21,6 +21,15 @@ class StrayQuotesTest {
   private static final String ONE = "car-1,2024-03-05T08:01:00.000Z,52.2,13.4,20";
   private static final String TWO = "car-2,2024-03-05T08:02:00.000Z,52.3,13.4,30";
 
+  @Test
+  void aFirstRowWithAStrayQuoteIsNoTitle() {
+    String columns = "columns=" + HEAD;
+    assertRefused(1, "quote", CSV, '"' + ONE + "\n" + TWO + "\n", columns);
+    assertRefused(1, "quote", CSV, '"' + ONE + "\n" + TWO.replace("-2,", "-2\",") + "\n", columns);
+    assertRefused(1, "above the header", CSV, '"' + ONE + "\n" + HEAD + "\n" + TWO + "\n");
+    assertEquals(read(CSV, TWO, columns), read(CSV, "\"Speeds, 5 March\n" + TWO, columns));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void neighbouringRowsAreNotSpliced(int column) {
