@@ -23,8 +23,9 @@ Each ran once, on 16 cores of their own unless it says otherwise. The machine's 
 | run | seen |
 | --- | --- |
 | `large-requests-refused` | **It held.** No write of 300,000 rows was refused, but they come one each 3 s, so several at once were not tried. Beside 10,000 queries a second, all 22 huge series were answered, within 2,820 ms, and no query was missed. All 134 checked answers were exact. One run does not close it |
-| `feed-outgrows-memory` | **No verdict.** It held 2 million readings a second for 245 s of its 330, with no query missed, at p99 48 and 37. It was then stopped, with 44 GB on the disk. The page cache was not limited, so the shortage that the script is about never came. It checks no answers |
+| `feed-outgrows-memory` | **No verdict.** It held 2 million readings a second for 245 s of its 330, with no query missed, at p99 48 and 37. It was then stopped, with 44 GB on the disk. The hot index was not yet full and the page cache was not limited, so the shortage that the script is about never came. It checks no answers |
 | 100 nodes of `512m` at a quarter of the load: `--preload 2m --warm-up 10s --duration 60s --seed 5` | The first 20 s of queries collapsed: 2,710 were missed, and the warm-up had 9,157 refused writes. The feed was level after 30 s. The timed minute then missed and refused nothing, at p99 159. 0.4.0 did much the same on 20 cores. It was stopped before its report, so **no answer was seen checked**. Larger boxes were not tried, and `many-cold-nodes` stays open |
+| the same again | 2,178 queries were missed in the first 20 s, and 9,037 writes refused in the warm-up. The timed minute missed and refused nothing, at p99 108. Of its checked answers 256 were exact, 53 within bounds and none wrong. The load generator was late in both runs |
 
 ## The node that returns
 

@@ -21,7 +21,7 @@ No node crashed. All were stopped before their answers were checked, and all but
 1. A flood's refused rows come back in no order, so each tile's index gets a dozen [lanes](../floods-of-rows.md#lanes) and about 60 slabs in place of 6. A search visits them all.
 2. The slabs and heads fill the indexes' share of the heap while the pool still has room. The oldest bins are dropped, but those take little heap. So most of the index goes: from 6.3 to 1.1 GB in run 5.
 3. What is left is worse than no index. Each query searches the flood's slabs and the segments too, and leaves the short path for a keeper. A search takes 3 to 6 ms in place of 0.2, in code that is still being compiled.
-4. The late rows lie among stored times, so each is looked for in the segments, which was 70 to 90% of the cost of adding. The pace cannot slow them below about 400,000 a second.
+4. The late rows lie among stored times, so each is looked for in the segments, which was about three quarters of the cost of adding. The pace cannot slow them below about 400,000 a second.
 
 The index ends once two million rows on end have missed its range, and queries then recover. Without it the cores only just suffice, which is the second slow spell of run 5.
 
