@@ -29,7 +29,7 @@ So the reach and the disk's figures mean more than the latencies.
 At first another replica stood in once the keeper would begin 25 ms later. On busy nodes that was most of the time, which filled every cache again. It is now 80 ms,
 which still passes over a machine with 100 ms of delay. Reads fell from 147 to 90 MB/s, together with the trimming.
 
-On a quiet machine, at 5c7b0295 and c6688ddb, [five fresh fleets](../docs/benchmarks.md#other-fleets-and-a-crowd) then held 1.0 to 2.5 times what 0.3.1 did. The three that had lost were not run again there.
+On a quiet machine, at 5c7b0295 and c6688ddb, [five fresh fleets](figures-of-0.4.0.md#other-fleets-and-a-crowd) then held 1.0 to 2.5 times what 0.3.1 did. The three that had lost were not run again there.
 The one that gained nothing has series that reach back 23 minutes, and cheap queries otherwise.
 
 **Kestrel's own mix held 25,700 against 15,400 under that limit**, in one pair, where de1e2524 had held 30,800 to 34,100 with no limit. Its step at 26,800 failed on a

@@ -80,7 +80,7 @@ With six to nine clusters on one machine, one of two runs lost a node as it was,
 of three, and halving the segments two of three. With both, none of six did. So a small heap now keeps five eighths of itself out of the shares,
 and its segments have 131,072 rows. None of six runs then lost a node.
 
-[Side by side](../docs/benchmarks.md#040-against-031), at b9bae20 (that table now has a later build), a live search cost 0.39 of 0.3.1's, and the headline was 1.85 times as high. That includes
+[Side by side](figures-of-0.4.0.md#the-usual-load), at b9bae20 (that table now has a later build), a live search cost 0.39 of 0.3.1's, and the headline was 1.85 times as high. That includes
 the [short path](the-short-path.md) and [credits](credits.md), and none of this section's changes but the first.
 
 On three separate machines of four cores, which were slow, one run of each build had a whole window of history. This one answered 11,300 queries
