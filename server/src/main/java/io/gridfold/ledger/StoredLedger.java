@@ -4,12 +4,14 @@ import io.gridfold.consensus.Group;
 import io.gridfold.consensus.StoredLog;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Stored;
+import java.util.List;
 
 /** The ledger as a stopped node's folder has it. One that was no member's is at cut 0. */
 public final class StoredLedger {
   private final LedgerState state;
   private final boolean damaged;
   private final Group group;
+  private final List<Dataset> datasetsBeforeLastEntry;
 
   /** Blocks on the disk, and does not change it. */
   public StoredLedger(Disk disk) {
@@ -20,7 +22,20 @@ public final class StoredLedger {
         log.snapshot() instanceof byte[] snapshot
             ? new LedgerState(Stored.decode(snapshot, LedgerState.Image.class))
             : new LedgerState();
-    log.commands().forEach(command -> state.apply(Stored.decode(command, Entry.class)));
+    List<byte[]> commands = log.commands();
+    int last = Math.max(0, commands.size() - 1);
+    apply(commands.subList(0, last));
+    datasetsBeforeLastEntry = List.copyOf(state.map.datasets());
+    apply(commands.subList(last, commands.size()));
+  }
+
+  private void apply(List<byte[]> commands) {
+    commands.forEach(command -> state.apply(Stored.decode(command, Entry.class)));
+  }
+
+  /** A leader proposes one entry at a time, and the last may never have been committed. */
+  public List<Dataset> datasetsBeforeLastEntry() {
+    return datasetsBeforeLastEntry;
   }
 
   /** Whether it once went on past its cut. */

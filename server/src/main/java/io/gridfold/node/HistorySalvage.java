@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -46,6 +47,9 @@ final class HistorySalvage {
   private final Map<String, Group> groups = new HashMap<>();
 
   private final Map<Integer, Dataset> datasets = new TreeMap<>();
+
+  /** The datasets of which the newest ledger keeps less than is known to be committed. */
+  private final Set<String> disputed = new TreeSet<>();
 
   /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
   private final Map<Integer, Long> checkpoints = new HashMap<>();
@@ -86,6 +90,12 @@ final class HistorySalvage {
                     .thenComparing(each -> !each.isDamaged()))
             .orElse(null);
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
+    filed.stream()
+        .max(Comparator.comparingLong(Identity::cut))
+        .ifPresent(committed -> committed.datasets().forEach(this::keep));
+    if (ledger != null && filed.stream().noneMatch(file -> file.cut() >= newest.cut())) {
+      ledger.datasetsBeforeLastEntry().forEach(this::keep);
+    }
     for (Disk disk : folders.values()) {
       for (TileFolders.Found tile : TileFolders.list(disk)) {
         include(tile.dataset());
@@ -94,6 +104,23 @@ final class HistorySalvage {
       readBuffer(
           disk, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});
     }
+  }
+
+  /**
+   * A ledger's last entry may never have been committed, while what surely was may be a moment
+   * behind. Where they differ, the one that keeps more counts.
+   */
+  private void keep(Dataset committed) {
+    Dataset logged = datasets.get(committed.id());
+    if (logged == null || outlasts(committed, logged)) {
+      disputed.add(committed.name());
+      datasets.put(committed.id(), committed);
+    }
+  }
+
+  private static boolean outlasts(Dataset one, Dataset other) {
+    return other.retentionMillis() != 0
+        && (one.retentionMillis() == 0 || one.retentionMillis() > other.retentionMillis());
   }
 
   /** A dataset that no identity knows gets a name. One that they know to be deleted stays out. */
@@ -170,6 +197,12 @@ final class HistorySalvage {
       return Optional.of(
           "the ledger is damaged after cut %d, so it cannot say which later writes are missing"
               .formatted(ledger.cut()));
+    }
+    if (!disputed.isEmpty()) {
+      return Optional.of(
+          ("the ledger's last deletion or retention of %s may never have counted, so their readings"
+                  + " are saved, and it cannot say which are missing")
+              .formatted(disputed));
     }
     return Optional.empty();
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.consensus.ConsensusMessage.RaftAppend;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
 import io.gridfold.node.Salvage;
@@ -161,6 +162,53 @@ class SalvageTest {
     assertEquals(written, saved.size());
     assertEquals(400 * DAY_MILLIS, catalog.datasets().getFirst().retentionMillis());
     assertOnlyLoss("current ledger");
+  }
+
+  /** The leader's log then ends with a change that no other member has, and that never counts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChangeThatWasNeverCommittedDropsNothing(boolean deletes) throws IOException {
+    rig = Rig.start(new World(2), SETTINGS, 3, 3);
+    rig.health().await();
+    written = 0;
+    write(100 * DAY_MILLIS);
+    List<Member> members = rig.cluster().members();
+    Member leader = rig.health().inLedger("leader").getFirst();
+    rig.world()
+        .network()
+        .setFilter((from, _, message) ->
+            !(from == leader.host()
+                && message instanceof RaftAppend append
+                && !append.entries().isEmpty()));
+    if (deletes) {
+      rig.client().delete(leader, rig.history().dataset("d"));
+    } else {
+      rig.client().setRetention(leader, rig.history().dataset("d"), DAY_MILLIS);
+    }
+    rig.world().runFor(200 * MILLIS);
+    for (Member member : members) {
+      copy(member, member.name(), path -> path);
+    }
+
+    var catalog = salvage(members.stream().map(Member::name).toArray(String[]::new)).catalog();
+    assertEquals(written, saved.size(), losses::toString);
+    assertEquals(0, catalog.datasets().getFirst().retentionMillis());
+    assertOnlyLoss("may never have counted");
+
+    rig.world().network().isolate(List.of(leader.host()));
+    rig.world().runFor(3 * SECONDS);
+    copy(leader, "deposed", path -> path);
+    for (Member member : members) {
+      copy(member, "later-" + member.name(), path -> path);
+    }
+    copy(leader, "nameless", path -> path.equals("identity") ? null : path);
+    salvage("nameless");
+    assertEquals(written, saved.size(), losses::toString);
+    salvage("deposed");
+    assertEquals(written, saved.size(), losses::toString);
+    salvage(members.stream().map(member -> "later-" + member.name()).toArray(String[]::new));
+    assertEquals(written, saved.size());
+    assertEquals(List.of(), losses);
   }
 
   @Test
