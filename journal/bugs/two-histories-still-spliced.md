@@ -31,6 +31,8 @@
 **Cost.** Only beside a lone founder: four small synced writes on each node when it or the founder starts. The other nodes follow about 0.1 s later, or 3 s while the founder's disk is full.
 A sound founder stops in one case, and the manual says how to go on: `ledger/history` is lost or damaged, and 0.4.0 has then run on the folder until the ledger took a snapshot. That folder looks like one with only the newer ledger of 0.4.0 put back.
 0.4.0 ignores the new files.
+An independent test showed that in that case the founder first judged the other nodes by its short list, and stopped all of them in its place. It now holds its own folder against that list before it condemns anyone,
+and the manual's remedy names every node: `damaged-history-stops-all-other-nodes`.
 
 **Tests.** `newer-ledger-alone-splices-histories`, `upgraded-founder-splices-histories`, `TwoHistoriesTest`, and five planted bugs. The first script now requires that the founder stops on its mixed folder, and then makes its earlier checks with the whole one.
 `OneHistoryTest` holds that nothing sound is stopped; it passed 600 seeds. On real nodes, a lone node and a cluster of three grown from one went from 0.4.0 to this release, back and forward again,

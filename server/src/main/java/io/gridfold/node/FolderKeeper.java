@@ -9,6 +9,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.intake.Ballast;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.History;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -66,17 +67,23 @@ final class FolderKeeper {
       condemn("this folder has " + unknown.orElseThrow());
       return false;
     }
-    Optional<String> foreign = histories.foreignFile();
-    if (foreign.isPresent()) {
-      stop(
-          ("this folder has parts of two histories of its cluster: the ledger does not continue"
-                  + " '%s'. Put back one whole folder")
-              .formatted(foreign.orElseThrow()));
+    if (!accountsForParts(histories.ofView())) {
       return false;
     }
     context.loop().every(Tuning.SECONDS, this::scrub);
     wake();
     return true;
+  }
+
+  /** Whether the founder's history continues each part of the folder. If not, the node stops. */
+  boolean accountsForParts(History founders) {
+    Optional<String> foreign = histories.foreignFile(founders);
+    foreign.ifPresent(path ->
+        stop(
+            ("this folder has parts of two histories of its cluster: the ledger does not continue"
+                    + " '%s'. Put back one whole folder")
+                .formatted(path)));
+    return foreign.isEmpty();
   }
 
   /** Stops the node for good, given who has what that its ledger lacks. It answers no more. */

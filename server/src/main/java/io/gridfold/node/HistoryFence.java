@@ -119,6 +119,10 @@ final class HistoryFence {
             && node.bootNonce() == process
             && own.ranBeside(told, node.incarnation());
     if (standing == Standing.SECOND && !deserted) {
+      if (!keeper.accountsForParts(own)) {
+        // A list that its own folder contradicts must condemn no other node.
+        return false;
+      }
       LOG.warn("Node {} has a folder from a second history of this cluster, and stops", from);
       context.send(from, new TellHistory(own));
       return false;

@@ -50,9 +50,9 @@ final class HistoryKeeper {
     }
   }
 
-  /** A file of this folder that is of another history. The start must be registered. */
-  Optional<String> foreignFile() {
-    return found.foreignTo(ofView());
+  /** A file of this folder that is not of the founder's history. */
+  Optional<String> foreignFile(History ofFounder) {
+    return found.foreignTo(ofFounder);
   }
 
   /** Whether every later start from this folder will know of the founder's present one. */
