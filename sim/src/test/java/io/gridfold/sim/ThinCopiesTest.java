@@ -242,7 +242,7 @@ class ThinCopiesTest {
 
   /** The whole first tile moves, and is so large that each new replica saves it in parts. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 8, 16, 24, 32, 40})
+  @ValueSource(ints = {2, 8, 16, 24, 32, 40, 44, 48})
   void aCrashAmidAHandOverLeavesNoPartThatCountsAsAll(int pages) {
     var scene =
         new Scene(
