@@ -23,7 +23,11 @@ Also, a node whose clock was before its certificate's start said that its files 
 Tried on real nodes under writes, with equal counts afterwards: one certificate ends among three nodes and among four, all end together, a member is killed before the drop,
 a member restarts after the 5 minutes, and one clock goes back 400 days. Renewal healed each.
 
-**Cost.** A node's key is good for 5 minutes longer among peers. A running node whose clock goes back to before its certificate's start is now taken out, where it served until a connection broke.
+An independent test let the others' certificates end 15 s after the first. The first node was dropped though it was no worse off, and one crash then stopped the pair. It now comes back for that too: `ended-node-stays-out-when-needed`.
+
+**What is left.** Warnings travel in heartbeats, so the status no longer names the certificate of a node that stands aside: `status-hides-ended-certificate`. Keeping a down node's last warnings would not survive a new leader.
+
+**Cost.** Of three nodes a pair remains until the renewal, and the loss of either then stops the cluster. A node's key is good for 5 minutes longer among peers. A running node whose clock goes back to before its certificate's start is now taken out, where it served until a connection broke.
 If the cluster cannot spare the node, it stays, and a member that restarts cannot reach it; the status says to renew first. No format or message changed.
 
 **Tests.** `known-issues/ended-certificate-drops-sound-member.py` now holds, unchanged. `StandAsideTest`, `WithdrawalTest`, and `SecretsFolderTest`'s `aClockBeforeTheCertificatesStartIsNamed` and `peersAcceptAnEndedCertificateOnlyBrieflyAndOnlyFromTheirAuthority`.

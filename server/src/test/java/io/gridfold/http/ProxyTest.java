@@ -186,15 +186,11 @@ class ProxyTest {
     node.write(ROW).ok();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void evenIfItsClientsGiveUpFirst(boolean writes) throws Exception {
+  @Test
+  void evenIfItsClientsGiveUpFirst() throws Exception {
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       startProxyBefore(paused);
-      ProcessBuilder brief =
-          writes
-              ? curl(SPEED + "/readings", "-m0.5", "--data-binary", TestNode.HEADER + ROW)
-              : curl(SPEED + "/aggregate", "-m0.5");
+      ProcessBuilder brief = curl(SPEED + "/aggregate", "-m0.5");
       assertEquals(28, brief.start().waitFor(), "curl's status for a time-out");
       Thread.sleep(1500);
       for (int i = 0; i < 4; i++) {

@@ -82,26 +82,31 @@ final class Withdrawal {
 
   /** Whether this is the cluster's only fault, and one that it can bear. */
   private boolean isSpare(ClusterStatus status) {
-    List<String> invalid =
-        status.warnings().stream()
-            .map(INVALID::matcher)
-            .filter(Matcher::lookingAt)
-            .map(found -> found.group(1))
-            .toList();
-    return invalid.equals(List.of(self))
+    return invalid(status).equals(List.of(self))
         && status.nodes().stream().filter(node -> isMember(node) && isUp(node)).count() >= 3
         && status.nodes().stream().allMatch(node -> isUp(node) || hasLeft(node))
         && status.tiles().stream()
             .allMatch(tile -> tile.healthy().stream().filter(n -> !n.equals(self)).count() >= 2);
   }
 
-  /** Whether another member has failed while this one still has its vote. */
+  private static List<String> invalid(ClusterStatus status) {
+    return status.warnings().stream()
+        .map(INVALID::matcher)
+        .filter(Matcher::lookingAt)
+        .map(found -> found.group(1))
+        .toList();
+  }
+
+  /** Whether another member has failed, or is no better off, while this one still has its vote. */
   private boolean isNeeded(ClusterStatus status) {
     List<NodeStatus> members = status.nodes().stream().filter(Withdrawal::isMember).toList();
     return members.stream().anyMatch(node -> node.name().equals(self))
         && members.stream()
+            .filter(node -> !node.name().equals(self))
             .anyMatch(node ->
-                !node.name().equals(self) && (node.health().equals("down") || hasLeft(node)));
+                node.health().equals("down")
+                    || hasLeft(node)
+                    || invalid(status).contains(node.name()));
   }
 
   private static boolean isMember(NodeStatus node) {

@@ -75,6 +75,12 @@ class WithdrawalTest {
   }
 
   @Test
+  void orIfAnotherCertificateEndsMeanwhile() {
+    assertTrue(isAsideAfter(ALL_UP, "a b c", "c"));
+    assertFalse(isAsideAfter("a:up:leader b:up:member c:down:member", "a b", "a b"));
+  }
+
+  @Test
   void onceDroppedItWaitsForItsRenewal() {
     assertTrue(isAsideAfter(ALL_UP, "a b c", "c"));
     assertTrue(isAsideAfter("a:up:leader b:down:member c:down:none", "a", "c"));
