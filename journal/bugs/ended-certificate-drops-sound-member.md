@@ -25,7 +25,7 @@ a member restarts after the 5 minutes, and one clock goes back 400 days. Renewal
 
 An independent test let the others' certificates end 15 s after the first. The first node was dropped though it was no worse off, and one crash then stopped the pair. It now comes back for that too: `ended-node-stays-out-when-needed`.
 
-**What is left.** Warnings travel in heartbeats, so the status no longer names the certificate of a node that stands aside: `status-hides-ended-certificate`. Keeping a down node's last warnings would not survive a new leader.
+**What is left.** Ends a minute apart come after the drop, and still leave that pair: `certificates-a-minute-apart`. Warnings travel in heartbeats, so the status no longer names the certificate of a node that stands aside: `status-hides-ended-certificate`. Keeping a down node's last warnings would not survive a new leader.
 
 **Cost.** Of three nodes a pair remains until the renewal, and the loss of either then stops the cluster. A node's key is good for 5 minutes longer among peers. A running node whose clock goes back to before its certificate's start is now taken out, where it served until a connection broke.
 If the cluster cannot spare the node, it stays, and a member that restarts cannot reach it; the status says to renew first. No format or message changed.

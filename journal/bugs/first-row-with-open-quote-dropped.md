@@ -8,4 +8,7 @@
 
 **Fix.** Both judge a line with an open quote without its quotes, if it then holds a reading. The rows' parser then refuses it like any other.
 
+**What is left.** An independent test found valid input that is now refused: a cell of two lines in the first record looks like an open quote too, and dropping the closed quotes with it shifts the cells.
+The silent loss was worse, so the fix stays. Dropping only the last quote was not tried: `first-row-with-note-refused`.
+
 **Test.** `StrayQuotesTest.aFirstRowWithAStrayQuoteIsNoTitle`.

@@ -14,6 +14,9 @@ The ledger is then in doubt: no horizon drops a row, `Left out` names the datase
 Two other ways were not built. Choosing the ledger by its term does not help while no later term is in the folders. Leaving out each log's last entry would miss a committed write that no folder holds.
 A leader proposes one entry at a time, so a deposed one's cut soon falls behind.
 
-**Cost.** If all nodes die between a committed deletion or shorter retention and the writing of `identity`, or that is the last entry and `identity` is gone, those readings are saved too, with status 1.
+**Cost.** If a committed deletion or shorter retention is the last entry, and neither `identity` nor most voters' logs show it, those readings are saved too, with status 1.
 
 **Test.** `SalvageTest.aChangeThatWasNeverCommittedDropsNothing`. The real nodes' folders gave all readings with the fix. Without the trigger, a deleted dataset stayed out and the status was 0.
+
+**Follow-up.** An independent test stopped a cluster cleanly within 200 ms of two deletions, and `recover` brought the deleted readings back. An `identity` file that lags overruled entries that were committed.
+It now counts only if it reaches the ledger's cut, and a last entry that most voters' logs have is not doubted: `recover-revives-deleted-dataset`.

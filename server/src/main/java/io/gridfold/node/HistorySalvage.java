@@ -91,9 +91,11 @@ final class HistorySalvage {
             .orElse(null);
     newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
     filed.stream()
-        .max(Comparator.comparingLong(Identity::cut))
-        .ifPresent(committed -> committed.datasets().forEach(this::keep));
-    if (ledger != null && filed.stream().noneMatch(file -> file.cut() >= newest.cut())) {
+        .filter(file -> file.cut() >= newest.cut())
+        .forEach(committed -> committed.datasets().forEach(this::keep));
+    if (ledger != null
+        && filed.stream().noneMatch(file -> file.cut() >= newest.cut())
+        && !isWithMajority(ledger, ledgers)) {
       ledger.datasetsBeforeLastEntry().forEach(this::keep);
     }
     for (Disk disk : folders.values()) {
@@ -116,6 +118,17 @@ final class HistorySalvage {
       disputed.add(committed.name());
       datasets.put(committed.id(), committed);
     }
+  }
+
+  /** Whether most voters' logs end like this one. */
+  private static boolean isWithMajority(StoredLedger one, List<StoredLedger> all) {
+    List<Dataset> datasets = List.copyOf(one.map().datasets());
+    long alike =
+        all.stream()
+            .filter(each -> each.cut() == one.cut())
+            .filter(each -> List.copyOf(each.map().datasets()).equals(datasets))
+            .count();
+    return alike > one.group().voters().size() / 2;
   }
 
   private static boolean outlasts(Dataset one, Dataset other) {

@@ -58,6 +58,18 @@ class SimulationTest {
   }
 
   @Test
+  @ExpectedToFail("is synced only on")
+  void aHealedClusterHasThreeCopiesAfterAClone() {
+    assertTrue(Simulation.run(new World(8081002)).get("checked answers") > 0);
+  }
+
+  @Test
+  @ExpectedToFail("too few healthy replicas")
+  void aCrowdsTileGetsItsCopyAfterAMachineIsLost() {
+    assertTrue(Simulation.run(new World(-8087080)).get("checked answers") > 0);
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     for (long seed : List.of(1, 2, 3, -1)) {
       var plain = new World(seed);
