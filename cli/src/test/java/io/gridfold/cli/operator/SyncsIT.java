@@ -68,14 +68,14 @@ class SyncsIT {
               previous,
               reply.began(),
               "a write of the chunk",
-              call -> call.isWrite() && isIn(call, folder.resolve("intake")));
+              call -> call.isWrite() && isIn(call, folder.resolve("intake")) && !isHistory(call));
       SystemCall stored = requireSync(chunk.path(), chunk.ended(), reply.began());
       SystemCall cut =
           require(
               stored.ended(),
               reply.began(),
               "a write of the cut",
-              call -> call.isWrite() && isIn(call, folder.resolve("ledger")));
+              call -> call.isWrite() && isIn(call, folder.resolve("ledger")) && !isHistory(call));
       requireSync(cut.path(), cut.ended(), reply.began());
       requireSync(
           folder.resolve("intake").toString(),
@@ -116,11 +116,17 @@ class SyncsIT {
     assertTrue(segments >= ROUNDS);
   }
 
-  /** This covers the manifests, the ledger's log and the identity. */
+  /**
+   * This covers the manifests, the ledger's log, the identity and the history. A copy of the
+   * history and its neighbours are written by different threads, in no order, so each is held to
+   * its own kind. Nor may the thread that renamed write anywhere else before the sync.
+   */
   @Test
   void aFileIsSyncedBeforeItsRenameAndItsFolderBeforeAnythingElseChangesThere() {
     List<SystemCall> renames = all(call -> call.isRename() && call.path().startsWith(folder + "/"));
-    assertTrue(renames.stream().anyMatch(call -> isIn(call, folder.resolve("ledger"))));
+    assertTrue(
+        renames.stream()
+            .anyMatch(call -> isIn(call, folder.resolve("ledger")) && !isHistory(call)));
     // The node was killed, perhaps just after the last.
     for (SystemCall rename : renames.subList(0, renames.size() - 1)) {
       requireWhole(rename.path(), rename);
@@ -129,7 +135,8 @@ class SyncsIT {
           all(call ->
                   call.began() > rename.ended()
                       && (call.isUnlink() || call.isWrite())
-                      && isIn(call, parent))
+                      && (call.thread().equals(rename.thread())
+                          || (isIn(call, parent) && isHistory(call) == isHistory(rename))))
               .stream()
               .mapToInt(SystemCall::began)
               .min()
@@ -233,6 +240,10 @@ class SyncsIT {
 
   private static boolean isIn(SystemCall call, Path parent) {
     return parent.equals(Path.of(call.path()).getParent());
+  }
+
+  private static boolean isHistory(SystemCall call) {
+    return call.path().endsWith("/history.new");
   }
 
   private static List<SystemCall> all(Predicate<SystemCall> test) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * @param began the line at which it began
  * @param ended the line at which it returned
  */
-record SystemCall(String name, String arguments, int began, int ended) {
+record SystemCall(String thread, String name, String arguments, int began, int ended) {
   private static final Pattern LINE =
       Pattern.compile(
           "(\\d+) +(?:<\\.\\.\\. \\w+ resumed>|(\\w+)\\()(.*?)(?: <unfinished \\.\\.\\.>|\\) += (-?\\d+)[^\"]*)");
@@ -27,12 +27,13 @@ record SystemCall(String name, String arguments, int began, int ended) {
       Matcher line = LINE.matcher(lines.get(at));
       if (line.matches()) {
         if (line.group(2) != null) {
-          lastByThread.put(line.group(1), new SystemCall(line.group(2), line.group(3), at, at));
+          lastByThread.put(
+              line.group(1), new SystemCall(line.group(1), line.group(2), line.group(3), at, at));
         }
         if (line.group(4) != null
             && !line.group(4).startsWith("-")
             && lastByThread.remove(line.group(1)) instanceof SystemCall call) {
-          calls.add(new SystemCall(call.name, call.arguments, call.began, at));
+          calls.add(new SystemCall(call.thread, call.name, call.arguments, call.began, at));
         }
       }
     }
