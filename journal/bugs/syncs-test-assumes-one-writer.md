@@ -12,4 +12,6 @@ The copies had also blunted the test of acknowledgements, which could take `inta
 **Fix.** The rule stands among a folder's other files, and among copies of the history, but not between the two. In its place, the thread that renamed may write or delete nothing, anywhere,
 before the folder is synced. The test of acknowledgements passes over the copies.
 
+An independent reading judged the old test wrong and the new one as strict. It also found an older race: the test's first process could be killed before it had made `ballast`, whose name is never synced by design. The test now waits for that.
+
 **Test.** `SyncsIT` itself. It passes on the 37 saved traces, the three that failed included, and fails if `AtomicFile` leaves out the folder's sync, for all files or for the history alone.

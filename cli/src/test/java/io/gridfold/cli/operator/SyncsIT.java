@@ -33,6 +33,8 @@ class SyncsIT {
         TestCluster.start(
             Files.createDirectories(top.resolve("a/b")), 1, "--set", "checkpoint=1s")) {
       folder = Path.of(cluster.node(0).dir());
+      // It is made in the background and holds nothing, so its name is never synced.
+      Gridfold.await("the ballast", () -> Files.exists(folder.resolve("ballast")));
       cluster.kill(0);
       ProcessBuilder command = strace(trace);
       command.command().addAll(cluster.node(0).command());
@@ -127,6 +129,7 @@ class SyncsIT {
     assertTrue(
         renames.stream()
             .anyMatch(call -> isIn(call, folder.resolve("ledger")) && !isHistory(call)));
+    assertTrue(renames.stream().anyMatch(SyncsIT::isHistory));
     // The node was killed, perhaps just after the last.
     for (SystemCall rename : renames.subList(0, renames.size() - 1)) {
       requireWhole(rename.path(), rename);
