@@ -1,12 +1,12 @@
-# Two seeds that do not heal
+# Two seeds that did not heal
 
 **Found by** [the last sweep of fresh seeds](../the-last-checks-of-0.4.1.md). Both fail in the same way at 63eb7a20. Neither lost a reading or gave a wrong answer.
 
-| seed | seen |
-| --- | --- |
-| 8081002 | After a clone, a partition and a crash, the status was clean, but cut 30 of one tile was synced on only two machines at cut 31. Whether the node or the check is at fault is not known |
-| -8087080 | A minute after a machine was given up, a tile's copy to a new node had not ended. Its three healthy replicas were on two machines, and the status had no warning |
+Seed -8087080 was [a repair that was called off again and again](late-repair-is-cancelled-for-ever.md), and is fixed.
 
-**Not traced, and no fix was tried.**
+In seed 8081002, cut 30 of one tile was synced on only two machines at cut 31. The clone in that seed played no part. The buffer held 8,598 of its 16,384 bytes, and past half the leader trims once two replicas have saved a tile.
+The status said so at once, and the third copy was whole 1.4 s later. The check waits for the trim, but not for a clean status after it.
 
-**Tests.** `SimulationTest.aHealedClusterHasThreeCopiesAfterAClone` and `aCrowdsTileGetsItsCopyAfterAMachineIsLost`, which are expected to fail. A change to a protocol changes what a seed does, so their passing would prove no fix.
+**Not fixed.** Waiting for every replica would let one slow machine stop all writes. A check that waits again passes, but is less strict, so it is unchanged.
+
+**Test.** `SimulationTest.aHealedClusterHasThreeCopiesAfterAClone`, which is expected to fail. A change to a protocol changes what a seed does, so its passing would prove no fix.

@@ -122,7 +122,7 @@ final class Replicas implements Policy {
         return;
       }
     }
-    List<NodeId> able = staying.stream().filter(node -> !isStranded(plan, node, tile)).toList();
+    List<NodeId> able = able(plan, tile, staying);
     int spread = plan.placement.spread(staying);
     if (able.size() < staying.size()
         && (able.size() < plan.copies || plan.placement.spread(able) < spread)
@@ -135,6 +135,10 @@ final class Replicas implements Policy {
     } else if (staying.size() >= plan.copies && roomy && !isOutgrown(plan, tile)) {
       addReaders(plan, tile);
     }
+  }
+
+  private List<NodeId> able(MovePlan plan, Tile tile, List<NodeId> staying) {
+    return staying.stream().filter(node -> !isStranded(plan, node, tile)).toList();
   }
 
   /** Whether a replica needs a copy, and has no room for it. */
@@ -156,13 +160,22 @@ final class Replicas implements Policy {
         || !tile.incoming().stream().allMatch(node -> heartbeats.lacks(node, tile))) {
       return;
     }
-    if (tile.replicas().size() > plan.copies && staying.size() >= plan.copies) {
+    if (tile.replicas().size() > plan.copies
+        && !needsIncoming(plan, tile, able(plan, tile, staying))) {
       plan.draft.place(tile, tile.replicas(), List.of());
     } else if (waitedNanos > lateNanos * tile.incoming().size()
         && tile.incoming().size() < Placement.COPIES
         && plan.candidate(tile, staying, Placement.RESERVES_AFTER_REPAIR) instanceof NodeId other) {
       plan.addIncoming(tile, List.of(other));
     }
+  }
+
+  /** Such a copy would only begin again if it were called off. */
+  private static boolean needsIncoming(MovePlan plan, Tile tile, List<NodeId> able) {
+    int spread = plan.placement.spread(able);
+    return able.size() < plan.copies
+        || tile.incoming().stream()
+            .anyMatch(node -> plan.placement.spread(with(able, node)) > spread);
   }
 
   /** Puts the incoming replicas that have caught up into service, and drops those that failed. */

@@ -103,6 +103,26 @@ class DrainTest {
     rig.health().await(() -> rig.health().shows(node(3), "drained"), "the drain goes on");
   }
 
+  /** The tile has four replicas by then, and the three that stay are on two machines. */
+  @Test
+  void aSlowCopyToAThirdMachineIsNotCalledOff() {
+    var scene = new Scene(1, Scene.oneTile().with("copyBytesPerSecond", 16_384L), 3);
+    rig = scene.rig;
+    scene.write(node(0), scene.newReadings(2_000));
+    scene.awaitTrim();
+    Member third = rig.cluster().join("new", List.of(node(0).host().id()));
+    third.host().disk().fill(Settings.tiny().tuning().reserveBytes() / 2);
+    rig.cluster().join(node(0).machine(), List.of(node(0).host().id()));
+    rig.health().await();
+    drain(node(2));
+    rig.health().await(() -> scene.replicas().size() == 4, "no copy goes to the shared machine");
+
+    third.host().disk().makeRoom();
+    rig.health().await(() -> rig.health().shows(node(2), "drained"), "the drain goes on");
+    rig.cluster().remove(node(2));
+    checkHealed();
+  }
+
   @Test
   void theOnlyMemberOfTheLedgerCannotBeDrained() {
     start(1, 1);

@@ -64,7 +64,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("too few healthy replicas")
   void aCrowdsTileGetsItsCopyAfterAMachineIsLost() {
     assertTrue(Simulation.run(new World(-8087080)).get("checked answers") > 0);
   }

@@ -1,0 +1,12 @@
+# A slow repair was called off again and again
+
+**Found by** simulation seed -8087080, and then on real nodes by an independent test of the core.
+
+**How it showed.** A tile stayed on two machines after a third was lost, and the status had no warning. The new node's copy broke off at the same byte every 8 s. A drain hung in the same way.
+
+**Cause.** [This round's deadline for copies](copies-sent-where-they-cannot-go.md) called off a late one if the tile had over three replicas, of which three stayed, taking that for a sign that another copy had come through.
+But a reader, or a copy for a drain, may share a machine with another replica. The next plan then asked for the same copy, from its start.
+
+**Fix.** A late copy is called off only if three replicas are able to serve, and no incoming node would spread them further. Otherwise it goes on, and another node may try beside it.
+
+**Tests.** `DrainTest.aSlowCopyToAThirdMachineIsNotCalledOff`, `SimulationTest.aCrowdsTileGetsItsCopyAfterAMachineIsLost`, and `known-issues/late-repair-is-cancelled-for-ever.py` on real nodes.
