@@ -220,7 +220,8 @@ final class Acquirer {
 
     /**
      * Takes the peers in turn, from the one that sends this node the fewest copies. One connection
-     * carries only so much, and the quicker peer then sends more.
+     * carries only so much, and the quicker peer then sends more. But the one that its files came
+     * from is first, since only its newer segments are needed.
      */
     NodeId chooseSource() {
       Tile tile = replica.tile;
@@ -244,6 +245,7 @@ final class Acquirer {
           Collections.min(
               answering,
               Comparator.comparing((NodeId node) -> !tile.replicas().contains(node))
+                  .thenComparing(node -> !node.equals(replica.copiedFrom))
                   .thenComparingInt(node -> Collections.frequency(sources.values(), node)));
       replica.askedSources.add(source);
       sources.put(replica, source);
@@ -269,6 +271,8 @@ final class Acquirer {
                   this::reportDamage),
           installed -> {
             copiesCounter.accept(1);
+            replica.copiedFrom = sources.get(replica);
+            replica.askedSources.clear();
             if (replica.tile.incoming().contains(context.self())) {
               tiles.vouch(replica);
             }

@@ -49,6 +49,9 @@ final class Replica {
   /** The peers that it has asked for a copy, since it last had asked them all. */
   final List<NodeId> askedSources = new ArrayList<>(0);
 
+  /** The peer whose checkpoint it last installed. Each replica's segments are its own. */
+  @Nullable NodeId copiedFrom;
+
   int attempts;
   long retryAtNanos;
   private long countedQueryNanos;

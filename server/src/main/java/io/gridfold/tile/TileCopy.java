@@ -1,5 +1,6 @@
 package io.gridfold.tile;
 
+import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
@@ -16,11 +17,14 @@ import io.gridfold.tile.TileMessage.CopyOffer;
 import io.gridfold.tile.TileMessage.FileBytes;
 import io.gridfold.tile.TileMessage.FileSize;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
- * beside it is verified, unless the disk has no room for both. Owned by the main loop.
+ * beside it is verified, unless the disk has no room for both. The buffer may have been trimmed
+ * past a slow copy by the time that it ends. The next from that peer then fetches only the segments
+ * that are new, and so is shorter. Owned by the main loop.
  */
 final class TileCopy {
   private static final int TRIES = 4;
@@ -49,6 +53,9 @@ final class TileCopy {
   private @Nullable Runnable renewal;
 
   private final Pacer renewer;
+
+  /** The offered files that were taken from the old ones. */
+  private Set<String> reused = Set.of();
 
   private record Source(NodeId node, CopyOffer offer) {}
 
@@ -96,7 +103,13 @@ final class TileCopy {
   private void begin(Source source, DiskUse use) {
     long bytes = source.offer.files().stream().mapToLong(FileSize::bytes).sum();
     switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
-      case BESIDE_THE_OLD -> copy(source, 0, 0, 1);
+      case BESIDE_THE_OLD -> {
+        if (source.node.equals(attempt.replica.copiedFrom)) {
+          reuseAndCopy(source);
+        } else {
+          copy(source, 0, 0, 1);
+        }
+      }
       // The old files are outdated or damaged, and a peer has just offered the tile. Their room
       // may come back only after some seconds.
       case IN_PLACE_OF_THE_OLD ->
@@ -110,16 +123,43 @@ final class TileCopy {
     }
   }
 
-  private void copy(Source source, int file, long offset, int tries) {
+  private void reuseAndCopy(Source source) {
+    keepOffer(source);
+    attempt.onDisk(
+        () -> copyShared(source.offer),
+        names -> {
+          renewal = null;
+          if (names == null) {
+            attempt.fail("the segments that it has could not be kept");
+            return;
+          }
+          reused = names;
+          source.offer.files().stream()
+              .filter(file -> names.contains(file.name()))
+              .forEach(file -> room.onWritten(attempt.replica, file.bytes()));
+          copy(source, 0, 0, 1);
+        });
+  }
+
+  /** Null if the disk is full, or the offer is damaged. */
+  private @Nullable Set<String> copyShared(CopyOffer offer) {
+    try {
+      return old.copyShared(offer.manifest(), folder);
+    } catch (DiskFullException | DamagedFileException _) {
+      disk.deleteIfRoom(folder);
+      return null;
+    }
+  }
+
+  private void copy(Source source, int first, long offset, int tries) {
+    int file = nextToFetch(source.offer, first);
     if (file == source.offer.files().size()) {
       attempt.install(source.offer.manifest(), source.offer.cut());
       return;
     }
     long size = source.offer.files().get(file).bytes();
     int length = (int) Math.min(stepBytes, size - offset);
-    renewal =
-        () -> context.send(source.node, new AskBytes(0, source.offer.call(), file, offset, 0));
-    renewer.later();
+    keepOffer(source);
     pace.take(
         length,
         () ->
@@ -149,6 +189,19 @@ final class TileCopy {
                         });
                   }
                 }));
+  }
+
+  private int nextToFetch(CopyOffer offer, int first) {
+    int file = first;
+    while (file < offer.files().size() && reused.contains(offer.files().get(file).name())) {
+      file++;
+    }
+    return file;
+  }
+
+  private void keepOffer(Source source) {
+    renewal = () -> context.send(source.node, new AskBytes(0, source.offer.call(), 0, 0, 0));
+    renewer.later();
   }
 
   private void renew() {

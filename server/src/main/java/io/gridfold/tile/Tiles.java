@@ -341,6 +341,7 @@ public final class Tiles {
         replica.hasNoPeer() ? "has no other replica" : "will be copied from another replica");
     damageCounter.accept(1);
     replica.damage = damage;
+    replica.copiedFrom = null;
   }
 
   /**

@@ -1,0 +1,17 @@
+# A slow copy of a written tile began again without end
+
+**Found by** an independent test of the core, with a low `copy-bytes-per-second`.
+
+**How it showed.** After a machine was lost, or a disk emptied, a tile stayed on two copies for as long as its feed went on. The new node fetched all of it again and again.
+
+**Cause.** Once the buffer is half full, by bytes or by cuts, it is trimmed past a node that is still copying. That copy is installed, and found too old to follow from.
+The next fetched every segment again, from another peer, so it took as long and ended in the same way.
+
+**Fix.** The next copy is asked of the same peer. Segments that both manifests have, by size, checksum and outline, are copied on the node's own disk and checked, and only the rest are fetched.
+So each try is shorter than the last, while the tile grows more slowly than the pace. After damage, nothing is reused. Holding the trim was not tried: it would let one slow node stop all writes.
+
+**Cost.** Such a try writes the kept segments once more, unpaced.
+
+**What is left.** A disk with no room for the tile twice deletes its old files first, and so has nothing to keep. Renaming them instead would give up the old checkpoint before the new one is verified, and was not built.
+
+**Tests.** `SlowCopyTest`, whose second test is expected to fail, and `known-issues/slow-copy-starts-over-for-ever.py` on real nodes.
