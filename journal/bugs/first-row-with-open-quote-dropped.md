@@ -8,7 +8,8 @@
 
 **Fix.** Both judge a line with an open quote without its quotes, if it then holds a reading. The rows' parser then refuses it like any other.
 
-**What is left.** An independent test found valid input that is now refused: a cell of two lines in the first record looks like an open quote too, and dropping the closed quotes with it shifts the cells.
-The silent loss was worse, so the fix stays. Dropping only the last quote was not tried: `first-row-with-note-refused`.
+**Second attempt.** That fix refused valid input, since a cell of two lines in the first record looks like an open quote too. And an independent test of the imports found that it missed a backslash before a quote,
+text after one, a whole row in quotes, and times such as `240305`. A line is now tried as it is first. Only one that would be passed over is tried without its quotes, and then a position in the right columns counts as well as a reading's look.
+Sound quotes need both signs, or a quoted title with a bounding box would be refused. A title of several lines can still be: `title-like-a-row-refused`.
 
-**Test.** `StrayQuotesTest.aFirstRowWithAStrayQuoteIsNoTitle`.
+**Tests.** `StrayQuotesTest.aFirstRowWithAStrayQuoteIsNoTitle`, and the three after it.

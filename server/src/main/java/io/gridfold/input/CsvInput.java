@@ -35,6 +35,8 @@ final class CsvInput {
   /** How much lower FastCSV's line numbers are than the input's. */
   private long linesLeftOut;
 
+  private long plainRows;
+
   CsvInput(InputOptions options, LongSupplier clockMillis, Batches batches) {
     this.options = options;
     this.clockMillis = clockMillis;
@@ -97,7 +99,8 @@ final class CsvInput {
     linesLeftOut = top.linesAboveRows() - 1L;
     if (PlainRow.suits(options, layout.likelyMark())) {
       var row = new PlainRow(text, options, layout.likelyMark(), clockMillis, batches);
-      linesLeftOut += new PlainCsv(text, row, layout).read();
+      plainRows = new PlainCsv(text, row, layout).read();
+      linesLeftOut += plainRows;
     }
     return text.hasMore() ? text.rest("\n") : null;
   }
@@ -127,7 +130,11 @@ final class CsvInput {
       batches.doubts.presumePoint();
     }
     var draft = new RowDraft(options, layout.likelyMark(), clockMillis, batches);
-    var rows = new CsvRows(layout, options, draft, linesLeftOut, top.linesAboveRows());
+    var gluedRows = new GluedRows(layout);
+    if (plainRows > 0) {
+      gluedRows.onGoodRow(layout.fields().length);
+    }
+    var rows = new CsvRows(layout, options, draft, gluedRows, linesLeftOut, top.linesAboveRows());
     CsvReader<CsvRows> reader =
         open.apply(
             builder()

@@ -4,7 +4,9 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Tells what kind of thing one line of CSV is. Ordinary rows never come this way. */
 final class CsvLines {
@@ -98,13 +100,31 @@ final class CsvLines {
                     .anyMatch(cell -> holdsTime(cell) && Times.isDigit(cell.charAt(0))));
   }
 
-  /** The line, but without its quotes if one is left open and hides a reading's cells. */
-  static String unhidden(String line) {
-    if (line.chars().filter(c -> c == '"').count() % 2 == 0) {
+  /**
+   * The line, but without its quotes if they hide a row's cells. A title may be in sound quotes, so
+   * those need both signs of a row.
+   *
+   * @param fits whether a line has a position where the input's rows do
+   */
+  static String unhidden(String line, Predicate<String> fits) {
+    if (line.indexOf('"') < 0) {
       return line;
     }
     String bare = line.replace("\"", "");
-    return holdsReading(bare) ? bare : line;
+    boolean hides =
+        hasSoundQuotes(line)
+            ? fits.test(bare) && holdsReading(bare)
+            : fits.test(bare) || holdsReading(bare);
+    return hides ? bare : line;
+  }
+
+  private static boolean hasSoundQuotes(String line) {
+    return line.chars().filter(c -> c == '"').count() % 2 == 0
+        && separatorsIn(line).anyMatch(separator -> !cells(line, separator).equals(List.of(line)));
+  }
+
+  static Stream<Character> separatorsIn(String line) {
+    return SEPARATORS.chars().filter(c -> line.indexOf(c) >= 0).mapToObj(c -> (char) c);
   }
 
   static boolean isNumber(String cell) {

@@ -24,16 +24,19 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
   private boolean hidesRows;
   private final StrayQuotes strayQuotes;
   private final WideLines wideLines;
+  private final GluedRows gluedRows;
 
   CsvRows(
       CsvLayout layout,
       InputOptions options,
       RowDraft draft,
+      GluedRows gluedRows,
       long linesLeftOut,
       long linesAboveRows) {
     this.linesLeftOut = linesLeftOut;
     this.layout = layout;
     this.draft = draft;
+    this.gluedRows = gluedRows;
     strayQuotes = new StrayQuotes(layout, options.times);
     wideLines = new WideLines(layout);
     hasHeader = options.columns == null;
@@ -57,6 +60,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     maybeSplitNumber = false;
     hidesRows = false;
     wideLines.beginRecord();
+    gluedRows.beginRecord();
   }
 
   @Override
@@ -66,6 +70,9 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
     chars += length + 1;
     if (chars > Input.MAX_LINE_CHARS + 1) {
       throw new BadInputException(Input.LINE_TOO_LONG);
+    }
+    if (!hasHeader) {
+      gluedRows.add(column, text, from, length);
     }
     int until = from + length;
     boolean plain = !quoted && length > 0 && isPlain(text[from]) && isPlain(text[until - 1]);
@@ -142,6 +149,7 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
       draft.discard();
     } else if (!wrongWidth && !draft.isFaulty()) {
       laterHeader.passData();
+      gluedRows.onGoodRow(cells);
       draft.end(line);
     } else if (laterHeader.repeatsHeader(line, cells, draft.sensor())) {
       draft.endHeader();
@@ -156,11 +164,14 @@ final class CsvRows extends CsvCallbackHandler<CsvRows> {
    * Cells past the last column are harmless unless a stray separator may have pushed them there.
    */
   private boolean extraIsHarmless() {
-    return (!hasHeader || filledCells <= layout.fields().length)
+    return (hasHeader ? filledCells <= layout.fields().length : !gluedRows.isGlued(cells))
         && !(maybeSplitNumber && layout.separator() == ',');
   }
 
   private String widthFault() {
+    if (!hasHeader && gluedRows.isGlued(cells)) {
+      return GluedRows.FAULT;
+    }
     return "the row has "
         + cells
         + (cells == 1 ? " cell" : " cells")

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +83,7 @@ final class CsvTop {
       if (layout == null && options.columns == null) {
         takeAsHeader(line);
       } else if (layout == null && options.columns != null) {
-        takeAsFirstRow(line.startsWith("#") ? line : CsvLines.unhidden(line), options.columns);
+        takeAsFirstRow(line, options.columns);
       }
       faultIfAlone = ++filledLines == 1 ? gluedLines(line) : null;
     }
@@ -206,12 +207,25 @@ final class CsvTop {
         }
       }
     }
+    if (widest == null && !line.startsWith("#")) {
+      String shown = CsvLines.unhidden(line, bare -> fits(bare, columns));
+      if (!shown.equals(line)) {
+        takeAsFirstRow(shown, columns);
+        return;
+      }
+    }
     if (!line.startsWith("#") || isLikeRow(line)) {
       if (widest != null) {
         takeRow(widest, guessed == null, guessed == null && !line.startsWith("#"));
       }
       miss(0, "the cells must be separated by commas, semicolons or tabs", line);
     }
+  }
+
+  private boolean fits(String line, List<String> columns) {
+    return CsvLines.separatorsIn(line)
+        .anyMatch(
+            separator -> CsvLayout.of(separator, columns, options).fits(cells(line, separator)));
   }
 
   /** A line that may be a comment must not settle the separator of the rows below it. */
@@ -283,11 +297,9 @@ final class CsvTop {
 
   private boolean suitsColumns(String line) {
     CsvLayout columns = expected();
-    return CsvLines.SEPARATORS
-        .chars()
-        .filter(separator -> line.indexOf(separator) >= 0)
+    return CsvLines.separatorsIn(line)
         .limit(1)
-        .allMatch(separator -> columns.mayStartWith(cells(line, (char) separator)));
+        .allMatch(separator -> columns.mayStartWith(cells(line, separator)));
   }
 
   /** The columns that a row would have, by what is known so far. */
@@ -331,10 +343,10 @@ final class CsvTop {
 
   /** Sorted and joined files have rows above a header, and those must not pass for titles. */
   private void refuseRowsAbove(CsvLayout header) {
+    Predicate<String> fits = line -> header.fits(cells(line, header.separator()));
     for (int i = 0; i < passed.size(); i++) {
-      String line = CsvLines.unhidden(passed.get(i));
-      if (!line.startsWith("#")
-          && (header.fits(cells(line, header.separator())) || CsvLines.holdsReading(line))) {
+      String line = CsvLines.unhidden(passed.get(i), fits);
+      if (!line.startsWith("#") && (fits.test(line) || CsvLines.holdsReading(line))) {
         throw fatal(i, "this row is above the header, which is on line " + (passed.size() + 1));
       }
     }

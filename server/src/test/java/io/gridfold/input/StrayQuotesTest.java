@@ -31,6 +31,45 @@ class StrayQuotesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "car,2024-03-05T08:00:00Z,52.5,13.4,1,\"at \\\"Alex\\\" now\"",
+        "car,2024-03-05T08:00:00Z,52.5,13.4,1,\"Alex\" north",
+        "\"car\" ,2024-03-05T08:00:00Z,52.5,13.4,1",
+        "\"car,2024-03-05T08:00:00Z,52.5,13.4,1\"",
+        "\"car, 2024-03-05T08:00:00Z, 52.5, 13.4, 1",
+        "\"car,240305,52.5,13.4,1",
+        "\"car,Mar 5 2024 08:00,52.5,13.4,1"
+      })
+  void norIsOneWithOtherWrongQuotes(String row) {
+    assertRefused(1, "", CSV, row + "\n" + TWO + "\n", "columns=" + HEAD);
+    assertRefused(1, "above the header", CSV, row + "\n" + HEAD + "\n" + TWO + "\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"box 13.0,52.3,13.7,52.6\"",
+        "\"box 13.0,52.3,13.7,52.6\",,,,",
+        "\"box 13.0,52.3,13.7,52.6\";;;;",
+        "\"Speeds\" of March, in Berlin"
+      })
+  void aTitleInQuotesIsStillPassedOver(String title) {
+    var expected = read(CSV, HEAD + "\n" + TWO);
+    assertEquals(expected, read(CSV, title + "\n" + TWO, "columns=" + HEAD));
+    assertEquals(expected, read(CSV, title + "\n" + HEAD + "\n" + TWO));
+  }
+
+  @Test
+  void aFirstRowMayEndInANoteOfTwoLines() {
+    String columns = "columns=" + HEAD + ",";
+    String row = "\"Main St, north\",2024-03-05T08:00:00Z,52.5,13.4,1,";
+    assertEquals(
+        read(CSV, row + "ok\n" + TWO + ",ok\n", columns),
+        read(CSV, row + "\"lanes 1;2;3;4;5;6\nchecked\"\n" + TWO + ",ok\n", columns));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void neighbouringRowsAreNotSpliced(int column) {
     String head = with(HEAD, column, "note");

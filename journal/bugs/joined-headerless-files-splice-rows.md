@@ -1,0 +1,16 @@
+# Joined files with no header lost a row at each seam
+
+**Found by** an independent test of the imports.
+
+**How it showed.** `cat a.csv b.csv | gridfold import --columns ... -` exited with 0 though `a.csv` had no last line end. One reading was lost, and 47.5 before sensor 18 was stored as 47.518.
+
+**Cause.** With `columns=`, any extra cells were passed over.
+
+**Fix.** A row is bad if it is as wide as several of the good row above it, less the cells that they would share, and its further cells have a time, and a position in the right columns.
+Judging by the cells alone would refuse trips, whose every row has a second place and time.
+
+**Cost.** A file of trips that leaves out the empty cells of unfinished ones needs its further columns listed.
+
+**What is left.** The input's first line has no row above it: `first-line-glues-two-files`.
+
+**Test.** `GluedRowsTest`.

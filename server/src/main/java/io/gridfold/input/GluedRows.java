@@ -1,0 +1,49 @@
+package io.gridfold.input;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the line of headerless CSV in which one file's last row runs into the next file's first. A
+ * row with a second place and time has the same text, so only the width of the row above tells. One
+ * thread uses it.
+ */
+final class GluedRows {
+  static final String FAULT =
+      "the line holds a second row, as where a file with no last line end was joined to another."
+          + " If it is one row, add a comma to columns= for each further cell";
+
+  private final CsvLayout layout;
+
+  /** What would be the second row's cells. The two rows share the first of them. */
+  private final List<String> second = new ArrayList<>();
+
+  /** The cells of the last good row, or 0. */
+  private int width;
+
+  GluedRows(CsvLayout layout) {
+    this.layout = layout;
+  }
+
+  void onGoodRow(int cells) {
+    width = cells;
+  }
+
+  void beginRecord() {
+    second.clear();
+  }
+
+  void add(int column, char[] text, int from, int length) {
+    if (width > 1 && column >= width - 1 && second.size() < layout.fields().length) {
+      second.add(new String(text, from, length));
+    }
+  }
+
+  boolean isGlued(int cells) {
+    return width > 1
+        && cells > width
+        && (cells - 1) % (width - 1) == 0
+        && layout.fits(second)
+        && second.stream().anyMatch(CsvLines::holdsTime);
+  }
+}

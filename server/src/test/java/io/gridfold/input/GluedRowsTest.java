@@ -1,0 +1,45 @@
+package io.gridfold.input;
+
+import static io.gridfold.input.InputFormat.CSV;
+import static io.gridfold.input.Inputs.assertRefused;
+import static io.gridfold.input.Inputs.read;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files with no header are joined, and one of them has no last line end. */
+class GluedRowsTest {
+  private static final String COLUMNS = "columns=sensor,time,lat,lon,value";
+  private static final String ROW = "17,2024-03-04T08:00:05Z,52.5,13.4,47.5";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "sensor,time,lat,lon,value 17,2024-03-04T08:00:05Z,52.5,13.4,47.5",
+        "sensor,time,lat,lon,value 17;2024-03-04T08:00:05Z;52.5;13.4;47",
+        "sensor,time,lat,lon,value \"car\",2024-03-04T08:00:05Z,52.5,13.4,47.5,ok,7",
+        "sensor,time,lat,lon,value, car,2024-03-04T08:00:05Z,52.5,13.4,47.5,ok",
+        "time,lat,lon,value,sensor 1709625660003,52.5,13.4,47.5,b"
+      })
+  void theLineThatTheyShareIsBad(String columns, String row) {
+    for (int glued = 2; glued <= 3; glued++) {
+      String csv = row + "\n" + row.repeat(glued) + "\n" + row + "\n";
+      assertRefused(2, "no last line end", CSV, csv, "columns=" + columns);
+    }
+  }
+
+  @Test
+  void aSecondPlaceAndTimeInEveryRowIsPassedOver() {
+    String trip = ROW + ",2024-03-04T08:20:00Z,52.6,13.5,12\n";
+    assertEquals(read(CSV, (ROW + "\n").repeat(3), COLUMNS), read(CSV, trip.repeat(3), COLUMNS));
+  }
+
+  @Test
+  void soAreOtherCellsInSomeRows() {
+    String ragged = ROW + "\n" + ROW + ",1.5,2.5,3.5,4.5\n" + ROW + "\n" + ROW + ",08:00,a,b,c\n";
+    assertEquals(read(CSV, (ROW + "\n").repeat(4), COLUMNS), read(CSV, ragged, COLUMNS));
+  }
+}
