@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistorySalvage {
   private final Map<String, Disk> folders;
+  private final Map<String, NodeId> owners;
   private final Set<String> taken;
   private final Identity newest;
   private final @Nullable StoredLedger ledger;
@@ -55,17 +57,18 @@ final class HistorySalvage {
   private final Map<Integer, Long> checkpoints = new HashMap<>();
 
   /** It gives a dataset whose name is lost none of those that are taken. */
-  HistorySalvage(Map<String, Disk> folders, Set<String> taken) {
+  HistorySalvage(Map<String, Disk> folders, Map<String, NodeId> owners, Set<String> taken) {
     this.folders = folders;
+    this.owners = owners;
     this.taken = taken;
-    var ledgers = new ArrayList<StoredLedger>();
+    var ledgers = new LinkedHashMap<String, StoredLedger>();
     var filed = new ArrayList<Identity>();
     var identities = new ArrayList<Identity>();
     for (var folder : folders.entrySet()) {
       Disk disk = folder.getValue();
       var stored = new StoredLedger(disk);
       Identity inFile = Identity.read(disk);
-      ledgers.add(stored);
+      ledgers.put(folder.getKey(), stored);
       if (stored.cut() > 0 && !stored.isDamaged()) {
         groups.put(folder.getKey(), stored.group());
       }
@@ -83,7 +86,7 @@ final class HistorySalvage {
                 .orElse(new Identity(0, 0, 1, List.of()));
     // One that is older than what the folders know would name tiles that are long replaced.
     ledger =
-        ledgers.stream()
+        ledgers.values().stream()
             .filter(each -> !condemned && each.cut() > 0 && each.cut() >= newest.cut())
             .max(
                 Comparator.comparingLong(StoredLedger::cut)
@@ -121,14 +124,15 @@ final class HistorySalvage {
   }
 
   /** Whether most voters' logs end like this one. */
-  private static boolean isWithMajority(StoredLedger one, List<StoredLedger> all) {
+  private boolean isWithMajority(StoredLedger one, Map<String, StoredLedger> byFolder) {
     List<Dataset> datasets = List.copyOf(one.map().datasets());
-    long alike =
-        all.stream()
-            .filter(each -> each.cut() == one.cut())
-            .filter(each -> List.copyOf(each.map().datasets()).equals(datasets))
-            .count();
-    return alike > one.group().voters().size() / 2;
+    var others = new HashSet<>(one.group().voters());
+    byFolder.forEach((folder, each) -> {
+      if (each.cut() == one.cut() && List.copyOf(each.map().datasets()).equals(datasets)) {
+        others.remove(owners.get(folder));
+      }
+    });
+    return 2 * others.size() < one.group().voters().size();
   }
 
   private static boolean outlasts(Dataset one, Dataset other) {
@@ -223,10 +227,8 @@ final class HistorySalvage {
   /**
    * What {@link #read} cannot see even by a sound ledger: the writes of a majority of members whose
    * folders are not here.
-   *
-   * @param owners the node of each folder, where that is known
    */
-  Optional<Loss> unseen(Map<String, NodeId> owners) {
+  Optional<Loss> unseen() {
     if (ledger == null || doubt().isPresent()) {
       return Optional.empty();
     }

@@ -57,8 +57,12 @@ public final class Salvage {
   private final List<List<String>> folderNames = new ArrayList<>();
   private final List<HistorySalvage> histories = new ArrayList<>();
 
-  /** Takes the folders by the names that its messages give them. */
-  public Salvage(Map<String, Disk> folders) {
+  /**
+   * Takes the folders by the names that its messages give them.
+   *
+   * @param owners the node of each folder, where that is known
+   */
+  public Salvage(Map<String, Disk> folders, Map<String, NodeId> owners) {
     List<Found> found =
         folders.entrySet().stream()
             .map(each -> Found.read(each.getKey(), each.getValue()))
@@ -72,7 +76,7 @@ public final class Salvage {
     for (List<Found> group : byHistory(found)) {
       var disks = new LinkedHashMap<String, Disk>();
       found.stream().filter(group::contains).forEach(each -> disks.put(each.name, each.disk));
-      var history = new HistorySalvage(disks, Set.copyOf(taken));
+      var history = new HistorySalvage(disks, owners, Set.copyOf(taken));
       history.catalog().datasets().forEach(dataset -> taken.add(dataset.name()));
       histories.add(history);
       folderNames.add(List.copyOf(disks.keySet()));
@@ -130,10 +134,8 @@ public final class Salvage {
   /**
    * What {@link #read} cannot see even by a sound ledger: the writes of a majority of members whose
    * folders are not here.
-   *
-   * @param owners the node of each folder, where that is known
    */
-  public Optional<Loss> unseen(Map<String, NodeId> owners) {
-    return histories.stream().flatMap(history -> history.unseen(owners).stream()).findFirst();
+  public Optional<Loss> unseen() {
+    return histories.stream().flatMap(history -> history.unseen().stream()).findFirst();
   }
 }

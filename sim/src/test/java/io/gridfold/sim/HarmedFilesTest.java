@@ -67,7 +67,7 @@ class HarmedFilesTest {
   private void assertHoldsEverything(Member node) {
     Disk disk = node.host().disk().durable();
     var places = new HashSet<Integer>();
-    new Salvage(Map.of("node", disk))
+    new Salvage(Map.of("node", disk), Map.of())
         .read(
             page -> {
               assertEquals("d", page.dataset());

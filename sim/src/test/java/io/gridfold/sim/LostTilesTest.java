@@ -38,11 +38,12 @@ class LostTilesTest {
     var folders = new TreeMap<String, Disk>();
     rig.cluster().members().forEach(node -> folders.put(node.name(), node.host().disk().durable()));
     assertEquals(Set.of(), lost(folders));
-    new Salvage(folders).read(_ -> {}, loss -> fail(loss.what()));
+    new Salvage(folders, Map.of()).read(_ -> {}, loss -> fail(loss.what()));
     assertFalse(lost(Map.ofEntries(folders.firstEntry())).isEmpty());
 
     var losses = new ArrayList<String>();
-    new Salvage(Map.ofEntries(folders.lastEntry())).read(_ -> {}, loss -> losses.add(loss.what()));
+    new Salvage(Map.ofEntries(folders.lastEntry()), Map.of())
+        .read(_ -> {}, loss -> losses.add(loss.what()));
     assertEquals(
         List.of("none of these folders has a current ledger to say which tiles are missing"),
         losses);
@@ -51,7 +52,7 @@ class LostTilesTest {
   private static Set<String> lost(Map<String, Disk> folders) {
     var saved = new TreeSet<String>();
     var losses = new ArrayList<String>();
-    var salvage = new Salvage(folders);
+    var salvage = new Salvage(folders, Map.of());
     salvage.read(page -> saved.add(page.dataset()), loss -> losses.add(loss.what()));
     var lost = new TreeSet<String>();
     for (int i = 0; i < DATASETS; i++) {

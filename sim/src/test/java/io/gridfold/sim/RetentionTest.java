@@ -79,7 +79,7 @@ class RetentionTest {
     write(30);
     world.runFor(SECONDS);
     var days = new TreeSet<Long>();
-    new Salvage(Map.of("node", gateway.host().disk().durable()))
+    new Salvage(Map.of("node", gateway.host().disk().durable()), Map.of())
         .read(
             page ->
                 Arrays.stream(page.rows().timeMillis(), 0, page.rows().size())

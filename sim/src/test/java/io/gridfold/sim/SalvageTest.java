@@ -189,6 +189,9 @@ class SalvageTest {
     for (Member member : members) {
       copy(member, member.name(), path -> path);
     }
+    copy(leader, "twin", path -> path);
+    salvage(leader.name(), "twin");
+    assertEquals(written, saved.size(), "a copy of the leader's folder counts as a voter");
 
     var catalog = salvage(members.stream().map(Member::name).toArray(String[]::new)).catalog();
     assertEquals(written, saved.size(), losses::toString);
@@ -282,7 +285,7 @@ class SalvageTest {
     List.of(names).forEach(name -> folders.put(name, new FileDisk(dir.resolve(name))));
     saved.clear();
     losses.clear();
-    var salvage = new Salvage(folders);
+    var salvage = new Salvage(folders, owners);
     salvage.read(
         page -> {
           for (int row = 0; row < page.rows().size(); row++) {
@@ -292,7 +295,7 @@ class SalvageTest {
           }
         },
         loss -> losses.add(loss.what()));
-    salvage.unseen(owners).ifPresent(loss -> losses.add(loss.what()));
+    salvage.unseen().ifPresent(loss -> losses.add(loss.what()));
     return salvage;
   }
 

@@ -299,7 +299,7 @@ final class TwoHistoriesTest {
     }
     var saved = new HashMap<String, Set<String>>();
     var losses = new ArrayList<String>();
-    var salvage = new Salvage(folders);
+    var salvage = new Salvage(folders, Map.of());
     salvage.read(
         page -> {
           for (int row = 0; row < page.rows().size(); row++) {

@@ -69,14 +69,14 @@ public final class RecoverCommand implements Callable<Integer> {
     if (Files.exists(output)) {
       throw new IOException(output + " exists already. Give another --output");
     }
-    var salvage = new Salvage(open());
+    var salvage = new Salvage(open(), owners);
     Service.Catalog catalog = salvage.catalog();
     System.out.printf(
         "These folders know of the datasets %s.%n",
         catalog.datasets().stream().map(Service.DatasetInfo::name).toList());
     confirmation.require(WARNING);
     write(salvage);
-    salvage.unseen(owners).ifPresent(losses::add);
+    salvage.unseen().ifPresent(losses::add);
     rowsByDataset.forEach(
         (dataset, rows) -> System.out.printf("%s: %d readings, repeats included%n", dataset, rows));
     for (Loss loss : losses) {
