@@ -65,15 +65,18 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try (var uploader = Uploader.connect(cluster, parallel, Duration.ofMinutes(10))) {
       Gridfold client = uploader.cluster();
-      RestorePlan plan = check(Retention.ofAll(client));
+      Listing before = Listing.of(client);
+      RestorePlan plan = check(before.retentions());
       var source = new Sources(List.of(file));
       try (var progress = new Progress(uploader::acknowledgedRows, source::shareRead)) {
-        // A feed may have created a dataset during the check, and that one exists too.
-        var missing = plan.toCreate(list(client).retentions().keySet());
+        // A dataset may have been deleted during the check, or a feed may have created one.
+        Listing checked = list(client);
+        checked.requireSame(plan.merged(), before);
+        var missing = plan.toCreate(checked.retentions().keySet());
         persist(() -> client.request("POST", plan.notice, null));
         missing.forEach((dataset, retention) -> create(client, dataset, retention));
         Listing made = list(client);
-        made.requireSame(plan.datasets(), made);
+        made.requireSame(plan.datasets(), checked);
         requireRetentions(missing, made);
         var packer = new Packer(uploader, made::id);
         try (var in = source.open(file)) {

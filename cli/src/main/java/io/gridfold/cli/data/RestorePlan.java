@@ -120,6 +120,14 @@ final class RestorePlan {
     return targets.keySet();
   }
 
+  /** Those that the cluster had when the plan was made. */
+  List<String> merged() {
+    return targets.entrySet().stream()
+        .filter(one -> one.getValue().exists)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Other readings would make the answers differ from the backup's. */
   private void requireMergeFor(Set<String> existing) {
     for (String name : targets.keySet()) {

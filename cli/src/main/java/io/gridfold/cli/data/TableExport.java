@@ -22,6 +22,7 @@ final class TableExport extends InputStream {
           "(?s)(.*?[^ ]) ++([-0-9]{10}T[:.0-9]{12}Z) ++([-.0-9]++) ++([-.0-9]++) ++([-.0-9]++)\r?\n");
   private static final Pattern UNCLEAR_SENSOR = Pattern.compile("^[\" ]| \\z|[\\p{Cc}\\p{Cf}]");
   private static final Pattern ESCAPED = Pattern.compile("[\"\\\\\\p{Cc}\\p{Cf}]");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\u([0-9a-f]{4})");
 
   private final BufferedInputStream in;
   private final byte[] line = new byte[MAX_LINE_BYTES];
@@ -39,6 +40,19 @@ final class TableExport extends InputStream {
   /** A sensor as a table has it: as a string of JSON, if it could not be read back as it is. */
   static String cell(String sensor) {
     return UNCLEAR_SENSOR.matcher(sensor).find() ? quoted(sensor) : sensor;
+  }
+
+  /** Older releases printed every sensor as it is, so only what {@link #cell} gives is undone. */
+  private static String sensor(String cell) {
+    if (cell.length() < 2 || !cell.startsWith("\"")) {
+      return cell;
+    }
+    String inner =
+        ESCAPE
+            .matcher(cell.substring(1, cell.length() - 1))
+            .replaceAll(found ->
+                Matcher.quoteReplacement(Character.toString(Integer.parseInt(found.group(1), 16))));
+    return cell(inner).equals(cell) ? inner : cell;
   }
 
   private static String quoted(String sensor) {
@@ -87,7 +101,7 @@ final class TableExport extends InputStream {
       throw new IOException(
           "line %d is no whole row of a table that 'gridfold export' wrote".formatted(lines));
     }
-    String sensor = row.group(1).startsWith("\"") ? row.group(1) : quoted(row.group(1));
+    String sensor = quoted(sensor(row.group(1)));
     return "{\"sensor\":%s,\"time\":\"%s\",\"lat\":%s,\"lon\":%s,\"value\":%s}\n"
         .formatted(sensor, row.group(2), row.group(3), row.group(4), row.group(5));
   }

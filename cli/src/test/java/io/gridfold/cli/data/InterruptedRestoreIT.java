@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InterruptedRestoreIT {
   private static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
@@ -85,6 +86,39 @@ class InterruptedRestoreIT {
       if (feed) {
         assertEquals(1, cluster.totals(0, "city").get("count").asInt());
       }
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesAMergeIfThatComesWhileItChecksItsFile(boolean feed) throws Exception {
+    Path file = emptyBackup();
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
+      var client = io.gridfold.client.Gridfold.at(List.of(cluster.url(0))).build();
+      client.request("PUT", "/v1/datasets/city?retention=1d", null);
+      proxy.createContext(
+          "/",
+          exchange -> {
+            // The check lies between the first two listings.
+            if (exchange.getRequestURI().getPath().equals("/v1/datasets")
+                && changes.incrementAndGet() == 2) {
+              client.request("DELETE", "/v1/datasets/city", null);
+              if (feed) {
+                feed(client);
+              }
+            }
+            relay(exchange, client, () -> {}, () -> {});
+          });
+      proxy.start();
+
+      String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+      var restore = Gridfold.run("restore", file, "--merge", "--url", url);
+      assertEquals(1, restore.status(), restore.err());
+      assertTrue(restore.err().contains("city was deleted"), restore.err());
+      assertEquals(feed ? Map.of("city", Retention.FOREVER) : Map.of(), Retention.ofAll(client));
     } finally {
       proxy.stop(0);
     }
