@@ -24,7 +24,7 @@ def trial() -> Verdict:
     e = cluster.nodes.pop()
     a, b, c, d = cluster.start()
     a.store("speed", readings(ROWS))
-    require("sealed rows", lambda: max(node["sealed_rows"] for node in cluster.status()["nodes"]) == ROWS, 60)
+    require("sealed rows", lambda: max(int(node["sealed_rows"]) for node in cluster.status()["nodes"]) == ROWS, 60)
     size = max(node["sealed_bytes"] for node in cluster.status()["nodes"])
     seconds = size / PACE
     print(f"the data has {size} bytes, or {seconds:.0f} s at the pace", flush=True)
@@ -36,11 +36,12 @@ def trial() -> Verdict:
     cluster.start()
 
     def tile() -> Any:
-        return max(cluster.status()["tiles"], key=lambda one: one["rows"])
+        return max(cluster.status()["tiles"], key=lambda one: int(one["rows"]))
 
     if not CONTROL:
         grids = iter(range(10**9))
-        repeat(lambda: b.call("GET", f"/v1/datasets/speed/grid?bbox=13,52,14,53&cols=50&rows=50&min_value={next(grids) % 997 / 100}"), 0.01, 2)
+        grid = "/v1/datasets/speed/grid?bbox=13,52,14,53&cols=50&rows=50"
+        repeat(lambda: b.call("GET", f"{grid}&min_value={next(grids) % 997 / 100}"), 0.01, 2)
         require("a fourth replica", lambda: len(tile()["healthy"]) == 4, 60 + 2 * seconds)
     print("before:", tile(), flush=True)
     e.start()

@@ -27,7 +27,7 @@ def trial() -> Verdict:
         a.store("speed", readings(10_000))
     cluster.await_seals()
     require("three healthy copies", lambda: all(len(t["healthy"]) == 3 for t in cluster.status()["tiles"]), 60)
-    tile = max(cluster.status()["tiles"], key=lambda t: t["rows"])
+    tile = max(cluster.status()["tiles"], key=lambda t: int(t["rows"]))
     lost = next(node for node in cluster.nodes if node.name == tile["replicas"][-1])
     rest = [node for node in cluster.nodes if node is not lost]
     size = next(n["sealed_bytes"] for n in cluster.status()["nodes"] if n["name"] == lost.name)
