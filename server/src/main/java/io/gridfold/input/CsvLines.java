@@ -101,8 +101,8 @@ final class CsvLines {
   }
 
   /**
-   * The line, but without its quotes if they hide a row's cells. A title may be in sound quotes, so
-   * those need both signs of a row.
+   * The line, or the row that its quotes hide. Sound quotes hide one only if they enclose all of
+   * it. So may a title's, and those need both signs of a row.
    *
    * @param fits whether a line has a position where the input's rows do
    */
@@ -110,17 +110,25 @@ final class CsvLines {
     if (line.indexOf('"') < 0) {
       return line;
     }
-    String bare = line.replace("\"", "");
-    boolean hides =
-        hasSoundQuotes(line)
-            ? fits.test(bare) && holdsReading(bare)
-            : fits.test(bare) || holdsReading(bare);
-    return hides ? bare : line;
+    List<List<String>> parses =
+        separatorsIn(line)
+            .map(separator -> cells(line, separator))
+            .filter(cells -> !cells.equals(List.of(line)))
+            .toList();
+    if (hasOddQuotes(line) || parses.isEmpty()) {
+      String bare = line.replace("\"", "");
+      return fits.test(bare) || holdsReading(bare) ? bare : line;
+    }
+    return parses.stream()
+        .filter(cells -> cells.stream().skip(1).allMatch(String::isBlank))
+        .map(List::getFirst)
+        .filter(inner -> fits.test(inner) && holdsReading(inner))
+        .findFirst()
+        .orElse(line);
   }
 
-  private static boolean hasSoundQuotes(String line) {
-    return line.chars().filter(c -> c == '"').count() % 2 == 0
-        && separatorsIn(line).anyMatch(separator -> !cells(line, separator).equals(List.of(line)));
+  static boolean hasOddQuotes(String line) {
+    return line.chars().filter(c -> c == '"').count() % 2 == 1;
   }
 
   static Stream<Character> separatorsIn(String line) {

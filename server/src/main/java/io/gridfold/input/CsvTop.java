@@ -38,6 +38,9 @@ final class CsvTop {
   /** With no header, the lines above the first row, for each separator that the input may have. */
   private final Map<Character, Integer> linesAboveBySeparator = new HashMap<>();
 
+  /** With no header, the lines above the one whose quote is still open, or -1. */
+  private int linesAboveOpenQuote = -1;
+
   private int linesAboveRows;
   private @Nullable Miss nearestMiss;
   private @Nullable Miss nearestComment;
@@ -84,6 +87,7 @@ final class CsvTop {
         takeAsHeader(line);
       } else if (layout == null && options.columns != null) {
         takeAsFirstRow(line, options.columns);
+        pairQuotes(line);
       }
       faultIfAlone = ++filledLines == 1 ? gluedLines(line) : null;
     }
@@ -220,6 +224,17 @@ final class CsvTop {
       }
       miss(0, "the cells must be separated by commas, semicolons or tabs", line);
     }
+  }
+
+  /** What passed for a title is the start of the first row, if that closes its quote. */
+  private void pairQuotes(String line) {
+    if (line.startsWith("#") || !CsvLines.hasOddQuotes(line)) {
+      return;
+    }
+    if (layout != null && linesAboveOpenQuote >= 0) {
+      linesAboveRows = Math.min(linesAboveRows, linesAboveOpenQuote);
+    }
+    linesAboveOpenQuote = linesAboveOpenQuote < 0 && line.startsWith("\"") ? passed.size() : -1;
   }
 
   private boolean fits(String line, List<String> columns) {

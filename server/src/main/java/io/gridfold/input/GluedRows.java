@@ -15,7 +15,10 @@ final class GluedRows {
 
   private final CsvLayout layout;
 
-  /** What would be the second row's cells. The two rows share the first of them. */
+  /**
+   * What would be the second row's cells. Its first has run into the cell before, so the line's
+   * first stands in for that.
+   */
   private final List<String> second = new ArrayList<>();
 
   /** The cells of the last good row, or 0. */
@@ -34,7 +37,7 @@ final class GluedRows {
   }
 
   void add(int column, char[] text, int from, int length) {
-    if (width > 1 && column >= width - 1 && second.size() < layout.fields().length) {
+    if (width > 1 && (column == 0 || column >= width) && second.size() < layout.fields().length) {
       second.add(new String(text, from, length));
     }
   }

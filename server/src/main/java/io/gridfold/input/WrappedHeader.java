@@ -48,7 +48,7 @@ final class WrappedHeader {
         continue;
       }
       String line = lines.remove();
-      boolean odd = options.columns == null && line.chars().filter(c -> c == '"').count() % 2 == 1;
+      boolean odd = options.columns == null && CsvLines.hasOddQuotes(line);
       if (open.isEmpty() && !odd) {
         over = top.take(line);
         continue;

@@ -22,7 +22,9 @@ class GluedRowsTest {
         "sensor,time,lat,lon,value 17;2024-03-04T08:00:05Z;52.5;13.4;47",
         "sensor,time,lat,lon,value \"car\",2024-03-04T08:00:05Z,52.5,13.4,47.5,ok,7",
         "sensor,time,lat,lon,value, car,2024-03-04T08:00:05Z,52.5,13.4,47.5,ok",
-        "time,lat,lon,value,sensor 1709625660003,52.5,13.4,47.5,b"
+        "time,lat,lon,value,sensor 1709625660003,52.5,13.4,47.5,b",
+        "time,sensor,lat,lon,value 1709625660003,b,52.5,13.4,47.5",
+        "lat,lon,time,value,sensor 52.5,13.4,2024-03-04T08:00:05Z,47.5,car2"
       })
   void theLineThatTheyShareIsBad(String columns, String row) {
     for (int glued = 2; glued <= 3; glued++) {

@@ -38,6 +38,7 @@ class StrayQuotesTest {
         "\"car\" ,2024-03-05T08:00:00Z,52.5,13.4,1",
         "\"car,2024-03-05T08:00:00Z,52.5,13.4,1\"",
         "\"car, 2024-03-05T08:00:00Z, 52.5, 13.4, 1",
+        "\"\"\"Main St, north\"\",2024-03-05T08:00:00Z,52.5,13.4,1\"",
         "\"car,240305,52.5,13.4,1",
         "\"car,Mar 5 2024 08:00,52.5,13.4,1"
       })
@@ -58,6 +59,20 @@ class StrayQuotesTest {
     var expected = read(CSV, HEAD + "\n" + TWO);
     assertEquals(expected, read(CSV, title + "\n" + TWO, "columns=" + HEAD));
     assertEquals(expected, read(CSV, title + "\n" + HEAD + "\n" + TWO));
+  }
+
+  @Test
+  void soIsOneWithABoxInQuotesBesideADate() {
+    String title = "Area,\"13.0,52.3,13.8,52.7\",2024-03-05\n";
+    assertEquals(read(CSV, HEAD + "\n" + TWO), read(CSV, title + HEAD + "\n" + TWO));
+  }
+
+  @Test
+  void aFirstRowMayBeginWithACellOfTwoLines() {
+    String rows = ONE.replace("car-1", "\"Main\nSt\"") + "\n" + TWO + "\n";
+    var expected = read(CSV, HEAD + "\n" + rows);
+    assertEquals(expected, read(CSV, rows, "columns=" + HEAD));
+    assertEquals(expected, read(CSV, "\"Speeds of\nMarch\"\n" + rows, "columns=" + HEAD));
   }
 
   @Test
