@@ -11,6 +11,7 @@
 **Second attempt.** That fix refused valid input, since a cell of two lines in the first record looks like an open quote too. And an independent test of the imports found that it missed a backslash before a quote,
 text after one, a whole row in quotes, and times such as `240305`. A line is now tried as it is first. Only one that would be passed over is tried without its quotes, and then a position in the right columns counts as well as a reading's look.
 Sound quotes need both signs, or a quoted title with a bounding box would be refused. An independent test of that found `Area,"13.0,52.3,13.8,52.7",2024-03-05` refused all the same, so sound quotes are undone only around a whole line.
-It also found that a first sensor of two lines, `"Main` and `St"`, was stored as `St"` in every release. The first row now starts at the line whose quote it closes. A title of several lines can still be: `title-like-a-row-refused`.
+It also found that a first sensor of two lines, `"Main` and `St"`, was stored as `St"` in every release. The first row now starts at the line whose quote it closes.
+Two valid forms are still refused: `title-like-a-row-refused`, and `first-note-hides-separator`, which 0.4.0 refused too.
 
 **Tests.** `StrayQuotesTest.aFirstRowWithAStrayQuoteIsNoTitle`, and those after it.

@@ -9,4 +9,6 @@ But a reader, or a copy for a drain, may share a machine with another replica. T
 
 **Fix.** A late copy is called off only if three replicas are able to serve, and no incoming node would spread them further. Otherwise it goes on, and another node may try beside it.
 
-**Tests.** `DrainTest.aSlowCopyToAThirdMachineIsNotCalledOff`, `SimulationTest.aCrowdsTileGetsItsCopyAfterAMachineIsLost`, and `known-issues/late-repair-is-cancelled-for-ever.py` on real nodes.
+**A regression.** An independent test found that a late copy to a third zone then put the tile on every other node, one helper after another. A tile with over three replicas now gets a helper only by the same rule.
+
+**Tests.** `SlowCopyTest.oneThatIsLateForAThirdZonePutsTheTileOnOnlyOneMoreNode`, `DrainTest.aSlowCopyToAThirdMachineIsNotCalledOff`, `SimulationTest.aCrowdsTileGetsItsCopyAfterAMachineIsLost`, and `known-issues/late-repair-is-cancelled-for-ever.py` on real nodes.

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -160,22 +161,24 @@ final class Replicas implements Policy {
         || !tile.incoming().stream().allMatch(node -> heartbeats.lacks(node, tile))) {
       return;
     }
-    if (tile.replicas().size() > plan.copies
-        && !needsIncoming(plan, tile, able(plan, tile, staying))) {
+    Predicate<NodeId> wanted =
+        node ->
+            tile.replicas().size() <= plan.copies
+                || isNeeded(plan, node, able(plan, tile, staying));
+    if (tile.incoming().stream().noneMatch(wanted)) {
       plan.draft.place(tile, tile.replicas(), List.of());
     } else if (waitedNanos > lateNanos * tile.incoming().size()
         && tile.incoming().size() < Placement.COPIES
-        && plan.candidate(tile, staying, Placement.RESERVES_AFTER_REPAIR) instanceof NodeId other) {
+        && plan.candidate(tile, staying, Placement.RESERVES_AFTER_REPAIR) instanceof NodeId other
+        && wanted.test(other)) {
       plan.addIncoming(tile, List.of(other));
     }
   }
 
-  /** Such a copy would only begin again if it were called off. */
-  private static boolean needsIncoming(MovePlan plan, Tile tile, List<NodeId> able) {
-    int spread = plan.placement.spread(able);
+  /** A copy to such a node would only begin again if it were called off. */
+  private static boolean isNeeded(MovePlan plan, NodeId node, List<NodeId> able) {
     return able.size() < plan.copies
-        || tile.incoming().stream()
-            .anyMatch(node -> plan.placement.spread(with(able, node)) > spread);
+        || plan.placement.spread(with(able, node)) > plan.placement.spread(able);
   }
 
   /** Puts the incoming replicas that have caught up into service, and drops those that failed. */

@@ -38,8 +38,12 @@ final class Scene {
   }
 
   Scene(long seed, Settings settings, int nodes, int machines) {
-    world = new World(seed);
-    rig = Rig.start(world, settings, nodes, machines);
+    this(Rig.start(new World(seed), settings, nodes, machines));
+  }
+
+  Scene(Rig rig) {
+    this.rig = rig;
+    world = rig.world();
     rig.health().await();
     dataset = rig.history().dataset("d");
     questions = new Questions(world);

@@ -4,21 +4,23 @@ import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.World;
+import io.gridfold.tile.TileMessage;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** A tile that is still written takes longer to copy than the buffer waits for it. */
+/** A tile takes longer to copy than the buffer, or the leader, waits for it. */
 class SlowCopyTest {
   private static final Settings SETTINGS =
       Scene.oneTile().with("copyBytesPerSecond", 131_072L).with("bufferBytes", 32_768L);
 
-  private final Scene scene = new Scene(1, SETTINGS, 4);
-
   @Test
   void itGetsItsThirdCopyWhileTheFeedGoesOn() {
-    loseAReplicaUnderAFeed(1L << 30);
+    Scene scene = loseAReplicaUnderAFeed(1L << 30);
     assertTrue(scene.world.meters().count("gridfold_tile_copies_total") > 1, "one copy did it");
     scene.finish();
   }
@@ -29,8 +31,33 @@ class SlowCopyTest {
     loseAReplicaUnderAFeed(3_000_000);
   }
 
+  @Test
+  void oneThatIsLateForAThirdZonePutsTheTileOnOnlyOneMoreNode() {
+    UnaryOperator<String> zones =
+        machine -> machine.equals("new") ? "third" : "zone" + machine.hashCode() % 2;
+    var scene = new Scene(Rig.start(new World(1), Scene.oneTile(), 6, 6, zones));
+    scene.write(scene.rig.anyNode(), scene.newReadings(100));
+    scene.awaitTrim();
+    Member late = scene.rig.cluster().join("new", List.of(scene.rig.anyNode().host().id()));
+    scene.swallow(
+        (to, message) -> to.equals(late.host()) && message instanceof TileMessage.FileBytes);
+    scene.world.runFor(40 * SECONDS);
+    assertEquals(List.of(late.name()), scene.status().tiles().getFirst().incoming());
+    assertTrue(scene.replicas().size() <= 4, scene.replicas()::toString);
+
+    scene.swallow((_, _) -> false);
+    scene
+        .rig
+        .health()
+        .await(
+            () -> scene.replicas().size() == 3 && scene.replicas().contains(late),
+            "it does not move");
+    scene.finish();
+  }
+
   /** The tile grows from 1.1 to 2.6 MB meanwhile. */
-  private void loseAReplicaUnderAFeed(long spareBytes) {
+  private static Scene loseAReplicaUnderAFeed(long spareBytes) {
+    var scene = new Scene(1, SETTINGS, 4);
     for (int i = 0; i < 40; i++) {
       scene.write(scene.rig.anyNode(), scene.newReadings(100));
     }
@@ -43,5 +70,6 @@ class SlowCopyTest {
 
     scene.feed(replicas.getFirst(), 30 * SECONDS);
     assertEquals(3, scene.status().tiles().getFirst().healthy().size(), "healthy replicas");
+    return scene;
   }
 }
