@@ -37,7 +37,8 @@ def count(node: Node, dataset: str = "x") -> int | None:
 
 
 def copy_folder(node: Node) -> Path:
-    return Path(shutil.copytree(node.dir, new_folder() / "data"))
+    """Leaves out drafts, which a running node may rename meanwhile."""
+    return Path(shutil.copytree(node.dir, new_folder() / "data", ignore=shutil.ignore_patterns("*.new")))
 
 
 def put_back(node: Node, copy: Path) -> None:
