@@ -10,6 +10,8 @@ The next fetched every segment again, from another peer, so it took as long and 
 **Fix.** The next copy is asked of the same peer. Segments that both manifests have, by size, checksum and outline, are copied on the node's own disk and checked, and only the rest are fetched.
 So each try is shorter than the last, while the tile grows more slowly than the pace. After damage, nothing is reused. Holding the trim was not tried: it would let one slow node stop all writes.
 
+**A regression.** An independent test slowed the link from one peer below the tile's growth, and the copy stayed with that peer for ever. A peer is now left, before a byte is fetched, once the new segments are as large as its whole first copy was.
+
 **Cost.** Such a try writes the kept segments once more, unpaced.
 
 **What is left.** A disk with no room for the tile twice deletes its old files first, and so has nothing to keep. Renaming them instead would give up the old checkpoint before the new one is verified, and was not built.

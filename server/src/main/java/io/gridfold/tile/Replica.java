@@ -52,6 +52,9 @@ final class Replica {
   /** The peer whose checkpoint it last installed. Each replica's segments are its own. */
   @Nullable NodeId copiedFrom;
 
+  /** The size of the last checkpoint that it began to fetch whole. */
+  long wholeCopyBytes;
+
   int attempts;
   long retryAtNanos;
   private long countedQueryNanos;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
  * beside it is verified, unless the disk has no room for both. The buffer may have been trimmed
  * past a slow copy by the time that it ends. The next from that peer then fetches only the segments
- * that are new, and so is shorter. Owned by the main loop.
+ * that are new, unless that would be no shorter. Owned by the main loop.
  */
 final class TileCopy {
   private static final int TRIES = 4;
@@ -105,8 +105,9 @@ final class TileCopy {
     switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
       case BESIDE_THE_OLD -> {
         if (source.node.equals(attempt.replica.copiedFrom)) {
-          reuseAndCopy(source);
+          reuseAndCopy(source, bytes);
         } else {
+          attempt.replica.wholeCopyBytes = bytes;
           copy(source, 0, 0, 1);
         }
       }
@@ -123,7 +124,7 @@ final class TileCopy {
     }
   }
 
-  private void reuseAndCopy(Source source) {
+  private void reuseAndCopy(Source source, long bytes) {
     keepOffer(source);
     attempt.onDisk(
         () -> copyShared(source.offer),
@@ -134,10 +135,20 @@ final class TileCopy {
             return;
           }
           reused = names;
-          source.offer.files().stream()
-              .filter(file -> names.contains(file.name()))
-              .forEach(file -> room.onWritten(attempt.replica, file.bytes()));
-          copy(source, 0, 0, 1);
+          long keptBytes =
+              source.offer.files().stream()
+                  .filter(file -> names.contains(file.name()))
+                  .mapToLong(FileSize::bytes)
+                  .sum();
+          if (bytes - keptBytes < attempt.replica.wholeCopyBytes) {
+            room.onWritten(attempt.replica, keptBytes);
+            copy(source, 0, 0, 1);
+          } else {
+            attempt.replica.copiedFrom = null;
+            attempt.onDisk(
+                this::discard,
+                _ -> attempt.fail("it has grown faster than " + source.node + " sent it"));
+          }
         });
   }
 

@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,29 @@ class SlowCopyTest {
   @ExpectedToFail("healthy replicas")
   void evenOnADiskThatCannotHoldItTwice() {
     loseAReplicaUnderAFeed(3_000_000);
+  }
+
+  @Test
+  void aPeerThatSendsItMoreSlowlyThanItGrowsIsLeftForAnother() {
+    var scene = new Scene(1, SETTINGS, 4);
+    scene.write(scene.rig.anyNode(), scene.newReadings(400));
+    scene.awaitTrim();
+    var senders = new ArrayList<Host>();
+    scene
+        .world
+        .network()
+        .setDelay((from, _, message) ->
+            message instanceof TileMessage.FileBytes
+                    && senders.add(from)
+                    && senders.getFirst().equals(from)
+                ? 50 * MILLIS
+                : 0);
+    List<Member> replicas = scene.replicas();
+    scene.rig.cluster().remove(replicas.getLast());
+
+    scene.feed(replicas.getFirst(), 40 * SECONDS);
+    assertEquals(3, scene.status().tiles().getFirst().healthy().size());
+    scene.finish();
   }
 
   @Test
