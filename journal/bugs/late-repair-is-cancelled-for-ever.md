@@ -9,6 +9,7 @@ But a reader, or a copy for a drain, may share a machine with another replica. T
 
 **Fix.** A late copy is called off only if three replicas are able to serve, and no incoming node would spread them further. Otherwise it goes on, and another node may try beside it.
 
-**A regression.** An independent test found that a late copy to a third zone then put the tile on every other node, one helper after another. A tile with over three replicas now gets a helper only by the same rule.
+**Two regressions.** An independent test found that a late copy to a third zone then put the tile on every other node, one helper after another. A tile with over three replicas now gets a helper only by the same rule.
+And an incoming node that had lost its room was never called off, so a lost replica could not be dropped. It is, once it says that a copy does not fit. Its free bytes alone would count a copy under way twice, and bring the first bug back on a tight disk.
 
-**Tests.** `SlowCopyTest.oneThatIsLateForAThirdZonePutsTheTileOnOnlyOneMoreNode`, `DrainTest.aSlowCopyToAThirdMachineIsNotCalledOff`, `SimulationTest.aCrowdsTileGetsItsCopyAfterAMachineIsLost`, and `known-issues/late-repair-is-cancelled-for-ever.py` on real nodes.
+**Tests.** `SlowCopyTest.oneThatIsLateForAThirdZonePutsTheTileOnOnlyOneMoreNode` and the next, `DrainTest.aSlowCopyToAThirdMachineIsNotCalledOff`, `SimulationTest.aCrowdsTileGetsItsCopyAfterAMachineIsLost`, and `known-issues/late-repair-is-cancelled-for-ever.py` on real nodes.

@@ -5,6 +5,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
+import io.gridfold.tile.CopyRoom;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Loads;
 import io.gridfold.tile.TileMessage;
@@ -149,6 +150,12 @@ final class LastHeartbeats {
 
   boolean isFull(NodeId node) {
     return freeBytes(node) < context.tuning().reserveBytes();
+  }
+
+  /** Its free bytes cannot tell this, since a copy under way has taken some of them. */
+  boolean refusesACopy(NodeId node) {
+    return last(node) instanceof Heartbeat beat
+        && beat.warnings().contains(CopyRoom.warningOf(node));
   }
 
   /** Whether the node has lacked some of the buffer or the ledger for longer than a sync takes. */

@@ -164,7 +164,8 @@ final class Replicas implements Policy {
     Predicate<NodeId> wanted =
         node ->
             tile.replicas().size() <= plan.copies
-                || isNeeded(plan, node, able(plan, tile, staying));
+                || (isNeeded(plan, node, able(plan, tile, staying))
+                    && !(heartbeats.refusesACopy(node) && isStranded(plan, node, tile)));
     if (tile.incoming().stream().noneMatch(wanted)) {
       plan.draft.place(tile, tile.replicas(), List.of());
     } else if (waitedNanos > lateNanos * tile.incoming().size()

@@ -59,14 +59,8 @@ class SlowCopyTest {
 
   @Test
   void oneThatIsLateForAThirdZonePutsTheTileOnOnlyOneMoreNode() {
-    UnaryOperator<String> zones =
-        machine -> machine.equals("new") ? "third" : "zone" + machine.hashCode() % 2;
-    var scene = new Scene(Rig.start(new World(1), Scene.oneTile(), 6, 6, zones));
-    scene.write(scene.rig.anyNode(), scene.newReadings(100));
-    scene.awaitTrim();
-    Member late = scene.rig.cluster().join("new", List.of(scene.rig.anyNode().host().id()));
-    scene.swallow(
-        (to, message) -> to.equals(late.host()) && message instanceof TileMessage.FileBytes);
+    Scene scene = inTwoZones();
+    Member late = joinAndGetNothing(scene);
     scene.world.runFor(40 * SECONDS);
     assertEquals(List.of(late.name()), scene.status().tiles().getFirst().incoming());
     assertTrue(scene.replicas().size() <= 4, scene.replicas()::toString);
@@ -79,6 +73,41 @@ class SlowCopyTest {
             () -> scene.replicas().size() == 3 && scene.replicas().contains(late),
             "it does not move");
     scene.finish();
+  }
+
+  @Test
+  void norDoesOneThatHasLostItsRoomKeepALostReplica() {
+    Scene scene = inTwoZones();
+    Member late = joinAndGetNothing(scene);
+    scene
+        .rig
+        .health()
+        .await(() -> !scene.status().tiles().getFirst().incoming().isEmpty(), "no copy begins");
+    late.host().disk().fill(3 * Scene.oneTile().tuning().reserveBytes());
+    Member lost = scene.replicas().getLast();
+    scene.rig.cluster().remove(lost);
+    scene
+        .rig
+        .health()
+        .await(
+            () -> !scene.status().tiles().getFirst().replicas().contains(lost.name()),
+            "the lost replica stays");
+  }
+
+  private static Scene inTwoZones() {
+    UnaryOperator<String> zones =
+        machine -> machine.equals("new") ? "third" : "zone" + machine.hashCode() % 2;
+    var scene = new Scene(Rig.start(new World(1), Scene.oneTile(), 6, 6, zones));
+    scene.write(scene.rig.anyNode(), scene.newReadings(100));
+    scene.awaitTrim();
+    return scene;
+  }
+
+  private static Member joinAndGetNothing(Scene scene) {
+    Member late = scene.rig.cluster().join("new", List.of(scene.rig.anyNode().host().id()));
+    scene.swallow(
+        (to, message) -> to.equals(late.host()) && message instanceof TileMessage.FileBytes);
+    return late;
   }
 
   /** The tile grows from 1.1 to 2.6 MB meanwhile. */
