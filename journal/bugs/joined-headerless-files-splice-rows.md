@@ -9,6 +9,7 @@
 **Fix.** A row is bad if it is as wide as several of the good row above it, less the cells that they would share, and its further cells have a time, and a position in the right columns.
 Judging by the cells alone would refuse trips, whose every row has a second place and time.
 A first version also looked at the shared cell, and an independent test found that it missed rows that begin with an epoch time or a position. The line's first cell now stands in for that.
+Another then found optional numbers refused behind a first cell that looks like a time, so the time must be in its own column, or at the shared cell's end.
 
 **Cost.** A file of trips that leaves out the empty cells of unfinished ones needs its further columns listed.
 

@@ -14,10 +14,11 @@ final class GluedRows {
           + " If it is one row, add a comma to columns= for each further cell";
 
   private final CsvLayout layout;
+  private final int timeColumn;
 
   /**
    * What would be the second row's cells. Its first has run into the cell before, so the line's
-   * first stands in for that.
+   * first stands in for that or, for a time, says how much of it to take.
    */
   private final List<String> second = new ArrayList<>();
 
@@ -26,6 +27,7 @@ final class GluedRows {
 
   GluedRows(CsvLayout layout) {
     this.layout = layout;
+    timeColumn = Math.max(layout.column(Field.TIME), layout.column(Field.DATE));
   }
 
   void onGoodRow(int cells) {
@@ -39,6 +41,9 @@ final class GluedRows {
   void add(int column, char[] text, int from, int length) {
     if (width > 1 && (column == 0 || column >= width) && second.size() < layout.fields().length) {
       second.add(new String(text, from, length));
+    } else if (width > 1 && column == width - 1 && timeColumn == 0) {
+      int kept = Math.min(length, second.getFirst().length());
+      second.set(0, new String(text, from + length - kept, kept));
     }
   }
 
@@ -47,6 +52,7 @@ final class GluedRows {
         && cells > width
         && (cells - 1) % (width - 1) == 0
         && layout.fits(second)
-        && second.stream().anyMatch(CsvLines::holdsTime);
+        && timeColumn < second.size()
+        && CsvLines.holdsTime(second.get(timeColumn));
   }
 }

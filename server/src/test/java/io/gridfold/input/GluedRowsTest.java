@@ -39,6 +39,18 @@ class GluedRowsTest {
     assertEquals(read(CSV, (ROW + "\n").repeat(3), COLUMNS), read(CSV, trip.repeat(3), COLUMNS));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "time,sensor,lat,lon,value 1709625660003,b,52.5,13.4,47.5",
+        "sensor,lat,lon,value,time 356938035643809,52.5,13.4,47.5,2024-03-04T08:00:05Z"
+      })
+  void soAreOptionalNumbers(String columns, String row) {
+    String ragged = row + "\n" + row + ",1.5,2.5,3.5,4.5\n";
+    assertEquals(read(CSV, (row + "\n").repeat(2), "columns=" + columns), read(CSV, ragged, "columns=" + columns));
+  }
+
   @Test
   void soAreOtherCellsInSomeRows() {
     String ragged = ROW + "\n" + ROW + ",1.5,2.5,3.5,4.5\n" + ROW + "\n" + ROW + ",08:00,a,b,c\n";
