@@ -272,7 +272,7 @@ final class Acquirer {
           installed -> {
             copiesCounter.accept(1);
             replica.copiedFrom = sources.get(replica);
-            replica.askedSources.clear();
+            replica.askedSources.remove(replica.copiedFrom);
             if (replica.tile.incoming().contains(context.self())) {
               tiles.vouch(replica);
             }

@@ -48,7 +48,9 @@ class GluedRowsTest {
       })
   void soAreOptionalNumbers(String columns, String row) {
     String ragged = row + "\n" + row + ",1.5,2.5,3.5,4.5\n";
-    assertEquals(read(CSV, (row + "\n").repeat(2), "columns=" + columns), read(CSV, ragged, "columns=" + columns));
+    assertEquals(
+        read(CSV, (row + "\n").repeat(2), "columns=" + columns),
+        read(CSV, ragged, "columns=" + columns));
   }
 
   @Test

@@ -11,8 +11,9 @@ import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -21,9 +22,11 @@ class SlowCopyTest {
   private static final Settings SETTINGS =
       Scene.oneTile().with("copyBytesPerSecond", 131_072L).with("bufferBytes", 32_768L);
 
+  private final Set<Host> senders = new LinkedHashSet<>();
+
   @Test
   void itGetsItsThirdCopyWhileTheFeedGoesOn() {
-    Scene scene = loseAReplicaUnderAFeed(1L << 30);
+    Scene scene = loseAReplicaUnderAFeed(SETTINGS, 1L << 30);
     assertTrue(scene.world.meters().count("gridfold_tile_copies_total") > 1, "one copy did it");
     scene.finish();
   }
@@ -31,30 +34,36 @@ class SlowCopyTest {
   @Test
   @ExpectedToFail("healthy replicas")
   void evenOnADiskThatCannotHoldItTwice() {
-    loseAReplicaUnderAFeed(3_000_000);
+    loseAReplicaUnderAFeed(SETTINGS, 3_000_000);
+  }
+
+  @Test
+  @ExpectedToFail("healthy replicas")
+  void orIfItGrowsNearlyAtThePaceOfCopying() {
+    loseAReplicaUnderAFeed(SETTINGS.with("copyBytesPerSecond", 65_536L), 1L << 30);
   }
 
   @Test
   void aPeerThatSendsItMoreSlowlyThanItGrowsIsLeftForAnother() {
-    var scene = new Scene(1, SETTINGS, 4);
-    scene.write(scene.rig.anyNode(), scene.newReadings(400));
-    scene.awaitTrim();
-    var senders = new ArrayList<Host>();
-    scene
-        .world
-        .network()
-        .setDelay((from, _, message) ->
-            message instanceof TileMessage.FileBytes
-                    && senders.add(from)
-                    && senders.getFirst().equals(from)
-                ? 50 * MILLIS
-                : 0);
+    Scene scene = withSlowSenders(1);
     List<Member> replicas = scene.replicas();
     scene.rig.cluster().remove(replicas.getLast());
 
     scene.feed(replicas.getFirst(), 40 * SECONDS);
     assertEquals(3, scene.status().tiles().getFirst().healthy().size());
     scene.finish();
+  }
+
+  @Test
+  void andTwoSuchPeersForTheThird() {
+    Scene scene = withSlowSenders(2);
+    Member leaver = scene.replicas().getLast();
+    scene.rig.insist("a drain", outcome -> scene.rig.client().drain(leaver, leaver, outcome));
+
+    for (int i = 0; i < 70 && senders.size() < 3; i++) {
+      scene.feed(leaver, SECONDS);
+    }
+    assertEquals(3, senders.size());
   }
 
   @Test
@@ -94,6 +103,24 @@ class SlowCopyTest {
             "the lost replica stays");
   }
 
+  /** So many of the peers that first send a copy's bytes are slow to. */
+  private Scene withSlowSenders(int slow) {
+    var scene = new Scene(1, SETTINGS, 4);
+    scene.write(scene.rig.anyNode(), scene.newReadings(400));
+    scene.awaitTrim();
+    scene
+        .world
+        .network()
+        .setDelay((from, _, message) -> {
+          if (!(message instanceof TileMessage.FileBytes)) {
+            return 0;
+          }
+          senders.add(from);
+          return senders.stream().limit(slow).anyMatch(from::equals) ? 50 * MILLIS : 0;
+        });
+    return scene;
+  }
+
   private static Scene inTwoZones() {
     UnaryOperator<String> zones =
         machine -> machine.equals("new") ? "third" : "zone" + machine.hashCode() % 2;
@@ -111,8 +138,8 @@ class SlowCopyTest {
   }
 
   /** The tile grows from 1.1 to 2.6 MB meanwhile. */
-  private static Scene loseAReplicaUnderAFeed(long spareBytes) {
-    var scene = new Scene(1, SETTINGS, 4);
+  private static Scene loseAReplicaUnderAFeed(Settings settings, long spareBytes) {
+    var scene = new Scene(1, settings, 4);
     for (int i = 0; i < 40; i++) {
       scene.write(scene.rig.anyNode(), scene.newReadings(100));
     }
