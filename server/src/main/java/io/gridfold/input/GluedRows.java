@@ -2,6 +2,7 @@ package io.gridfold.input;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Finds the line of headerless CSV in which one file's last row runs into the next file's first. A
@@ -14,7 +15,6 @@ final class GluedRows {
           + " If it is one row, add a comma to columns= for each further cell";
 
   private final CsvLayout layout;
-  private final int timeColumn;
 
   /**
    * What would be the second row's cells. Its first has run into the cell before, so the line's
@@ -27,7 +27,6 @@ final class GluedRows {
 
   GluedRows(CsvLayout layout) {
     this.layout = layout;
-    timeColumn = Math.max(layout.column(Field.TIME), layout.column(Field.DATE));
   }
 
   void onGoodRow(int cells) {
@@ -41,10 +40,21 @@ final class GluedRows {
   void add(int column, char[] text, int from, int length) {
     if (width > 1 && (column == 0 || column >= width) && second.size() < layout.fields().length) {
       second.add(new String(text, from, length));
-    } else if (width > 1 && column == width - 1 && timeColumn == 0) {
-      int kept = Math.min(length, second.getFirst().length());
-      second.set(0, new String(text, from + length - kept, kept));
+    } else if (width > 1 && column == width - 1 && isTime(0)) {
+      second.set(0, timeAtEnd(new String(text, from, length), second.getFirst()));
     }
+  }
+
+  /**
+   * The end of a cell, if it may be a time like this one. The last digits of any number are not.
+   */
+  private static String timeAtEnd(String cell, String like) {
+    String end = cell.length() > like.length() ? cell.substring(cell.length() - like.length()) : "";
+    return CsvLines.isNumber(end) && !end.regionMatches(0, like, 0, 2) ? "" : end;
+  }
+
+  private boolean isTime(int column) {
+    return (layout.fields()[column] & (Field.TIME.bit() | Field.TIME_PARTS)) != 0;
   }
 
   boolean isGlued(int cells) {
@@ -52,7 +62,7 @@ final class GluedRows {
         && cells > width
         && (cells - 1) % (width - 1) == 0
         && layout.fits(second)
-        && timeColumn < second.size()
-        && CsvLines.holdsTime(second.get(timeColumn));
+        && IntStream.range(0, second.size())
+            .anyMatch(column -> isTime(column) && CsvLines.holdsTime(second.get(column)));
   }
 }

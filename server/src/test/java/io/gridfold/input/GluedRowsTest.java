@@ -34,6 +34,20 @@ class GluedRowsTest {
   }
 
   @Test
+  void soIsOneWhoseClockHasItsOwnColumn() {
+    String row = "17,05-Mar-2024,08:00:05,52.5,13.4,47.0";
+    assertRefused(
+        2,
+        "no last line end",
+        CSV,
+        row + "\n" + row + row + "\n",
+        "columns=sensor,d,c,lat,lon,value",
+        "time=d,c",
+        "tz=UTC",
+        "time_format=dd-MMM-yyyy HH:mm:ss");
+  }
+
+  @Test
   void aSecondPlaceAndTimeInEveryRowIsPassedOver() {
     String trip = ROW + ",2024-03-04T08:20:00Z,52.6,13.5,12\n";
     assertEquals(read(CSV, (ROW + "\n").repeat(3), COLUMNS), read(CSV, trip.repeat(3), COLUMNS));
@@ -44,6 +58,8 @@ class GluedRowsTest {
       delimiter = ' ',
       value = {
         "time,sensor,lat,lon,value 1709625660003,b,52.5,13.4,47.5",
+        "time,sensor,lat,lon,value 1709625660003,b,52.5,13.4,12.222222222222221",
+        "time,lat,lon,value,sensor 2024-03-04T08:00:05Z,52.5,13.4,47.5,2024-03-04T08:01:00Z",
         "sensor,lat,lon,value,time 356938035643809,52.5,13.4,47.5,2024-03-04T08:00:05Z"
       })
   void soAreOptionalNumbers(String columns, String row) {
