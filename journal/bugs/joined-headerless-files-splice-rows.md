@@ -12,8 +12,8 @@ A first version also looked at the shared cell, and an independent test found th
 Another then found optional numbers refused behind a first cell that looks like a time, so the time must be in its own column, or at the shared cell's end.
 A third found that this missed a clock in a column of its own, and took a long number's last digits for a time. Both are mended, and only that test's scripts have tried the result.
 
-**Cost.** A file of trips that leaves out the empty cells of unfinished ones needs its further columns listed.
+**Cost.** A file of trips that leaves out the empty cells of unfinished ones needs its further columns listed, as do some with optional numbers: `optional-cells-refused`.
 
-**What is left.** The input's first line has no row above it: `first-line-glues-two-files`.
+**What is left.** The input's first line has no row above it, a day with its month's name does not look like a time, and seconds with a varying number of decimals are not found at a cell's end: `joined-rows-pass-as-one`.
 
 **Test.** `GluedRowsTest`.
