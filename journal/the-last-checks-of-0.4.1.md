@@ -2,6 +2,20 @@
 
 All ran on one machine of 32 cores, mostly beside one another. [What the fixes cost](what-the-fixes-cost.md) was timed apart.
 
+## At f8430967
+
+Only the search for joined CSV rows changed after this commit.
+
+| check | result |
+| --- | --- |
+| an independent record of requests, with power losses that lose unsynced writes | Held on three nodes (13 power losses, 2,484 exact answers, 923 exports, 5,518 writes) and on seven (12, 3,775, 1,057 and 6,842). On seven, 2 replies took over 5 s, on a busy machine |
+| the scripts of the first 63 finds | As at 5bad936a. S4, S10 and S11 held five times each |
+| `chaos` for 600 s, seed 90901 on five nodes | Every check held, with 88,416 answers equal to the oracle's |
+| folders, backups and exports of 0.1.0 to 0.4.0 | They open whole |
+
+Seeds 9000001 to 9006000, and 300 with a crowd, passed at 9ce359e9. At 83fb6976, nine more records on one to seven nodes had 29,815 exact answers, and no wrong one.
+`ChaosIT` failed once with time-outs while five other tests shared its nine cores, and passed four times alone on them.
+
 ## At 5bad936a
 
 | check | result |
