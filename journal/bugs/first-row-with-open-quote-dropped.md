@@ -14,4 +14,7 @@ Sound quotes need both signs, or a quoted title with a bounding box would be ref
 It also found that a first sensor of two lines, `"Main` and `St"`, was stored as `St"` in every release. The first row now starts at the line whose quote it closes.
 Two valid forms are still refused: `title-like-a-row-refused`, and `first-note-hides-separator`, which 0.4.0 refused too.
 
+Two more were found late, and no fix was tried. A first row that starts with `#` is still dropped if its quotes are wrong: `hash-row-with-bad-quotes-dropped`.
+And the pairing of quotes takes a title's closing quote, alone on its line, for an empty line, and so refuses the title: `title-ending-in-a-line-end-refused`.
+
 **Tests.** `StrayQuotesTest.aFirstRowWithAStrayQuoteIsNoTitle`, and those after it.
