@@ -25,7 +25,7 @@ Seeds 9000001 to 9006000, and 300 with a crowd, passed at 9ce359e9. At 83fb6976,
 | `chaos` for 600 s, with every kind of fault among the runs | Every check held: seed 80801 on three nodes, 80802 on five with TLS, and 80803 on seven, with 51,000 to 58,000 queries each |
 | seeds 8080001 to 8096000, and 800 with a crowd | [Two failed](bugs/two-seeds-that-do-not-heal.md) |
 | the consensus storms, 6,000 seeds and 1,500 turnovers | Passed |
-| the planted bugs | 232 of 235 were caught. One no longer fitted the code, and two escaped. Two were fitted to the code, one of them because a second check now hides the loss of the first. The third is now caught by a unit test and not on a real node, which is weaker |
+| the planted bugs | 232 of 235 were caught. One no longer fitted the code, and two escaped. Two were fitted to the code, one of them because a second check now hides the loss of the first. An independent reading judged that one weaker, since it now removes both. The third is now caught by a unit test and not on a real node, which is weaker |
 | folders, backups and exports of 0.1.0 to 0.4.0 | They open whole |
 
 At 63eb7a20, 11 more records with 84 faults had 36,331 exact answers and no wrong one, and C9's script showed its bug again, which was then fixed. An upgrade from 0.4.0 one node at a time and the install from the archive held.

@@ -10,7 +10,8 @@
 Judging by the cells alone would refuse trips, whose every row has a second place and time.
 A first version also looked at the shared cell, and an independent test found that it missed rows that begin with an epoch time or a position. The line's first cell now stands in for that.
 Another then found optional numbers refused behind a first cell that looks like a time, so the time must be in its own column, or at the shared cell's end.
-A third found that this missed a clock in a column of its own, and took a long number's last digits for a time. Both are mended, and only that test's scripts have tried the result.
+A third found that this missed a clock in a column of its own, and took a long number's last digits for a time. Both are mended.
+A fourth found that this mending lets two forms through again, as in 0.4.0: rows that begin with their time and end in an empty cell, and numeric times first whose first two digits differ at the seam. They are not fixed, and the script below does not have them.
 
 **Cost.** A file of trips that leaves out the empty cells of unfinished ones needs its further columns listed, as do some with optional numbers: `optional-cells-refused`.
 
