@@ -29,6 +29,7 @@ public record Env(
     Executor io,
     Network network,
     Disk disk,
+    Voucher voucher,
     RandomGenerator random,
     InstantSource wallClock,
     Meters meters,

@@ -47,6 +47,7 @@ public final class RealEnv {
         scheduler.io,
         network,
         new FileDisk(folder),
+        VoucherFile.of(folder, FolderLock.owner(peers.self().toString(), peers.cluster())),
         new SplittableRandom(new SecureRandom().nextLong()),
         InstantSource.system(),
         meters,

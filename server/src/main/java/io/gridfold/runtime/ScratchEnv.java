@@ -3,6 +3,7 @@ package io.gridfold.runtime;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
 import io.gridfold.env.QueryLoops;
+import io.gridfold.env.Voucher;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -44,6 +45,7 @@ public final class ScratchEnv implements AutoCloseable {
             borrow(real.io()),
             new LoopbackNetwork(main),
             new FileDisk(folder, files::add),
+            Voucher.onHeap(),
             new SplittableRandom(),
             real.wallClock(),
             new PrometheusMeters(),

@@ -14,6 +14,7 @@ import io.gridfold.env.Loop;
 import io.gridfold.env.Meters;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.env.Voucher;
 import io.gridfold.runtime.FileDisk;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -73,6 +74,7 @@ class FailedElectionTest implements Loop, Consensus.Machine {
             null,
             null,
             disk,
+            Voucher.onHeap(),
             new Random(1),
             null,
             Meters.NONE,

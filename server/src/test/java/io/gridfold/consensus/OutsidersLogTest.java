@@ -9,6 +9,7 @@ import io.gridfold.env.Loop;
 import io.gridfold.env.Meters;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.env.Voucher;
 import io.gridfold.runtime.FileDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -26,6 +27,7 @@ class OutsidersLogTest implements Loop {
 
   @TempDir Path folder;
   private boolean badSector;
+  private final Voucher voucher = Voucher.onHeap();
 
   @Test
   void aRunningNodeWritesItAgainAfterABadSector() {
@@ -58,7 +60,20 @@ class OutsidersLogTest implements Loop {
     var random = new Random(1);
     var env =
         new Env(
-            null, this, null, null, null, null, null, null, disk, random, null, Meters.NONE, null);
+            null,
+            this,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            disk,
+            voucher,
+            random,
+            null,
+            Meters.NONE,
+            null);
     var options = new Consensus.Options(new NodeId("e"), FOUNDERS, Tuning.SECONDS, 20, List.of());
     return Consensus.start(env, options, null, (_, _) -> {});
   }

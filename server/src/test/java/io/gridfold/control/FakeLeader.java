@@ -37,7 +37,8 @@ final class FakeLeader implements Loop {
     var random = new SplittableRandom(1);
     var meters = new PrometheusMeters();
     var env =
-        new Env(this, null, null, null, null, null, null, null, null, random, null, meters, null);
+        new Env(
+            this, null, null, null, null, null, null, null, null, null, random, null, meters, null);
     Tuning tuning = Tuning.standard(1 << 30);
     var view = new LedgerView(SELF, 1, tuning);
     var peers = new Peers(SELF, env);

@@ -23,7 +23,8 @@ class FlowQueueTest implements Loop {
   @Test
   void aLightFlowKeepsFewDebtsAndStillOwesEveryTile() {
     Tuning tuning = Tuning.standard(1 << 30);
-    var env = new Env(this, null, null, null, null, null, null, null, null, null, null, null, null);
+    var env =
+        new Env(this, null, null, null, null, null, null, null, null, null, null, null, null, null);
     var context = new Context(env, tuning, null, null, null, null);
     var queue = new FlowQueue(context, FLOW, new WriteMemory(tuning).newShare());
     for (int batch = 0; batch < 2_000; batch++) {

@@ -92,6 +92,7 @@ class ScratchEnvTest {
         null,
         null,
         null,
+        null,
         InstantSource.system(),
         null,
         null);

@@ -5,6 +5,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Env;
+import io.gridfold.env.Voucher;
 import io.gridfold.intake.LogFile;
 import io.gridfold.intake.LogScan;
 import io.gridfold.ledger.ChunkKey;
@@ -56,6 +57,7 @@ final class Holder {
                 never,
                 env.network(),
                 disk,
+                Voucher.onHeap(),
                 env.random(),
                 env.wallClock(),
                 new SimMeters(),

@@ -2,12 +2,15 @@ package io.gridfold.sim.world;
 
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Voucher;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One node's name, disk and wall clock, and its process if one runs. The world owns it. */
+/**
+ * One node's name, disk, voucher and wall clock, and its process if one runs. The world owns it.
+ */
 public final class Host {
   final World world;
   final int index;
@@ -28,6 +31,7 @@ public final class Host {
   double stallChance;
   long stallNanos = 1;
   long syncNanos;
+  Voucher voucher = Voucher.onHeap();
 
   Host(World world, int index, String label, NodeId id) {
     this.world = world;
@@ -112,7 +116,7 @@ public final class Host {
     onStop = listener;
   }
 
-  /** Like kill -9: the process ends, and unsynced writes stay in the page cache. */
+  /** Like kill -9: the process ends, and its voucher and unsynced writes stay in memory. */
   public void crash() {
     if (process != null) {
       world.trace(() -> "CRASH " + label);
@@ -121,9 +125,16 @@ public final class Host {
     }
   }
 
-  /** Ends the process if there is one, and loses or tears what was not synced. */
-  public void losePower() {
+  /** Ends the process if there is one, and erases the voucher. The disk loses nothing. */
+  public void reboot() {
     crash();
+    world.trace(() -> "REBOOT " + label);
+    voucher = Voucher.onHeap();
+  }
+
+  /** Reboots, and loses or tears what was not synced. */
+  public void losePower() {
+    reboot();
     disk.losePower();
   }
 

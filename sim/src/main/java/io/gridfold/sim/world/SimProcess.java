@@ -83,6 +83,7 @@ final class SimProcess {
         pool(1_500 * MICROS),
         port,
         new ProcessDisk(this),
+        new ProcessVoucher(this),
         new SplittableRandom(world.random().nextLong()),
         () -> Instant.ofEpochMilli(world.nowMillis() + host.wallSkewMillis),
         world.meters(),

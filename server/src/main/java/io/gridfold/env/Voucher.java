@@ -1,0 +1,50 @@
+package io.gridfold.env;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A few numbers that a process leaves in its machine's memory for the next one on its folder. No
+ * restored disk brings them back, so they tell a restart from a rollback. A reboot erases them, and
+ * a reader must allow for any of them to be gone. The process that wrote them has ended. Any thread
+ * may call it, and no call blocks.
+ */
+public interface Voucher {
+  int MAX_NUMBERS = 15;
+
+  /** What is kept. Each part has one writer. New ones go last. */
+  enum Part {
+    CLUSTER,
+    LOG,
+    READ_ERROR,
+    START,
+    REGISTRATION,
+    CLOCK
+  }
+
+  /** The numbers that were last written, or none. */
+  long[] read(Part part);
+
+  /** Replaces a part with up to {@link #MAX_NUMBERS} numbers. A crash never leaves a mix. */
+  void write(Part part, long... numbers);
+
+  default void erase(Part part) {
+    write(part);
+  }
+
+  /** A voucher that lasts only as long as the object. */
+  static Voucher onHeap() {
+    Map<Part, long[]> parts = new ConcurrentHashMap<>();
+    return new Voucher() {
+      @Override
+      public long[] read(Part part) {
+        return parts.getOrDefault(part, new long[0]).clone();
+      }
+
+      @Override
+      public void write(Part part, long... numbers) {
+        parts.put(part, numbers.clone());
+      }
+    };
+  }
+}
