@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Work;
 import io.gridfold.reading.Rows;
 import java.util.Arrays;
 
@@ -21,6 +22,7 @@ final class Probe {
 
   /** Marks those of the first so many chosen arrivals that the run holds. */
   void mark(int count) {
+    Work.ROW_PROBED.count(count);
     visit(run.slabs(), count, 0);
     scratch.leaf.close();
   }

@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
+import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
@@ -279,6 +280,7 @@ public final class Run implements Part {
     if (count == 0) {
       return;
     }
+    Work.ROW_SOUGHT.count(count);
     // A search of the cells costs as much as many looks at a filter.
     lookUps.addAndGet(known == null ? 32L * count : count);
     if (known != null) {

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class RunBuilder {
   public static @Nullable Run merge(
       List<? extends Part> parts, Box kept, RunShape shape, Workspace space) {
     space.draft.begin(parts, kept);
+    Work.ROW_BUILT.count(space.draft.rowsLeft());
     return space.draft.rowsLeft() == 0 ? null : new RunBuilder(space, shape).build();
   }
 

@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
+import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
@@ -178,6 +179,7 @@ public final class Search {
             selector == null
                 ? each.slabs()
                 : selector.summarizeSlabs(run, each.roots(), each.slabs(), each.places());
+        Work.STORED_PART_SEARCHED.count(Integer.bitCount(slabs));
         queue(run, each.roots(), slabs, 0);
       }
       for (int depth = 0; depth < scratch.depths(); depth++) {

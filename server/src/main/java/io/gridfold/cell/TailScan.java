@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
+import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import jdk.incubator.vector.IntVector;
@@ -15,6 +16,7 @@ final class TailScan {
 
   /** Returns how many rows were in the box's place. */
   static int add(Rows rows, int firstRow, BucketTotals question) {
+    Work.ROW_SCANNED.count(rows.size() - firstRow);
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
     int inPlace = 0;

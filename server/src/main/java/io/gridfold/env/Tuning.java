@@ -26,6 +26,8 @@ package io.gridfold.env;
  *     or 3 for each stream
  * @param copyBytesPerSecond the pace at which a node copies tiles in
  * @param fanOut clusters with more nodes than this use relays
+ * @param rowWeight how many rows each row stands for. It is 1, except where the simulation shrinks
+ *     a load: the shares that hold rows are then that many times smaller
  */
 public record Tuning(
     long memoryBytes,
@@ -47,7 +49,8 @@ public record Tuning(
     long reserveBytes,
     int pageBytes,
     long copyBytesPerSecond,
-    int fanOut) {
+    int fanOut,
+    int rowWeight) {
   public static final long MILLIS = 1_000_000;
   public static final long SECONDS = 1_000 * MILLIS;
 
@@ -68,7 +71,11 @@ public record Tuning(
   }
 
   public long bytesFor(HeapShare share) {
-    return share.of(memoryBytes);
+    return switch (share) {
+      case UNSEALED_ROWS, BUILDS, WRITE_QUEUES, EXPORTS, PULLED_SLICES ->
+          share.of(memoryBytes) / rowWeight;
+      default -> share.of(memoryBytes);
+    };
   }
 
   public static Tuning standard(long memoryBytes) {
@@ -93,7 +100,8 @@ public record Tuning(
         256 << 20,
         Math.clamp(memoryBytes / 1_024, 64 << 10, 1 << 20),
         200 << 20,
-        36);
+        36,
+        1);
   }
 
   /** So small that a few hundred rows and a few seconds exercise every mechanism. */
@@ -118,6 +126,7 @@ public record Tuning(
         4096,
         512,
         1 << 20,
-        4);
+        4,
+        1);
   }
 }

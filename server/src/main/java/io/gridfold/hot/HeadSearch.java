@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.Work;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Extent;
 import java.util.stream.LongStream;
@@ -64,6 +65,7 @@ final class HeadSearch {
   }
 
   private void add(Head.View head, HotQuestion question) {
+    Work.HOT_PART_SEARCHED.count(1);
     long[] summaries = head.parts();
     int count = head.bounds().find(question.place, found, masks);
     long seen = 0;

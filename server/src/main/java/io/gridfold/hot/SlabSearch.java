@@ -3,6 +3,7 @@ package io.gridfold.hot;
 import static io.gridfold.hot.Extremes.GROUP_BINS;
 import static io.gridfold.hot.Extremes.GROUP_BITS;
 
+import io.gridfold.env.Work;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class SlabSearch {
     if (!question.begins(span, untilMillis)) {
       return;
     }
+    Work.HOT_PART_SEARCHED.count(1);
     long[] saved = box == null ? null : slab.saved.of(box, view.bins());
     for (boolean found = false; question.begins(span, untilMillis); ) {
       int firstSpan = span;

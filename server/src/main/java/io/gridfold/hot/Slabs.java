@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,7 @@ final class Slabs {
     recent.noteTimes(rows);
     Columns onTime = scratch.second.choose(rows, closedUntilMillis, Box.FOREVER);
     rows.choose(rows, 0, closedUntilMillis);
+    Work.ROW_FOLDED.count(onTime.size);
     takenLately += onTime.size;
     recent.notePlaces(onTime);
     head.add(onTime, scratch);

@@ -9,57 +9,67 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Holds some threads to so many cores together while the node is crowded, by pausing each where it
- * gives way. Any thread may join.
+ * gives way. Any thread may call.
  */
-final class CoreShare {
+public final class CoreShare {
+  /** Shorter pauses would cost more in wake-ups than they give. */
+  public static final long PAUSE_NANOS = MILLIS;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long SLICE_NANOS = 100_000;
 
   /** Most of a longer one probably ran before the node was crowded. */
   private static final long LONGEST_SLICE_NANOS = 5 * MILLIS;
 
-  /** Shorter pauses would cost more in wake-ups than they give. */
-  private static final long PAUSE_NANOS = MILLIS;
-
+  private final LongSupplier clock;
   private final BooleanSupplier crowded;
   private final DoubleSupplier cores;
 
   /** When the time that the threads have used will have been earned. */
-  private final AtomicLong earnedAtNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong earnedAtNanos;
 
-  CoreShare(BooleanSupplier crowded, DoubleSupplier cores) {
+  CoreShare(LongSupplier clock, BooleanSupplier crowded, DoubleSupplier cores) {
+    this.clock = clock;
     this.crowded = crowded;
     this.cores = cores;
+    earnedAtNanos = new AtomicLong(clock.getAsLong());
   }
 
-  /** Puts the calling thread under this share for good, at a priority. */
-  void join(int nice) {
-    Nice.set(nice);
-    long[] sliceAtNanos = {System.nanoTime()};
+  /** Puts the calling thread under this share for good. */
+  void join() {
+    long[] sliceAtNanos = {clock.getAsLong()};
     long[] usedNanos = {THREADS.getCurrentThreadCpuTime()};
     Turn.follow(() -> {
-      if (System.nanoTime() - sliceAtNanos[0] >= SLICE_NANOS) {
+      if (clock.getAsLong() - sliceAtNanos[0] >= SLICE_NANOS) {
         long beforeNanos = usedNanos[0];
         usedNanos[0] = THREADS.getCurrentThreadCpuTime();
-        if (crowded.getAsBoolean()) {
-          pay(Math.min(usedNanos[0] - beforeNanos, LONGEST_SLICE_NANOS));
+        long untilNanos = pay(usedNanos[0] - beforeNanos);
+        while (mustPause(untilNanos)) {
+          LockSupport.parkNanos(PAUSE_NANOS);
         }
-        sliceAtNanos[0] = System.nanoTime();
+        sliceAtNanos[0] = clock.getAsLong();
       }
     });
   }
 
-  private void pay(long ranNanos) {
-    long costNanos = (long) ((double) ranNanos / cores.getAsDouble());
-    long now = System.nanoTime();
-    long untilNanos = earnedAtNanos.updateAndGet(at -> now + Math.max(0, at - now) + costNanos);
-    if (untilNanos - now > PAUSE_NANOS) {
-      while (untilNanos - System.nanoTime() > 0 && crowded.getAsBoolean()) {
-        LockSupport.parkNanos(PAUSE_NANOS);
-      }
+  /** Counts the CPU time that a thread has just used, and says until when it should pause. */
+  public long pay(long ranNanos) {
+    long now = clock.getAsLong();
+    if (!crowded.getAsBoolean()) {
+      return now;
     }
+    long costNanos =
+        (long) ((double) Math.min(ranNanos, LONGEST_SLICE_NANOS) / cores.getAsDouble());
+    long untilNanos = earnedAtNanos.updateAndGet(at -> now + Math.max(0, at - now) + costNanos);
+    return untilNanos - now > PAUSE_NANOS ? untilNanos : now;
+  }
+
+  /** Whether a thread that has paid must pause for {@link #PAUSE_NANOS}, and then ask again. */
+  public boolean mustPause(long untilNanos) {
+    return untilNanos - clock.getAsLong() > 0 && crowded.getAsBoolean();
   }
 }

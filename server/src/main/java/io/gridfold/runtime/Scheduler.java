@@ -1,84 +1,42 @@
 package io.gridfold.runtime;
 
-import static io.gridfold.env.Tuning.MILLIS;
-import static io.gridfold.env.Tuning.SECONDS;
-
 import io.gridfold.env.Meters;
 import io.gridfold.env.QueryLoops;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a node's cores among five classes of work. Its threads run until the process ends, and
- * any thread may call it.
- *
- * <p>The feed never gives way: it parses, slices and applies. The others take what it leaves. While
- * small queries wait for a core, large queries, folding and background work are held to their
- * weights beside them. Otherwise they run freely. They have threads of their own, since they block
- * on the disk.
+ * A node's real threads, under the {@link SharePolicy}. They run until the process ends, and any
+ * thread may call.
  */
 public final class Scheduler {
-  private static final double SMALL_WEIGHT = 8;
-  private static final double LARGE_WEIGHT = 4;
-
-  /** A weight that rises by 1 each time its pool's oldest task has aged by so much. */
-  private record Ageing(double weight, long nanos) {
-    double of(Pool pool) {
-      return Math.min(SMALL_WEIGHT, weight + (double) pool.oldestNanos() / (double) nanos);
-    }
-  }
-
-  /** Searches get slower while rows wait to be folded, so that ages quickly. */
-  private static final Ageing FOLDING = new Ageing(0.5, 100 * MILLIS);
-
-  private static final Ageing BACKGROUND = new Ageing(0.25, 2 * SECONDS);
-
-  /**
-   * All but the feed and folding run at this priority. Weights order only one process's work, and
-   * this also puts the feed before the queries of other nodes on the same cores.
-   */
-  private static final int NICE = 5;
-
-  final Pool feed;
-  final Pool folding;
-  final Pool large;
-  final Pool background;
-  final Pool io;
-  private final Pool bodies;
+  final SharePolicy<Pool> pools;
   private final ClientLoops loops;
 
-  /**
-   * A small node has memory for only seconds of rows, so its feed soon waits for a seal. Seals then
-   * keep the feed's priority, or other nodes' refusals of that very feed would starve them.
-   */
   public Scheduler(int cores, boolean small, Meters meters) {
-    loops = new ClientLoops(cores, NICE);
-    int threads = Math.max(2, cores);
-
-    var largeShare = new CoreShare(loops::isCrowded, () -> coresFor(LARGE_WEIGHT));
-    var foldingShare = new CoreShare(loops::isCrowded, this::foldingCores);
-    var backgroundShare = new CoreShare(loops::isCrowded, this::backgroundCores);
-    feed = new Pool("foreground", cores, () -> {}, meters);
-    folding = new Pool("folding", cores, () -> foldingShare.join(0), meters);
-    io = new Pool("io", Math.max(4, cores), () -> {}, meters);
-    large = new Pool("heavy", threads, () -> largeShare.join(NICE), meters);
-    bodies = new Pool("bodies", Math.ceilDiv(cores, 2), () -> largeShare.join(NICE), meters);
-    int backgroundNice = small ? 0 : NICE;
-    background =
-        new Pool("background", threads, () -> backgroundShare.join(backgroundNice), meters);
+    loops = new ClientLoops(cores, SharePolicy.NICE);
+    pools = new SharePolicy<>(loops, small, System::nanoTime, new RealPools(meters));
   }
 
-  private double foldingCores() {
-    return coresFor(FOLDING.of(folding));
-  }
+  private record RealPools(Meters meters) implements SharePolicy.Pools<Pool> {
+    @Override
+    public Pool start(String name, int threads, int nice, @Nullable CoreShare share) {
+      Runnable onStart =
+          () -> {
+            if (share != null) {
+              Nice.set(nice);
+              share.join();
+            }
+          };
+      return new Pool(name, threads, onStart, meters);
+    }
 
-  private double backgroundCores() {
-    return coresFor(BACKGROUND.of(background));
-  }
-
-  private double coresFor(double weight) {
-    return loops.count() * weight / (SMALL_WEIGHT + weight);
+    @Override
+    public long oldestNanos(Pool pool) {
+      return pool.oldestNanos();
+    }
   }
 
   /**
@@ -86,7 +44,7 @@ public final class Scheduler {
    * quick enough already: a cold one would stay cold for as long as it is overloaded.
    */
   public void putCompilerLast() {
-    io.execute(() -> Nice.set("C2 Compiler", 2 * NICE));
+    pools.io.execute(() -> Nice.set("C2 Compiler", SharePolicy.LAST_NICE));
   }
 
   /** The loops for clients' connections. */
@@ -96,12 +54,12 @@ public final class Scheduler {
 
   /** For parsing and printing that is too long for a loop, but that a feed may wait for. */
   public Executor feed() {
-    return feed;
+    return pools.feed;
   }
 
   /** For the largest bodies and replies. They count as large queries, but queue apart from them. */
   public Executor bodies() {
-    return bodies;
+    return pools.bodies;
   }
 
   QueryLoops queryLoops() {
@@ -109,6 +67,7 @@ public final class Scheduler {
   }
 
   void sample() {
-    List.of(feed, folding, large, bodies, background, io).forEach(Pool::sample);
+    List.of(pools.feed, pools.folding, pools.large, pools.bodies, pools.background, pools.io)
+        .forEach(Pool::sample);
   }
 }

@@ -8,6 +8,7 @@ import io.gridfold.cell.Sieve;
 import io.gridfold.cell.Tail;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Hold;
+import io.gridfold.env.Work;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.piece.TilePieces;
 import io.gridfold.reading.Box;
@@ -108,7 +109,9 @@ final class Contents {
   }
 
   Version add(long newCut, boolean ends, List<Rows> offered) {
-    Before before = beginAdd(newCut, offered.stream().mapToInt(Rows::size).sum());
+    int offeredRows = offered.stream().mapToInt(Rows::size).sum();
+    Work.ROW_ADDED.count(offeredRows);
+    Before before = beginAdd(newCut, offeredRows);
     try (var _ = before.hold) {
       // Whatever can meet damage comes first, so that an add is whole or not at all.
       var batches = new ArrayDeque<>(batches(offered));

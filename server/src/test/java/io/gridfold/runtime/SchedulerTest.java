@@ -41,8 +41,8 @@ class SchedulerTest {
   void onlyASmallNodeSealsAtTheFeedsPriority() throws Exception {
     var small = new Scheduler(1, true, new PrometheusMeters());
     var large = new Scheduler(1, false, new PrometheusMeters());
-    assertEquals(niceOf(small.feed), niceOf(small.background));
-    assertEquals(Math.max(5, niceOf(large.feed)), niceOf(large.background));
+    assertEquals(niceOf(small.pools.feed), niceOf(small.pools.background));
+    assertEquals(Math.max(5, niceOf(large.pools.feed)), niceOf(large.pools.background));
     var _ = small.connections().shutdownGracefully();
     var _ = large.connections().shutdownGracefully();
   }
@@ -126,8 +126,8 @@ class SchedulerTest {
   @Test
   void longWorkPausesPastItsShareUntilQueriesStopWaiting() throws InterruptedException {
     var crowded = new AtomicBoolean(true);
-    var share = new CoreShare(crowded::get, () -> 1e-9);
-    var pool = new Pool("long", 1, () -> share.join(0), Meters.NONE);
+    var share = new CoreShare(System::nanoTime, crowded::get, () -> 1e-9);
+    var pool = new Pool("long", 1, () -> share.join(), Meters.NONE);
     var worker = new CompletableFuture<Thread>();
     var done = new CompletableFuture<String>();
     pool.execute(() -> {

@@ -7,6 +7,7 @@ import io.gridfold.http.HttpServer;
 import io.gridfold.http.HttpSettings;
 import io.gridfold.http.Origins;
 import io.gridfold.http.Tokens;
+import io.gridfold.node.EarlyClients;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.runtime.Fatal;
@@ -19,6 +20,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,7 +91,10 @@ final class NodeProcess {
         node.start();
       }
       if (warmUp.isPositive() && !firstStart) {
-        clients.awaitKeepingUp(node::hasCaughtUp);
+        BooleanSupplier over = clients.beginWait(node::hasCaughtUp);
+        while (!over.getAsBoolean()) {
+          Thread.sleep(10);
+        }
       }
       node.endWarmUp();
       new CountDownLatch(1).await();

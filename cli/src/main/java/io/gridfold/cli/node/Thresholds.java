@@ -30,6 +30,8 @@ public record Thresholds(Tuning tuning, StoreSettings store) {
     return Stream.of(Tuning.class, StoreSettings.class)
         .flatMap(type -> Arrays.stream(type.getRecordComponents()))
         .map(Thresholds::key)
+        // Only the simulation sets this one.
+        .filter(key -> !key.equals("row-weight"))
         .toList();
   }
 

@@ -1,4 +1,4 @@
-package io.gridfold.cli.node;
+package io.gridfold.node;
 
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class EarlyClientsTest {
@@ -30,15 +31,20 @@ class EarlyClientsTest {
   }
 
   @Test
-  void theWaitEndsWhenTheNodeHasCaughtUpOrAfterFortySeconds() throws InterruptedException {
-    clients.awaitKeepingUp(() -> (nowNanos += SECONDS) >= 5 * SECONDS);
+  void theWaitEndsWhenTheNodeHasCaughtUpOrAfterFortySeconds() {
+    awaitKeepingUp(() -> (nowNanos += SECONDS) >= 5 * SECONDS);
     assertEquals(5 * SECONDS, nowNanos);
-    clients.awaitKeepingUp(() -> {
+    awaitKeepingUp(() -> {
       nowNanos += 10 * SECONDS;
       refuse(Refusal.Reason.UNAVAILABLE);
       return true;
     });
     assertEquals(45 * SECONDS, nowNanos);
+  }
+
+  private void awaitKeepingUp(BooleanSupplier caughtUp) {
+    BooleanSupplier over = clients.beginWait(caughtUp);
+    while (!over.getAsBoolean()) {}
   }
 
   private void refuse(Refusal.Reason reason) {

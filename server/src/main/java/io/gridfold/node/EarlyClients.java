@@ -1,4 +1,4 @@
-package io.gridfold.cli.node;
+package io.gridfold.node;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.env.Tuning;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * How the clients fare that use a node before it is ready, as all do after a power loss. Any thread
  * may call.
  */
-final class EarlyClients {
+public final class EarlyClients {
   /** A node keeps up once no request has been refused or nearly late for this long. */
   static final long CALM_NANOS = 3 * Tuning.SECONDS;
 
@@ -21,12 +21,12 @@ final class EarlyClients {
   private final LongSupplier clock;
   private volatile long calmAtNanos;
 
-  EarlyClients(LongSupplier clock) {
+  public EarlyClients(LongSupplier clock) {
     this.clock = clock;
     calmAtNanos = clock.getAsLong();
   }
 
-  void follow(CompletableFuture<?> request) {
+  public void follow(CompletableFuture<?> request) {
     long startNanos = clock.getAsLong();
     var _ =
         request.handle((_, failure) -> {
@@ -48,11 +48,12 @@ final class EarlyClients {
     return clock.getAsLong() - calmAtNanos >= 0;
   }
 
-  /** Returns once the node has caught up with its cluster and keeps up with them, or too late. */
-  void awaitKeepingUp(BooleanSupplier caughtUp) throws InterruptedException {
+  /**
+   * Begins the wait, and tells when it is over: once the node has caught up with its cluster and
+   * keeps up with them, or too late.
+   */
+  public BooleanSupplier beginWait(BooleanSupplier caughtUp) {
     long endNanos = clock.getAsLong() + LONGEST_NANOS;
-    while (!(caughtUp.getAsBoolean() && areKeptUpWith()) && clock.getAsLong() - endNanos < 0) {
-      Thread.sleep(10);
-    }
+    return () -> (caughtUp.getAsBoolean() && areKeptUpWith()) || clock.getAsLong() - endNanos >= 0;
   }
 }
