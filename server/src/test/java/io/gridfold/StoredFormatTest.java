@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
 import io.gridfold.env.Wire;
@@ -89,6 +91,14 @@ class StoredFormatTest {
   }
 
   @Test
+  void aStoredSwapOfOneVoterIsReadAsAStep() {
+    record Swap(String leaver, String newcomer) {}
+    assertEquals(
+        new Group.Step(List.of(new NodeId("a")), List.of(new NodeId("d"))),
+        Stored.decode(Stored.encode(new Swap("a", "d")), Group.Step.class));
+  }
+
+  @Test
   void aLaterVersionIsRefused() {
     byte[] later = Stored.encode(new ChunkKey(3, 4), Stored.STRICT_VERSION + 1);
     assertThrows(IllegalArgumentException.class, () -> Stored.decode(later, ChunkKey.class));
@@ -101,7 +111,15 @@ class StoredFormatTest {
       case Class<?> plain when plain == NodeId.class -> describe(path, String.class, lines);
       case Class<?> plain when plain.isRecord() -> {
         for (RecordComponent field : plain.getRecordComponents()) {
-          describe(path + "." + fixedName(field.getAccessor()), field.getGenericType(), lines);
+          String name = path + "." + fixedName(field.getAccessor());
+          describe(name, field.getGenericType(), lines);
+          if (field.getAccessor().getAnnotation(JsonFormat.class) instanceof JsonFormat format
+              && List.of(format.with()).contains(JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)) {
+            describe(
+                name,
+                ((ParameterizedType) field.getGenericType()).getActualTypeArguments()[0],
+                lines);
+          }
         }
       }
       case Class<?> plain when plain.isEnum() -> {

@@ -32,7 +32,6 @@ final class Ballots {
   void check() {
     boolean asksForPreVotes =
         state.preCandidateState() != null && state.preCandidateState() != preVote;
-    // A sole voter leads with no ballot.
     boolean stands = state.localEndpoint().equals(state.votedEndpoint()) && state.leader() == null;
     if (asksForPreVotes || (stands && state.term() > stoodInTerm)) {
       throw new IllegalStateException(

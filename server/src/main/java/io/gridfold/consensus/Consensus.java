@@ -66,6 +66,16 @@ public interface Consensus {
    */
   void found();
 
+  /**
+   * Names the other nodes that this one's options lead to. A log that shows this node as the only
+   * voter may be from before the group grew, so it counts only once all of these have answered, and
+   * not before this call.
+   */
+  void setSeeds(List<NodeId> names);
+
+  /** The last {@link #setSeeds}, or none. */
+  List<NodeId> seeds();
+
   /** Goes on as after a restart: this member does not count until all the others have answered. */
   void startOver();
 
@@ -117,13 +127,10 @@ public interface Consensus {
   void handOver(List<NodeId> wanted);
 
   /**
-   * On the leader, moves the group toward these 1 to 3 voters, one safe step at a time, each
+   * On the leader, moves the group toward these 1, 2, 3 or 5 voters, one safe step at a time, each
    * newcomer as a learner first. Repeat it until {@link Machine#onGroup} shows them. A leader that
    * is not among them hands over first. Three voters that answer are never made fewer, unless fewer
    * are wanted.
-   *
-   * @param maySwap every node understands a {@link Group.Swap}. Until then, one of three voters is
-   *     replaced only if it is lost
    */
-  void changeVoters(List<NodeId> voters, boolean maySwap);
+  void changeVoters(List<NodeId> voters);
 }

@@ -1,5 +1,8 @@
 package io.gridfold.consensus;
 
+import static com.fasterxml.jackson.annotation.JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import java.util.List;
@@ -9,24 +12,26 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The members from one log entry on. One of three voters is replaced in three entries: the first
- * announces the swap, the second makes the group joint, with both the leaver and the newcomer as
- * voters, and the third removes the leaver.
+ * The members from one log entry on. The voters change in three entries: the first announces the
+ * step, the second makes the group joint, with both the leavers and the newcomers as voters, and
+ * the third removes the leavers.
  *
  * @param index the entry that set them, or 0 for the founders
- * @param swap null unless one is announced or the group is joint
+ * @param step null unless one is announced or the group is joint
  */
 public record Group(
     @JsonProperty("index") long index,
     @JsonProperty("voters") List<NodeId> voters,
     @JsonProperty("learners") List<NodeId> learners,
-    @JsonProperty("swap") @Nullable Swap swap) {
-  /** A joint group has one more. */
-  static final int MAX_VOTERS = 3;
+    @JsonProperty("swap") @Nullable Step step) {
+  /** MicroRaft would commit on any two of four. */
+  private static final List<Integer> SIZES = List.of(1, 2, 3, 5);
 
-  /** A learner's taking a voter's place. */
-  public record Swap(
-      @JsonProperty("leaver") NodeId leaver, @JsonProperty("newcomer") NodeId newcomer) {}
+  /** The voters that go, and the learners that become voters. Earlier releases stored one each. */
+  public record Step(
+      @JsonProperty("leaver") @JsonFormat(with = ACCEPT_SINGLE_VALUE_AS_ARRAY) List<NodeId> leavers,
+      @JsonProperty("newcomer") @JsonFormat(with = ACCEPT_SINGLE_VALUE_AS_ARRAY)
+          List<NodeId> newcomers) {}
 
   public Group(long index, List<NodeId> voters, List<NodeId> learners) {
     this(index, voters, learners, null);
@@ -37,12 +42,15 @@ public record Group(
   }
 
   static void checkVoters(List<NodeId> voters) {
-    if (voters.isEmpty()
-        || voters.size() > MAX_VOTERS
-        || Set.copyOf(voters).size() < voters.size()) {
+    if (!SIZES.contains(voters.size()) || Set.copyOf(voters).size() < voters.size()) {
       throw new IllegalArgumentException(
-          "the ledger needs 1 to " + MAX_VOTERS + " distinct members, but got " + voters);
+          "the ledger needs 1, 2, 3 or 5 distinct members, but got " + voters);
     }
+  }
+
+  /** Whether the node is the only voter. */
+  public boolean isAlone(NodeId node) {
+    return voters.equals(List.of(node));
   }
 
   public boolean has(NodeId node) {
@@ -53,19 +61,14 @@ public record Group(
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
-  /** Those who vote here, or may vote one entry later. */
+  /** Those who vote here, or may vote one entry later. A pair gets its third with no step. */
   List<NodeId> electors() {
-    return voters.size() < MAX_VOTERS || swap != null ? members() : voters;
+    return voters.size() == 2 || step != null ? members() : voters;
   }
 
-  /** Whether it decides by a majority of the voters before the swap and one of those after it. */
+  /** Whether it decides by a majority of the voters before the step and one of those after it. */
   public boolean isJoint() {
-    return swap != null && voters.contains(swap.newcomer);
-  }
-
-  /** The voters that the swap does not touch. */
-  List<NodeId> stayers() {
-    return swap == null ? voters : without(without(voters, swap.leaver), swap.newcomer);
+    return step != null && voters.containsAll(step.newcomers);
   }
 
   /** Whether the voters that pass the test can elect and commit. */
@@ -73,29 +76,36 @@ public record Group(
     return sides().allMatch(side -> isMajority(side, test));
   }
 
-  /** Whether the voters that pass the test are a majority, before the swap or after it. */
+  /** Whether the voters that pass the test are a majority of any group that this may end as. */
   boolean isAnyMajority(Predicate<NodeId> test) {
-    return sides().anyMatch(side -> isMajority(side, test));
+    return isFinal() ? isMajority(voters, test) : sides().anyMatch(side -> isMajority(side, test));
   }
 
-  Group announcing(Swap next) {
+  /** Whether these voters are the step's outcome: a joint step that only adds is never undone. */
+  boolean isFinal() {
+    return step != null && isJoint() && step.leavers.isEmpty();
+  }
+
+  /** A step with no newcomers needs no announcement, and is joint at once. */
+  Group announcing(Step next) {
     return new Group(index, voters, learners, next);
   }
 
-  /** This group with the node as a voter. */
-  Group promoting(NodeId learner) {
-    List<NodeId> grown = Stream.concat(voters.stream(), Stream.of(learner)).toList();
-    return new Group(index, grown, without(learners, learner), swap);
+  /** This group with these learners as voters. */
+  Group promoting(List<NodeId> promoted) {
+    List<NodeId> grown = Stream.concat(voters.stream(), promoted.stream()).toList();
+    return new Group(index, grown, without(learners, promoted), step);
   }
 
-  /** This group without the node. That ends any swap. */
-  Group removing(NodeId member) {
-    return new Group(index, without(voters, member), without(learners, member));
+  /** This group without these members. That ends any step. */
+  Group removing(List<NodeId> removed) {
+    return new Group(index, without(voters, removed), without(learners, removed));
   }
 
-  private Stream<List<NodeId>> sides() {
-    return swap != null && isJoint()
-        ? Stream.of(without(voters, swap.newcomer), without(voters, swap.leaver))
+  /** The sets of voters of which a quorum needs a majority each: two if it is joint. */
+  Stream<List<NodeId>> sides() {
+    return step != null && isJoint()
+        ? Stream.of(without(voters, step.newcomers), without(voters, step.leavers))
         : Stream.of(voters);
   }
 
@@ -103,7 +113,7 @@ public record Group(
     return side.stream().filter(test).count() > side.size() / 2;
   }
 
-  private static List<NodeId> without(List<NodeId> nodes, NodeId unwanted) {
-    return nodes.stream().filter(node -> !node.equals(unwanted)).toList();
+  static List<NodeId> without(List<NodeId> nodes, List<NodeId> unwanted) {
+    return nodes.stream().filter(node -> !unwanted.contains(node)).toList();
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one start safe on an old or empty disk. Owned by the consensus loop.
@@ -29,6 +30,9 @@ final class Guard {
 
   /** The peers that have said since this start that they are not blank. */
   private final Set<NodeId> begun = new HashSet<>();
+
+  /** Null until they are known. */
+  private @Nullable List<NodeId> seeds;
 
   private Group known;
   private boolean blank;
@@ -67,6 +71,10 @@ final class Guard {
 
   void found() {
     founding = true;
+  }
+
+  void setSeeds(List<NodeId> names) {
+    seeds = names;
   }
 
   void forget(NodeId peer) {
@@ -113,6 +121,7 @@ final class Guard {
     if (!settled
         && known.has(options.self())
         && isFounded()
+        && (seeds != null || !known.isAlone(options.self()))
         && awaited(latest).isEmpty()
         && blankMajority(last).isEmpty()
         && (waited || !lacksWitness())) {
@@ -151,13 +160,20 @@ final class Guard {
     return floors.values().stream().noneMatch(last::behind);
   }
 
-  /** The committed electors, and those of any change that one of them has begun. */
+  /**
+   * The committed electors or a sole voter's seeds, and those of any change that one of them has
+   * begun.
+   */
   Set<NodeId> electors(Group latest) {
-    var electors = new TreeSet<>(known.electors());
+    var asked = new TreeSet<>(known.electors());
+    if (seeds != null && known.isAlone(options.self())) {
+      asked.addAll(seeds);
+    }
+    var electors = new TreeSet<>(asked);
     if (latest.index() > known.index()) {
       electors.addAll(latest.electors());
     }
-    for (NodeId elector : known.electors()) {
+    for (NodeId elector : asked) {
       BootAnswer answer = answers.get(elector);
       if (answer != null && answer.latest().index() > known.index()) {
         electors.addAll(answer.latest().electors());

@@ -40,7 +40,7 @@ final class LogStore implements RaftStore {
     SnapshotEntry restored = null;
     if (snapshot != null) {
       Group group = snapshot.group();
-      first = new Group(0, group.voters(), group.learners(), group.swap());
+      first = new Group(0, group.voters(), group.learners(), group.step());
       restored =
           make.createSnapshotEntryBuilder()
               .setTerm(snapshot.at().term())

@@ -60,7 +60,6 @@ final class Member implements RaftLoop.Listener, Transport {
   private final NodeId self;
   private final Log log;
   private final Applier applier;
-  private final Random random;
   private final Participant owner;
   private final ElectionTimeout electionTimeout;
   private final RaftLoop loop;
@@ -70,7 +69,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final Guard guard;
   private final RollCall rollCall;
   private final Followers followers;
-  private final FifthVoter fifthVoter;
+  private final Phantoms phantoms;
   private final VoterChanges voterChanges;
   private final Compactor compactor;
   private final Queue<CompletableFuture<Boolean>> proposals = new ArrayDeque<>();
@@ -83,7 +82,6 @@ final class Member implements RaftLoop.Listener, Transport {
     this.self = options.self();
     this.log = log;
     this.applier = applier;
-    this.random = random;
     this.owner = owner;
     electionTimeout = new ElectionTimeout(options.heartbeatNanos());
     loop = new RaftLoop(env.consensusLoop(), options.heartbeatNanos(), electionTimeout, this);
@@ -107,7 +105,7 @@ final class Member implements RaftLoop.Listener, Transport {
     guard = new Guard(options, random.nextLong(), log.standing().known(), log.standing().blank());
     rollCall = new RollCall(self, guard, log, raft, this::send);
     followers = new Followers(raft, loop);
-    fifthVoter = new FifthVoter(self, raft, loop);
+    phantoms = new Phantoms(self, raft, loop, this::mayStand);
     voterChanges = new VoterChanges(self, raft, followers);
     compactor = new Compactor(raft, loop, log, applier, options.snapshotEvery());
     calledMillis = loop.millis();
@@ -139,8 +137,6 @@ final class Member implements RaftLoop.Listener, Transport {
   void start() {
     loop.execute(() -> {
       log.sync();
-      // A lone founder leads as soon as it starts, and must have settled by then.
-      rollCall.review();
       var _ = raft.start();
       tick();
     });
@@ -170,8 +166,8 @@ final class Member implements RaftLoop.Listener, Transport {
     }
   }
 
-  void changeVoters(List<NodeId> voters, boolean maySwap) {
-    loop.execute(() -> voterChanges.want(voters, maySwap));
+  void changeVoters(List<NodeId> voters) {
+    loop.execute(() -> voterChanges.want(voters));
   }
 
   void handOver(List<NodeId> wanted) {
@@ -188,6 +184,10 @@ final class Member implements RaftLoop.Listener, Transport {
 
   void found() {
     guard.found();
+  }
+
+  void setSeeds(List<NodeId> seeds) {
+    guard.setSeeds(seeds);
   }
 
   void forget(NodeId peer) {
@@ -216,7 +216,7 @@ final class Member implements RaftLoop.Listener, Transport {
       case RaftVoteAsk ask -> call(from, ask, guard.mayVote(ask.term(), ask.last()));
       case RaftHandOver _ -> call(from, message, mayStand());
       case RaftPreVote vote -> onPreVote(from, vote);
-      case RaftVote _ -> count(from, message);
+      case RaftVote _ -> phantoms.count(from, message);
     }
   }
 
@@ -264,19 +264,15 @@ final class Member implements RaftLoop.Listener, Transport {
 
   private void onPreVote(NodeId from, RaftPreVote vote) {
     if (mayStand()) {
-      count(from, vote);
+      phantoms.count(from, vote);
     }
-  }
-
-  private void count(NodeId from, ConsensusMessage vote) {
-    raft.handle(RaftMessages.incoming(from, vote));
-    fifthVoter.onVote(from, vote);
   }
 
   private boolean mayStand() {
     return guard.mayVote(state.term() + 1, rollCall.last())
         && (state.term() > 0 || guard.mayFound())
         && guard.known().has(self)
+        && guard.known().index() <= rollCall.last().index()
         && state.isVotingMember(state.localEndpoint());
   }
 
@@ -342,8 +338,10 @@ final class Member implements RaftLoop.Listener, Transport {
     if (raft.getStatus() == RaftNodeStatus.TERMINATED) {
       throw new IllegalStateException("MicroRaft has stopped; its log line above says why");
     }
+    // The guard may let a sole voter stand, and the phantoms may then commit a change of members.
+    rollCall.review();
+    phantoms.agree();
     ballots.check();
-    fifthVoter.catchUp();
     rollCall.review();
     owner.onStored(log.standing());
     owner.onSettled(guard.settled());
@@ -378,14 +376,15 @@ final class Member implements RaftLoop.Listener, Transport {
 
   /**
    * Goes back to pre-voting if the election fails. Each failure allows the next election longer,
-   * since the voters' disks may be slow.
+   * since the voters' disks may be slow. Voters wait a heartbeat apart, so that two who have split
+   * the vote do not split the next.
    */
   @Override
   public void onCandidacy() {
     int term = state.term();
     long waitMillis = (2 * RaftLoop.HEARTBEAT_MILLIS) << Math.min(lostElections++, 4);
     loop.after(
-        waitMillis + random.nextLong(waitMillis),
+        waitMillis + rollCall.latest().voters().indexOf(self) * RaftLoop.HEARTBEAT_MILLIS,
         () -> {
           if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
             raft.toFollower(term);

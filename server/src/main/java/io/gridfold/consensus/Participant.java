@@ -6,6 +6,7 @@ import io.gridfold.consensus.ConsensusMessage.BootAsk;
 import io.gridfold.consensus.ConsensusMessage.BootWho;
 import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.DataLossException;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
@@ -35,6 +36,13 @@ final class Participant implements Consensus {
   private List<NodeId> founders;
   private @Nullable Member member;
   private @Nullable RaftLogFile file;
+  private volatile @Nullable List<NodeId> seeds;
+
+  /**
+   * What is wrong with a log that shows this node as the only voter. It stays dormant meanwhile.
+   */
+  private @Nullable DataLossException loss;
+
   private boolean founding;
   private boolean waitingForRoom;
   private long failedWakes;
@@ -59,11 +67,40 @@ final class Participant implements Consensus {
   }
 
   void start() {
-    Log log = readLog();
+    Log log;
+    try {
+      log = readLog();
+    } catch (DataLossException found) {
+      loss = found;
+      stopUnlessSeedsMayHelp();
+      return;
+    }
     founders = log.standing().founders();
     known = log.standing().known();
     if (known.has(options.self()) && (founding || !isUnbegun(log))) {
       wake(log);
+    }
+  }
+
+  private void stopUnlessSeedsMayHelp() {
+    if (loss != null && seeds instanceof List<NodeId> names) {
+      if (names.isEmpty()) {
+        throw loss;
+      }
+      LOG.error(
+          "{}, unless it has grown. {} waits to hear that from {}",
+          loss.getMessage(),
+          options.self(),
+          names);
+    }
+  }
+
+  /** What a sole voter's log has lost is no loss if the group has more voters by now. */
+  private void healIfGrown(Group committed) {
+    if (loss != null && committed.voters().size() > 1) {
+      loss = null;
+      known = committed;
+      wake(readLog());
     }
   }
 
@@ -102,6 +139,18 @@ final class Participant implements Consensus {
             start();
           }
         });
+  }
+
+  @Override
+  public void setSeeds(List<NodeId> names) {
+    seeds = names;
+    ifAwake(awake -> awake.setSeeds(names));
+    env.consensusLoop().execute(this::stopUnlessSeedsMayHelp);
+  }
+
+  @Override
+  public List<NodeId> seeds() {
+    return seeds instanceof List<NodeId> names ? names : List.of();
   }
 
   @Override
@@ -149,6 +198,7 @@ final class Participant implements Consensus {
   public void remember(Group committed) {
     env.consensusLoop()
         .execute(() -> {
+          healIfGrown(committed);
           if (member != null) {
             member.remember(committed);
           } else if (committed.index() > known.index() && !committed.has(options.self())) {
@@ -207,14 +257,16 @@ final class Participant implements Consensus {
   }
 
   private void deliver(NodeId from, ConsensusMessage message) {
+    if (message instanceof BootAsk ask) {
+      healIfGrown(ask.known());
+    }
     if (member == null && !waitingForRoom && !(message instanceof BootWho)) {
       if (founders.isEmpty() && message instanceof BootAsk ask) {
         founders = ask.founders();
       }
-      if (founders.isEmpty()) {
+      if (founders.isEmpty() || loss != null) {
         send(from, new BootWho());
-      } else if (known.index() > 0 || !founders.equals(List.of(options.self()))) {
-        // A sole voter leads as soon as it wakes, so a peer must not wake one that has no log.
+      } else {
         wake(readLog());
       }
     }
@@ -238,10 +290,10 @@ final class Participant implements Consensus {
   }
 
   @Override
-  public void changeVoters(List<NodeId> voters, boolean maySwap) {
+  public void changeVoters(List<NodeId> voters) {
     Group.checkVoters(voters);
     List<NodeId> wanted = List.copyOf(voters);
-    ifAwake(awake -> awake.changeVoters(wanted, maySwap));
+    ifAwake(awake -> awake.changeVoters(wanted));
   }
 
   @Override
@@ -262,6 +314,9 @@ final class Participant implements Consensus {
     member = new Member(env, options, log, applier, random, this);
     if (founding) {
       member.found();
+    }
+    if (seeds instanceof List<NodeId> names) {
+      member.setSeeds(names);
     }
     member.start();
     failedWakes = member == null ? failedWakes : 0;

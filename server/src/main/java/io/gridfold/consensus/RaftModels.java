@@ -14,7 +14,6 @@ import io.microraft.report.RaftGroupMembers;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Converts members, entries and snapshots to MicroRaft's objects and back. */
 final class RaftModels {
@@ -37,7 +36,7 @@ final class RaftModels {
     return new Endpoint(node);
   }
 
-  /** False for the {@link FifthVoter}. */
+  /** False for the {@link Phantoms}. */
   static boolean isNode(RaftEndpoint endpoint) {
     return endpoint instanceof Endpoint;
   }
@@ -64,7 +63,7 @@ final class RaftModels {
         index,
         nodes(voters.stream()),
         nodes(members.stream().filter(member -> !voters.contains(member))),
-        FifthVoter.among(members) instanceof FifthVoter.Endpoint fifth ? fifth.swap() : null);
+        Phantoms.among(members) instanceof Phantoms.Endpoint phantom ? phantom.step() : null);
   }
 
   private static List<NodeId> nodes(Stream<RaftEndpoint> endpoints) {
@@ -144,17 +143,15 @@ final class RaftModels {
   }
 
   private static List<RaftEndpoint> members(Group group) {
-    return endpoints(group.members(), group.swap());
+    return endpoints(group.members(), Phantoms.all(group));
   }
 
   private static List<RaftEndpoint> voters(Group group) {
-    return endpoints(group.voters(), group.isJoint() ? group.swap() : null);
+    return endpoints(group.voters(), Phantoms.voting(group));
   }
 
-  private static List<RaftEndpoint> endpoints(List<NodeId> nodes, Group.@Nullable Swap swap) {
-    return Stream.<RaftEndpoint>concat(
-            nodes.stream().map(RaftModels::endpoint),
-            Stream.ofNullable(swap).map(FifthVoter.Endpoint::new))
-        .toList();
+  private static List<RaftEndpoint> endpoints(
+      List<NodeId> nodes, Stream<Phantoms.Endpoint> phantoms) {
+    return Stream.<RaftEndpoint>concat(nodes.stream().map(RaftModels::endpoint), phantoms).toList();
   }
 }

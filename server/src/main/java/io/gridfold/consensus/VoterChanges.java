@@ -1,10 +1,11 @@
 package io.gridfold.consensus;
 
-import io.gridfold.consensus.Group.Swap;
+import io.gridfold.consensus.Group.Step;
 import io.gridfold.env.NodeId;
 import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a leader's group toward the wanted voters, one entry at a time. A newcomer joins as a
- * learner and catches up. It is then promoted, or if the group is full, swapped for a voter through
- * a joint {@link Group}. Owned by the consensus loop.
+ * learner and catches up, and then becomes a voter through a joint {@link Group}. Owned by the
+ * consensus loop.
  */
 final class VoterChanges {
   private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
@@ -27,7 +28,6 @@ final class VoterChanges {
   private final Followers followers;
   private List<NodeId> wanted = List.of();
   private int wantedInTerm;
-  private boolean maySwap;
 
   VoterChanges(NodeId self, RaftNodeImpl raft, Followers followers) {
     this.self = self;
@@ -36,10 +36,9 @@ final class VoterChanges {
   }
 
   /** Sets the goal for the rest of this term. */
-  void want(List<NodeId> voters, boolean swapsAllowed) {
+  void want(List<NodeId> voters) {
     wanted = voters;
     wantedInTerm = raft.state().term();
-    maySwap = swapsAllowed;
   }
 
   /**
@@ -51,8 +50,8 @@ final class VoterChanges {
     if (raft.getStatus() != RaftNodeStatus.ACTIVE || state.leadershipTransferState() != null) {
       return;
     }
-    if (group.swap() instanceof Swap swap) {
-      change(group, carryOn(group, swap));
+    if (group.step() instanceof Step step) {
+      change(group, carryOn(group, step));
     } else if (!wanted.isEmpty() && wantedInTerm == state.term()) {
       pursue(group);
     }
@@ -64,22 +63,22 @@ final class VoterChanges {
         only(candidates, v -> group.voters().contains(v) && !v.equals(self) && ready(v, group));
     if (raft.getStatus() == RaftNodeStatus.ACTIVE
         && raft.state().leadershipTransferState() == null
-        && group.swap() == null
+        && group.step() == null
         && !heirs.isEmpty()) {
       var _ = raft.transferLeadership(RaftModels.endpoint(heirs.getFirst()));
     }
   }
 
-  /** Any leader finishes a swap or undoes it, whoever began it. No leader removes itself. */
-  private Group carryOn(Group group, Swap swap) {
-    NodeId newcomer = swap.newcomer();
-    if (self.equals(swap.leaver())) {
-      return group.removing(newcomer);
+  /** Any leader finishes a step or undoes it, whoever began it. No leader removes itself. */
+  private Group carryOn(Group group, Step step) {
+    List<NodeId> newcomers = step.newcomers();
+    if (step.leavers().contains(self)) {
+      return group.removing(newcomers);
     }
-    if (ready(newcomer, group)) {
-      return group.isJoint() ? group.removing(swap.leaver()) : group.promoting(newcomer);
+    if (group.isFinal() || newcomers.contains(self) || allReady(newcomers, group)) {
+      return group.isJoint() ? group.removing(step.leavers()) : group.promoting(newcomers);
     }
-    return followers.isLost(newcomer) ? group.removing(newcomer) : group;
+    return newcomers.stream().anyMatch(followers::isLost) ? group.removing(newcomers) : group;
   }
 
   private void pursue(Group group) {
@@ -98,31 +97,36 @@ final class VoterChanges {
 
   private Group next(Group group) {
     List<NodeId> voters = group.voters();
-    List<NodeId> newcomers =
-        only(wanted, node -> !voters.contains(node)).stream().sorted().toList();
+    // A leader that is not wanted keeps a newcomer's place until it has an heir.
+    List<NodeId> target = new ArrayList<>(wanted);
+    if (!target.contains(self)) {
+      if (target.stream().anyMatch(voters::contains)) {
+        return group;
+      }
+      target = new ArrayList<>(target.subList(0, Math.max(1, target.size() - 1)));
+      target.add(self);
+    }
+    List<NodeId> newcomers = Group.without(target, voters).stream().sorted().toList();
+    List<NodeId> leavers = Group.without(voters, target);
     // Learners are in no majority, so any number of them may come and go in one entry.
     if (!newcomers.equals(group.learners())) {
       return new Group(group.index(), voters, newcomers);
     }
+    // Two and three differ by one voter, so their majorities meet with no joint group between.
     List<NodeId> ready = only(newcomers, node -> ready(node, group));
-    boolean full = voters.size() == Group.MAX_VOTERS;
-    if (!ready.isEmpty() && !full) {
-      return group.promoting(ready.getFirst());
+    if (voters.size() == 2 && !ready.isEmpty()) {
+      return group.promoting(ready.subList(0, 1));
     }
-    for (NodeId leaver : only(voters, v -> !wanted.contains(v) && !v.equals(self))) {
-      if (!voters.stream().allMatch(voter -> voter.equals(leaver) || ready(voter, group))) {
-        continue;
-      }
-      if (!ready.isEmpty() && maySwap) {
-        return group.announcing(new Swap(leaver, ready.getFirst()));
-      }
+    for (NodeId leaver : voters.size() == 3 ? leavers : List.<NodeId>of()) {
       // A learner cannot settle while a voter is lost, and two voters are no worse off without it.
-      boolean replaceable = full && newcomers.stream().anyMatch(node -> caughtUp(node, group));
-      if (newcomers.isEmpty() || (replaceable && followers.isLost(leaver))) {
-        return group.removing(leaver);
+      boolean makesWay =
+          followers.isLost(leaver) && newcomers.stream().anyMatch(node -> caughtUp(node, group));
+      Group pair = group.removing(List.of(leaver));
+      if ((newcomers.isEmpty() || makesWay) && allReady(pair.voters(), group)) {
+        return pair;
       }
     }
-    return group;
+    return allReady(target, group) ? group.announcing(new Step(leavers, newcomers)) : group;
   }
 
   private void change(Group group, Group next) {
@@ -131,11 +135,15 @@ final class VoterChanges {
           "changing the ledger to voters {}, learners {}{}",
           next.voters(),
           next.learners(),
-          next.swap() instanceof Swap swap
-              ? ", to replace " + swap.leaver() + " by " + swap.newcomer()
+          next.step() instanceof Step step
+              ? ", to take in " + step.newcomers() + " and let go " + step.leavers()
               : "");
       var _ = raft.replicate(RaftModels.change(next));
     }
+  }
+
+  private boolean allReady(List<NodeId> nodes, Group group) {
+    return nodes.stream().allMatch(node -> ready(node, group));
   }
 
   private boolean ready(NodeId node, Group group) {

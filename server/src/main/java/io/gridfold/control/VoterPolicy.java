@@ -4,7 +4,6 @@ import io.gridfold.consensus.Consensus;
 import io.gridfold.consensus.Group;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Feature;
 import io.gridfold.ledger.Voters;
 import java.util.List;
 import java.util.function.Predicate;
@@ -39,7 +38,7 @@ final class VoterPolicy implements Policy {
   public void plan(Draft draft) {
     Group group = consensus.known();
     Voters voters = draft.voters;
-    if (group.swap() != null
+    if (group.step() != null
         || group.voters().stream().anyMatch(node -> draft.map.node(node) == null)) {
       return;
     }
@@ -51,9 +50,7 @@ final class VoterPolicy implements Policy {
       draft.voters = voters.moved(voters.current(), group.voters(), draft.cut);
     } else if (voters.current().size() > 1) {
       // A lone founder keeps its ledger to itself: with an empty disk it would found another.
-      consensus.changeVoters(
-          new VoterChoice(context, heartbeats, isLongGone, reach, group).next(),
-          draft.map.has(Feature.LEDGER_SWAPS));
+      consensus.changeVoters(new VoterChoice(context, heartbeats, isLongGone, reach, group).next());
     }
   }
 

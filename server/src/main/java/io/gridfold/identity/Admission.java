@@ -88,6 +88,7 @@ public final class Admission {
     roles = receiver;
     context.env().network().listen(this::receive);
     sightings.start();
+    fence.consensus.setSeeds(List.of());
   }
 
   private void receive(NodeId from, long process, Message message) {

@@ -5,9 +5,6 @@ package io.gridfold.ledger;
  * every node understands it, and nothing uses a feature before {@link ClusterMap#has} allows it.
  */
 public enum Feature {
-  /** One of the ledger's three voters is swapped for another through a joint group. */
-  LEDGER_SWAPS(1),
-
   /** A drain can be cancelled, and a draining node takes copies when nobody else can. */
   REVERSIBLE_DRAINS(1),
 

@@ -31,6 +31,7 @@ final class Cluster {
   int snapshotBytes = 64;
   int commandBytes = Long.BYTES;
   List<NodeId> absent = List.of();
+  List<NodeId> seeds = List.of();
   SimNetwork.Filter filter = (_, _, _) -> true;
   private final Map<Host, Tape> tapes = new HashMap<>();
   private long nextCommand;
@@ -78,6 +79,7 @@ final class Cluster {
     var options = new Consensus.Options(host.id(), given, ELECTION_NANOS, snapshotEvery, absent);
     host.start(env -> {
       tape.consensus = Consensus.start(env, options, tape, env.network()::send);
+      tape.consensus.setSeeds(founders.contains(host.id()) ? seeds : List.of());
       if (history.size() == 0) {
         tape.consensus.found();
       }
@@ -130,7 +132,7 @@ final class Cluster {
     List<NodeId> wanted = ids(voters);
     BooleanSupplier shown = () -> voters.stream().allMatch(v -> tape(v).voters.equals(wanted));
     for (int tries = 0; tries < 150; tries++) {
-      leaders().forEach(leader -> tape(leader).consensus.changeVoters(wanted, true));
+      leaders().forEach(leader -> tape(leader).consensus.changeVoters(wanted));
       if (world.runUntil(shown, 200 * MILLIS)) {
         return;
       }

@@ -33,9 +33,12 @@ final class Storm {
   private final Map<Host, List<SimDisk.Image>> images = new HashMap<>();
 
   /** A group that is ever down to one voter keeps one copy, so its disks are left alone. */
-  private final int fewestVoters;
+  private int fewestVoters;
+
+  private int usualVoters = 3;
 
   private List<Host> wanted;
+  private boolean growing;
   private boolean raging = true;
 
   /** The one host whose disk has lost something and which has not caught up since. */
@@ -45,8 +48,11 @@ final class Storm {
   int damages;
 
   Storm(long seed) {
-    int founders = seed % 10 == 0 ? 1 : seed % 10 == 1 ? 2 : 3;
-    cluster = new Cluster(seed, founders, founders + (int) (seed / 10 % 4));
+    this(seed, seed % 10 == 0 ? 1 : seed % 10 == 1 ? 2 : 3, (int) (seed / 10 % 4));
+  }
+
+  Storm(long seed, int founders, int spares) {
+    cluster = new Cluster(seed, founders, founders + spares);
     world = cluster.world;
     fewestVoters = Math.min(founders, 2);
     wanted = cluster.hosts.subList(0, founders);
@@ -56,9 +62,39 @@ final class Storm {
 
   /** Also keeps the voters changing, and strikes within milliseconds of the steps of a swap. */
   Storm aimedAtSwaps() {
-    strikeAt(group -> group.swap() != null);
+    strikeAt(group -> group.step() != null);
     repeat(500, this::wantOtherVoters);
     return this;
+  }
+
+  /** As {@link #aimedAtSwaps}, mostly among five voters, and to and from fewer. */
+  Storm aimedAtFive() {
+    usualVoters = 5;
+    return aimedAtSwaps();
+  }
+
+  /**
+   * Has a lone founder grow with its seeds, and strikes at each step. Its disk may then go back to
+   * the time when it was alone.
+   */
+  Storm aimedAtGrowth() {
+    List<Host> grown = cluster.hosts.stream().limit(3).toList();
+    cluster.seeds = Cluster.ids(grown.subList(1, grown.size()));
+    fewestVoters = 2;
+    growing = true;
+    strikeAt(_ -> true);
+    world.after(upTo(3_000), () -> wanted = grown);
+    return this;
+  }
+
+  /** Whether the founder is still the only one that can be trusted to hold every commit. */
+  private boolean isGrowing() {
+    growing &=
+        !(cluster.tape(cluster.hosts.getFirst()) instanceof Tape tape
+            && tape.consensus != null
+            && tape.consensus.known().step() == null
+            && tape.consensus.known().voters().size() > 1);
+    return growing;
   }
 
   /** Also keeps dropping a voter that is away and taking it back, and strikes at each step. */
@@ -131,9 +167,7 @@ final class Storm {
   private void chores() {
     Host host = world.pick(cluster.hosts);
     images.get(host).add(host.disk().snapshot());
-    cluster
-        .leaders()
-        .forEach(l -> cluster.tape(l).consensus.changeVoters(Cluster.ids(wanted), true));
+    cluster.leaders().forEach(l -> cluster.tape(l).consensus.changeVoters(Cluster.ids(wanted)));
     checkVictim();
   }
 
@@ -198,14 +232,19 @@ final class Storm {
   }
 
   private void wantOtherVoters() {
+    if (isGrowing()) {
+      return;
+    }
     var shuffled = new ArrayList<>(cluster.hosts);
     Collections.shuffle(shuffled, world.random());
-    int size = world.chance(0.7) ? 3 : world.random().nextInt(fewestVoters, 4);
+    int size = world.chance(0.7) ? usualVoters : world.random().nextInt(fewestVoters, 4);
     wanted = shuffled.subList(0, Math.min(size, shuffled.size()));
   }
 
   private void damage(Host host) {
-    if (fewestVoters == 1 || (victim != null && !victim.equals(host))) {
+    if (fewestVoters == 1
+        || (isGrowing() && host.equals(cluster.hosts.getFirst()))
+        || (victim != null && !victim.equals(host))) {
       return;
     }
     victim = host;

@@ -34,6 +34,16 @@ final class StormTest {
     runAll(n -> new Storm(40 * n + 2 + n % 8).aimedAtPairs());
   }
 
+  @Test
+  void norWhileOneGrowsToTwoOrThree() {
+    runAll(n -> new Storm(n, 1, 1 + (int) (n % 3)).aimedAtGrowth());
+  }
+
+  @Test
+  void norWhileThreeGrowToFiveAndThoseChange() {
+    runAll(n -> new Storm(n, 3, 2 + (int) (n % 3)).aimedAtFive());
+  }
+
   private static void runAll(LongFunction<Storm> storms) {
     long first = Long.getLong("consensus.first", 0);
     long count = Long.getLong("consensus.seeds", 300);

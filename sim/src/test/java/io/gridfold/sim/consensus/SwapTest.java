@@ -65,8 +65,8 @@ final class SwapTest {
           .toList();
     }
 
-    void begin(boolean maySwap) {
-      cluster.tape(leader).consensus.changeVoters(Cluster.ids(after()), maySwap);
+    void begin() {
+      cluster.tape(leader).consensus.changeVoters(Cluster.ids(after()));
     }
 
     /** Stops once all four know the joint group, by losing what the newcomer says of it. */
@@ -77,7 +77,7 @@ final class SwapTest {
             muted.compareAndSet(false, carries(message, Group::isJoint));
             return !(muted.get() && from.equals(newcomer));
           };
-      begin(true);
+      begin();
       cluster.await(
           "the joint group", () -> cluster.hosts.stream().allMatch(host -> known(host).isJoint()));
     }
@@ -91,7 +91,7 @@ final class SwapTest {
             sent.compareAndSet(false, carries(message, test));
             return before.passes(from, to, message);
           };
-      begin(true);
+      begin();
       cluster.await("the group to be sent", sent::get);
     }
 
@@ -143,7 +143,7 @@ final class SwapTest {
     var sizes = new ArrayList<Integer>();
     for (long atNanos = 0; atNanos < SWEEP_NANOS; atNanos += MILLIS / 4) {
       var stage = new Stage(atNanos);
-      stage.beginUntilSent(group -> group.swap() != null);
+      stage.beginUntilSent(group -> group.step() != null);
       stage.world.runFor(atNanos);
       sizes.add(stage.known(stage.leader).voters().size());
       stage.named(victims).forEach(Host::losePower);
@@ -235,29 +235,12 @@ final class SwapTest {
   void aStartDoesNotWaitForADeadLearnerWhoseSwapWasNeverAnnounced() {
     var stage = new Stage(6);
     stage.newcomer.crash();
-    stage.begin(true);
+    stage.begin();
     stage.world.runFor(SECONDS);
     assertTrue(stage.known(stage.stayer).has(stage.newcomer.id()));
     List<Host> voters = stage.named("leader stayer leaver");
     voters.forEach(Host::losePower);
     voters.forEach(stage.cluster::start);
     stage.cluster.commit(1);
-  }
-
-  @Test
-  void whileSomeNodeKnowsNoSwapsOnlyALostVoterIsReplaced() {
-    var stage = new Stage(7);
-    stage.cluster.filter =
-        (_, _, message) -> {
-          stage.cluster.history.check(!carries(message, g -> g.swap() != null), "a swap was sent");
-          return true;
-        };
-    stage.begin(false);
-    stage.world.runFor(10 * SECONDS);
-    assertEquals(stage.cluster.founders, stage.known(stage.leader).voters());
-    stage.leaver.crash();
-    stage.cluster.await(
-        "the newcomer",
-        () -> stage.known(stage.leader).voters().equals(Cluster.ids(stage.after())));
   }
 }

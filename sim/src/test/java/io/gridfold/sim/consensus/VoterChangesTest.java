@@ -53,7 +53,7 @@ final class VoterChangesTest {
     Host kept = cluster.others(leader).getFirst();
     for (Host dead : spares.subList(0, 2)) {
       dead.crash();
-      cluster.tape(leader).consensus.changeVoters(Cluster.ids(List.of(leader, kept, dead)), true);
+      cluster.tape(leader).consensus.changeVoters(Cluster.ids(List.of(leader, kept, dead)));
       world.runFor(2 * SECONDS);
       assertEquals(cluster.founders, cluster.tape(leader).voters);
     }
@@ -113,10 +113,7 @@ final class VoterChangesTest {
                 && message instanceof RaftAppend append
                 && append.entries().stream()
                     .anyMatch(e -> e.group() != null && e.group().voters().size() == 3));
-    cluster
-        .tape(leader)
-        .consensus
-        .changeVoters(Cluster.ids(List.of(leader, laggard, newcomer)), true);
+    cluster.tape(leader).consensus.changeVoters(Cluster.ids(List.of(leader, laggard, newcomer)));
     cluster.await("the promotion", () -> cluster.tape(leader).voters.size() == 3);
     cluster.commit(3);
     newcomer.pause();
