@@ -5,8 +5,8 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Things kept for other nodes until they stop asking for them. Owned by the main loop. */
@@ -53,14 +53,15 @@ final class Leases<T> {
   }
 
   /** Ends the leases that the test picks. It sees them oldest first. */
-  void endIf(Predicate<T> test) {
-    endLeases(lease -> test.test(lease.value));
+  void endIf(BiPredicate<NodeId, T> test) {
+    endLeases((key, lease) -> test.test(key.node, lease.value));
   }
 
-  private void endLeases(Predicate<Lease<T>> test) {
-    for (var each = leases.values().iterator(); each.hasNext(); ) {
-      Lease<T> lease = each.next();
-      if (test.test(lease)) {
+  private void endLeases(BiPredicate<Key, Lease<T>> test) {
+    for (var each = leases.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Key, Lease<T>> next = each.next();
+      Lease<T> lease = next.getValue();
+      if (test.test(next.getKey(), lease)) {
         each.remove();
         onEnd.accept(lease.value);
       }
@@ -68,7 +69,7 @@ final class Leases<T> {
   }
 
   private void sweep() {
-    endLeases(lease -> loop.nanoTime() - lease.renewedAtNanos > lifeNanos);
+    endLeases((_, lease) -> loop.nanoTime() - lease.renewedAtNanos > lifeNanos);
     if (!leases.isEmpty()) {
       sweeper.later();
     }

@@ -8,6 +8,7 @@ import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsCodec;
 import io.gridfold.reading.Selection;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ final class Scans {
 
     /** The rows that were unsealed then. They stay in the heap for as long as this pins them. */
     final long memoryBytes;
+
+    /** Which start of its reader opened it. */
+    final long incarnation;
 
     /** Null after the last page. */
     @Nullable Pinned pinned;
@@ -54,7 +59,8 @@ final class Scans {
     long lastCall;
     byte @Nullable [] rows;
 
-    Scan(Pinned pinned, long openedAtNanos, long memoryBytes) {
+    Scan(Pinned pinned, long incarnation, long openedAtNanos, long memoryBytes) {
+      this.incarnation = incarnation;
       this.pinned = pinned;
       hold = pinned.version().hold();
       this.openedAtNanos = openedAtNanos;
@@ -110,7 +116,8 @@ final class Scans {
               : 0;
       try {
         scans.computeIfAbsent(
-            pinned.share().number(), _ -> new Scan(pinned, context.nowNanos(), bytes));
+            pinned.share().number(),
+            _ -> new Scan(pinned, incarnation(from), context.nowNanos(), bytes));
         results.add(Result.of(pinned.share(), Outcome.DONE));
       } catch (OutdatedException _) {
         results.add(Result.of(pinned.share(), Outcome.OUTDATED));
@@ -170,33 +177,51 @@ final class Scans {
   /**
    * Slow reads of different cuts each keep other rows in the heap. The oldest may finish, and so
    * may those that fit beside it in an eighth of the heap or are small, as a hand-over is. Scans of
-   * a tile that were opened together pin the same rows, which count once.
+   * a tile that were opened together pin the same rows, which count once. Those of a node that is
+   * down or has restarted come last, so that they break no other.
    */
   private void shed() {
     long[] keptBytes = {0};
     long shareBytes = context.tuning().bytesFor(HeapShare.EXPORTS);
     var countedByTile = new HashMap<Integer, List<Scan>>();
-    reads.endIf(scans -> {
-      shedder.later();
-      var own =
-          scans.values().stream()
-              .filter(this::isLingering)
-              .filter(scan ->
-                  countedByTile.getOrDefault(scan.tile(), List.of()).stream()
-                      .noneMatch(scan::wasOpenedWith))
-              .toList();
-      long bytes = own.stream().mapToLong(scan -> scan.memoryBytes).sum();
-      long limitBytes = bytes > shareBytes / 5 ? shareBytes / 5 * 4 : shareBytes;
-      if (bytes > 0 && keptBytes[0] > 0 && keptBytes[0] + bytes > limitBytes) {
+    Predicate<Map<Integer, Scan>> overflows =
+        scans -> {
+          shedder.later();
+          var own =
+              scans.values().stream()
+                  .filter(this::isLingering)
+                  .filter(scan ->
+                      countedByTile.getOrDefault(scan.tile(), List.of()).stream()
+                          .noneMatch(scan::wasOpenedWith))
+                  .toList();
+          long bytes = own.stream().mapToLong(scan -> scan.memoryBytes).sum();
+          long limitBytes = bytes > shareBytes / 5 ? shareBytes / 5 * 4 : shareBytes;
+          if (bytes > 0 && keptBytes[0] > 0 && keptBytes[0] + bytes > limitBytes) {
+            return true;
+          }
+          keptBytes[0] += bytes;
+          own.forEach(
+              scan -> countedByTile.computeIfAbsent(scan.tile(), _ -> new ArrayList<>()).add(scan));
+          return false;
+        };
+    reads.endIf((reader, scans) -> {
+      boolean ends = isThere(reader, scans) && overflows.test(scans);
+      if (ends) {
         LOG.warn(
             "an export was broken off, because older ones hold the memory for them; run fewer at once, or read them faster");
-        return true;
       }
-      keptBytes[0] += bytes;
-      own.forEach(
-          scan -> countedByTile.computeIfAbsent(scan.tile(), _ -> new ArrayList<>()).add(scan));
-      return false;
+      return ends;
     });
+    reads.endIf((reader, scans) -> !isThere(reader, scans) && overflows.test(scans));
+  }
+
+  private boolean isThere(NodeId reader, Map<Integer, Scan> scans) {
+    return context.map().isUp(reader)
+        && scans.values().stream().allMatch(scan -> scan.incarnation == incarnation(reader));
+  }
+
+  private long incarnation(NodeId node) {
+    return context.map().node(node) instanceof NodeInfo info ? info.incarnation() : 0;
   }
 
   private boolean isLingering(Scan scan) {

@@ -19,11 +19,15 @@ import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports that are opened and then left unread keep the rows of their cuts in the node's heap. */
 class SlowExportsTest {
@@ -31,14 +35,14 @@ class SlowExportsTest {
 
   private static final long BROKEN_OFF = -1;
 
-  private final World world = new World(1);
+  private World world = new World(1);
 
   /** Short tails make the unsealed memory grow in small steps. */
   private final Settings settings =
       Settings.standard(HEAP_BYTES).with("checkpointNanos", 3_600 * SECONDS).with("tailRows", 250);
 
-  private final Rig rig = Rig.start(world, settings, 1, 1);
-  private final Member node = rig.anyNode();
+  private Rig rig = Rig.start(world, settings, 1, 1);
+  private Member node = rig.anyNode();
 
   @Test
   void theNewestAreBrokenOffOnceTheyHoldOverAnEighthOfTheHeap() {
@@ -73,6 +77,36 @@ class SlowExportsTest {
     world.runFor(2 * SECONDS);
     assertEquals(rows, count(quick));
     assertEquals(rows, count(slow));
+  }
+
+  /** A dead node ends no scan, so its own stays until the lease is over. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWhoseNodeHasDiedBreaksNoLaterOne(boolean restarts) {
+    world = new World(1);
+    rig = Rig.start(world, settings, 4, 4);
+    node = rig.anyNode();
+    long rows = writeMany();
+    List<String> holders =
+        await(node.service().orElseThrow()::status).join().tiles().getFirst().replicas();
+    Map<Boolean, List<Member>> byHolding =
+        rig.cluster().members().stream()
+            .collect(Collectors.partitioningBy(one -> holders.contains(one.host().id().name())));
+    node = byHolding.get(false).getFirst();
+    open();
+    world.runFor(4 * SECONDS);
+    if (restarts) {
+      node.host().crash();
+    } else {
+      node.host().pause();
+    }
+
+    var exports = new ArrayList<Export>();
+    for (Member replica : byHolding.get(true)) {
+      node = replica;
+      exports.add(open());
+    }
+    assertEquals(List.of(rows, rows, rows), readLate(exports));
   }
 
   private List<Long> lingerAtThreeCuts() {
