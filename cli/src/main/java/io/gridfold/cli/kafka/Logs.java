@@ -26,6 +26,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.apache.kafka.common.utils.Time;
 
 /**
  * What the partitions' leaders have in their logs, and a consumer is not shown. Each call blocks,
@@ -154,6 +155,12 @@ final class Logs {
         FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 0, Map.of(partition, wanted))
             .isolationLevel(IsolationLevel.READ_UNCOMMITTED);
     var reply = (FetchResponse) calls.call(leader, request);
+    // A fetch over its quota gets no records, only the time to wait. Giving up would make the
+    // consumer read its own records again, and so use the quota up once more.
+    while (reply.throttleTimeMs() > 0 && reply.data().responses().isEmpty()) {
+      Time.SYSTEM.sleep(reply.throttleTimeMs());
+      reply = (FetchResponse) calls.call(leader, request);
+    }
     reply.error().maybeThrow();
     var found = reply.responseData(Map.of(), FETCH_VERSION).get(partition);
     if (found != null && found.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
