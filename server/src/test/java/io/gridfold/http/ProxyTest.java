@@ -163,6 +163,26 @@ class ProxyTest {
     }
   }
 
+  /** The body fits in no socket's buffers, so nginx never gets as far as waiting for the reply. */
+  @Test
+  void theExampleGivesUpSendingALargeWriteToANodeThatReadsNothing() throws Exception {
+    try (var paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      startProxy(
+          Files.readString(Path.of("../deploy/nginx.conf"))
+              .replace("127.0.0.1:8400", "127.0.0.1:" + paused.getLocalPort())
+              .replace("timeout 8s", "timeout 1s"));
+      Files.writeString(folder.resolve("rows"), ROW.repeat(800_000));
+      assertEquals(
+          "503", status("POST", SPEED + "/readings", "-m", "30", "--data-binary", "@rows"));
+    }
+  }
+
+  @Test
+  void theExamplePassesOnAsLongAHeaderAsANodeTakes() throws Exception {
+    startProxy(true);
+    assertEquals("200", status("GET", "/v1/datasets", "-H", "Cookie: " + "c".repeat(12_000)));
+  }
+
   @Test
   void theExamplePassesOverANodeThatStaysSilent() throws Exception {
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
