@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Preamble extends ByteToMessageDecoder {
   private static final int MAGIC = 0x47464c44;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int BYTES = 7;
 
   private final PeerNetwork network;
