@@ -4,7 +4,7 @@ A node is paused for 6 s. The control pauses nothing. Needs nginx.
 """
 import time
 
-from harness.cluster import HEADER, Cluster, call
+from harness.cluster import HEADER, Cluster, admin_cut, call
 from harness.load import readings
 from harness.proxy import PROXY, start_nginx
 from harness.trial import CONTROL, NoTrial, Verdict, require, run
@@ -26,7 +26,8 @@ def trial() -> Verdict:
     if not CONTROL:
         victim.pause()
     write = call(proxy, "POST", "/v1/datasets/speed/readings", HEADER + readings(7), kind="text/csv", timeout=1).status
-    if call(proxy, "DELETE", "/v1/datasets/speed").status != 200 or before.query("speed").status != 404:
+    seen = admin_cut(before.call("GET", "/healthz"))
+    if call(proxy, "DELETE", "/v1/datasets/speed", headers=seen).status != 200 or before.query("speed").status != 404:
         raise NoTrial("the deletion failed")
     time.sleep(5)
     victim.resume()

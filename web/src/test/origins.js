@@ -44,7 +44,8 @@ export function testOrigins() {
         events.close();
         const series = await fetch(`${dataset}/aggregate?from=now-1h&step=1s`);
         const windows = (await series.json()).windows.length;
-        await fetch(dataset, { method: "DELETE" });
+        const seen = series.headers.get("Gridfold-Admin-Cut") ?? "hidden";
+        await fetch(dataset, { method: "DELETE", headers: { "Gridfold-Admin-Cut": seen } });
         return [
           absent.error.code,
           Number(csv.headers.get("Gridfold-Cut")) >= (await written.json()).cut,

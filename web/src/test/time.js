@@ -114,7 +114,11 @@ export function testTime() {
     await pastShows(/average100maximum100last week90/);
     await write("revised", `late,${old},50,10,20\n`);
     await pastShows(/average60maximum100last week90/);
-    await fetch(`${url}/v1/datasets/revised`, { method: "DELETE" });
+    const seen = (await fetch(`${url}/v1/datasets`)).headers.get("Gridfold-Admin-Cut") ?? "";
+    await fetch(`${url}/v1/datasets/revised`, {
+      method: "DELETE",
+      headers: { "Gridfold-Admin-Cut": seen },
+    });
     await write("revised", `a,${old},50,10,20\n`);
     await pastShows(/average20maximum20last week(?!90)/);
   });

@@ -9,12 +9,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * refuses one that was held up past a later command. Thread-safe.
  */
 final class AdminCut {
-  /** The status of that refusal, after which the request has had no effect. */
-  static final int OUTDATED = 409;
-
   private static final String HEADER = "Gridfold-Admin-Cut";
 
   private final AtomicLong seen = new AtomicLong(-1);
+
+  /** Whether a request had no effect because its admin cut was outdated (409) or missing (428). */
+  static boolean isWantedBy(int status) {
+    return status == 409 || status == 428;
+  }
 
   /** Takes the reply of a node of the client's own cluster. */
   void learn(HttpResponse<?> reply) {

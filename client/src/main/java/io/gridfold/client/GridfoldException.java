@@ -31,7 +31,7 @@ public sealed class GridfoldException extends RuntimeException permits RejectedR
   static boolean isTransient(int status) {
     return status == 0
         || status == 408
-        || status == AdminCut.OUTDATED
+        || AdminCut.isWantedBy(status)
         || status == 429
         || status >= 500;
   }

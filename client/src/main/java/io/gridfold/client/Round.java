@@ -199,7 +199,7 @@ final class Round {
     }
     transport.adminCut().learn(reply);
     int status = reply.statusCode();
-    if (status == AdminCut.OUTDATED && ++outdated <= MAX_OUTDATED) {
+    if (AdminCut.isWantedBy(status) && ++outdated <= MAX_OUTDATED) {
       // The caller still waits, so the request stands after that command too.
       attempts.hadNoEffect();
       untried.addFirst(attempt.node());

@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Changes {
   /**
    * Stands for the admin cut of a client that names none, whose changes are outdated only if they
-   * may have lain at a node that stood still.
+   * may have lain at a node that stood still. It can neither delete a dataset nor shorten a
+   * retention.
    */
   long ANY_ADMIN_CUT = Long.MAX_VALUE;
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -37,18 +38,21 @@ record AdminEndpoints(Service service) {
             exchange,
             BODY_BYTES,
             (bytes, length) -> {
-              long millis = retentionMillis(bytes, length);
+              String retention = retention(bytes, length);
+              long millis = retention == null ? 0 : QueryTimes.duration("retention", retention);
               replyCut(
                   exchange,
                   "set the retention of dataset "
                       + dataset
                       + " to "
                       + (millis == 0 ? "forever" : millis + "ms"),
-                  changes(exchange).setRetention(dataset, millis));
+                  changes(exchange).setRetention(dataset, millis),
+                  "-X PUT $URL/v1/datasets/%s/retention -H 'Content-Type: application/json' -d '{\"retention\": \"%s\"}'"
+                      .formatted(dataset, retention));
             }));
   }
 
-  private static long retentionMillis(byte[] bytes, int length) {
+  private static @Nullable String retention(byte[] bytes, int length) {
     String expected = "the body must be {\"retention\": \"30d\"} or {\"retention\": null}";
     JsonNode body;
     try {
@@ -60,12 +64,29 @@ record AdminEndpoints(Service service) {
     if (body.size() != 1 || !(retention.isNull() || retention.isString())) {
       throw HttpError.badRequest(expected);
     }
-    return retention.isNull() ? 0 : QueryTimes.duration("retention", retention.asString());
+    return retention.isNull() ? null : retention.asString();
   }
 
   void delete(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
-    replyCut(exchange, "delete dataset " + dataset, changes(exchange).delete(dataset));
+    replyCut(
+        exchange,
+        "delete dataset " + dataset,
+        changes(exchange).delete(dataset),
+        "-X DELETE $URL/v1/datasets/" + dataset);
+  }
+
+  /** If the change lacks its admin cut, the refusal shows the request to send. */
+  private CompletableFuture<Long> showingHow(CompletableFuture<Long> change, String curlArguments) {
+    return change.exceptionallyCompose(failure ->
+        CompletableFuture.failedFuture(
+            failure instanceof Refusal refusal
+                    && refusal.reason() == Refusal.Reason.ADMIN_CUT_REQUIRED
+                ? new Refusal(
+                    refusal.reason(),
+                    "%s; to go on, send: curl -H 'Gridfold-Admin-Cut: %d' %s"
+                        .formatted(refusal.getMessage(), service.adminCut(), curlArguments))
+                : failure));
   }
 
   void bootstrap(Exchange exchange) {
@@ -103,7 +124,12 @@ record AdminEndpoints(Service service) {
     return AdminCutHeader.changesFor(exchange, service);
   }
 
-  private static void replyCut(Exchange exchange, String deed, CompletableFuture<Long> change) {
+  private void replyCut(Exchange exchange, String deed, CompletableFuture<Long> change) {
+    replyCut(exchange, deed, change, "");
+  }
+
+  private void replyCut(
+      Exchange exchange, String deed, CompletableFuture<Long> change, String curlArguments) {
     // After a refusal its client may send a later command, so this one must not be sent again.
     exchange.onEnd(() -> {
       if (exchange.hasReplied()) {
@@ -111,7 +137,7 @@ record AdminEndpoints(Service service) {
       }
     });
     exchange.await(
-        logged(exchange, deed, "at cut ", change),
+        logged(exchange, deed, "at cut ", showingHow(change, curlArguments)),
         cut -> exchange.replyJson(Json.object(out -> out.writeNumberProperty("cut", cut))));
   }
 

@@ -30,6 +30,7 @@ final class HttpError extends RuntimeException {
     UNSUPPORTED_MEDIA_TYPE(415),
     EXPECTATION_FAILED(417),
     EXPIRED(422),
+    ADMIN_CUT_REQUIRED(428),
     OVERLOADED(429),
     RATE_LIMITED(429),
     HEADERS_TOO_LARGE(431),
@@ -87,6 +88,7 @@ final class HttpError extends RuntimeException {
                 case INVALID -> Code.BAD_REQUEST;
                 case TOO_LARGE -> Code.TOO_LARGE;
                 case OUTDATED -> Code.OUTDATED;
+                case ADMIN_CUT_REQUIRED -> Code.ADMIN_CUT_REQUIRED;
                 case OVERLOADED -> Code.OVERLOADED;
                 case UNAVAILABLE -> Code.UNAVAILABLE;
               },

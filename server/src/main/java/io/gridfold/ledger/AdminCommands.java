@@ -167,7 +167,12 @@ public final class AdminCommands {
         done,
         () -> {
           noteCommands();
-          if (lastCut > Math.min(seenOnArrival, stalls.seenBy(seenAdminCut))) {
+          if (seenAdminCut > lastCut && dropsReadings(kind, name, retentionMillis)) {
+            done.completeExceptionally(
+                new Refusal(
+                    Reason.ADMIN_CUT_REQUIRED,
+                    "this drops readings, so it must carry the Gridfold-Admin-Cut that it is meant for"));
+          } else if (lastCut > Math.min(seenOnArrival, stalls.seenBy(seenAdminCut))) {
             done.completeExceptionally(outdated(seenAdminCut));
           } else {
             start(
@@ -178,6 +183,21 @@ public final class AdminCommands {
                 done);
           }
         });
+  }
+
+  /**
+   * Such a command must name an admin cut that has been, since nothing else tells one that was just
+   * sent from one that lay for a day at a frozen machine.
+   */
+  private boolean dropsReadings(AdminCommand.Kind kind, String name, long retentionMillis) {
+    return switch (kind) {
+      case DELETE -> true;
+      case RETAIN ->
+          retentionMillis > 0
+              && context.map().dataset(name) instanceof Dataset dataset
+              && (dataset.retentionMillis() == 0 || retentionMillis < dataset.retentionMillis());
+      case CREATE, DRAIN, CANCEL_DRAIN -> false;
+    };
   }
 
   /** Ends the future with a confirmed cut at which the dataset exists, as a write needs. */

@@ -2,10 +2,12 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Changes;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.env.Message;
@@ -51,7 +53,8 @@ class AdminCommandsTest {
   @Test
   void aRefusedRetentionDoesNotLandAfterOneThatChangesNothing() {
     delayCommands(6 * SECONDS);
-    assertTrue(await(slow, node -> node.setRetention("noise", 60_000)).isCompletedExceptionally());
+    assertTrue(
+        await(slow, node -> naming(node).setRetention("noise", 60_000)).isCompletedExceptionally());
     await(quick, node -> node.setRetention("noise", 0)).join();
     assertEquals(UNTOUCHED, datasetsLater());
   }
@@ -59,7 +62,7 @@ class AdminCommandsTest {
   @Test
   void aRefusedDeletionDoesNotLandAfterACreationThatChangesNothing() {
     delayCommands(6 * SECONDS);
-    assertTrue(await(slow, node -> node.delete("noise")).isCompletedExceptionally());
+    assertTrue(await(slow, node -> naming(node).delete("noise")).isCompletedExceptionally());
     await(quick, node -> node.create("noise")).join();
     assertEquals(UNTOUCHED, datasetsLater());
   }
@@ -70,7 +73,8 @@ class AdminCommandsTest {
     delayCommands(7 * SECONDS);
     assertTrue(await(slow, node -> node.create("ozone")).isCompletedExceptionally());
     var later =
-        await(quick, node -> deletes ? node.delete("ozone") : node.setRetention("ozone", 0));
+        await(
+            quick, node -> deletes ? naming(node).delete("ozone") : node.setRetention("ozone", 0));
     assertEquals(Refusal.Reason.NOT_FOUND, ((Refusal) later.exceptionNow()).reason());
     assertEquals(UNTOUCHED, datasetsLater());
   }
@@ -105,7 +109,7 @@ class AdminCommandsTest {
 
   @Test
   void noEntryOfARefusedCommandComesAfterItsReply() {
-    assertTrue(await(quick, node -> node.delete("ozone")).isCompletedExceptionally());
+    assertTrue(await(quick, node -> naming(node).delete("ozone")).isCompletedExceptionally());
     long seen = quick.service().orElseThrow().adminCut();
     world.runFor(SECONDS);
     await(quick, node -> node.sentAfter(seen).create("ozone", 0)).join();
@@ -113,6 +117,7 @@ class AdminCommandsTest {
 
   @Test
   void aCommandThatWasOvertakenIsNotSentAgain() {
+    await(quick, node -> naming(node).setRetention("noise", 30_000)).join();
     delayCommands(SECONDS);
     var first = slow.service().orElseThrow().setRetention("noise", 60_000);
     world.runFor(300 * MILLIS);
@@ -131,13 +136,14 @@ class AdminCommandsTest {
     var changes = gateway.sentAfter(gateway.adminCut());
     var first = deletes ? changes.delete("noise") : changes.create("ozone", 0);
     world.runFor(SECONDS);
-    assertTrue(await(quick, node -> node.delete("ozone")).isCompletedExceptionally());
+    assertTrue(await(quick, node -> naming(node).delete("ozone")).isCompletedExceptionally());
     assertEquals(UNTOUCHED, datasetsLater());
     assertOutdated(first);
   }
 
   @Test
   void aCommandOnAnotherDatasetOvertakesNothing() {
+    await(quick, node -> naming(node).setRetention("noise", 30_000)).join();
     delayCommands(SECONDS);
     var first = slow.service().orElseThrow().setRetention("noise", 60_000);
     world.runFor(300 * MILLIS);
@@ -152,7 +158,7 @@ class AdminCommandsTest {
     long seen = quick.service().orElseThrow().adminCut();
     await(quick, node -> node.sentAfter(seen).write("noise", oneRow())).join();
     holdUpSlowNode();
-    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> naming(node).delete("noise")).join();
     if (madeAgain) {
       await(quick, node -> node.create("noise")).join();
     }
@@ -171,7 +177,7 @@ class AdminCommandsTest {
     long seen = quick.service().orElseThrow().adminCut();
     await(quick, node -> node.sentAfter(seen).write("noise", oneRow())).join();
     holdUpSlowNode();
-    await(quick, node -> node.setRetention("noise", 60_000)).join();
+    await(quick, node -> naming(node).setRetention("noise", 60_000)).join();
     await(quick, node -> node.setRetention("noise", 0)).join();
     assertOvertaken(await(slow, node -> node.sentAfter(seen).write("noise", oneRow())));
     assertEquals(UNTOUCHED, datasetsLater());
@@ -183,7 +189,7 @@ class AdminCommandsTest {
     long seen = quick.service().orElseThrow().adminCut();
     holdUpSlowNode();
     await(quick, node -> node.sentAfter(seen).write("ozone", oneRow())).join();
-    await(quick, node -> node.delete("ozone")).join();
+    await(quick, node -> naming(node).delete("ozone")).join();
     assertOutdated(await(slow, node -> node.sentAfter(seen).write("ozone", oneRow())));
     assertEquals(UNTOUCHED, datasetsLater());
   }
@@ -191,14 +197,14 @@ class AdminCommandsTest {
   @Test
   void aDeletionOutdatesNoWriteToAnotherDataset() {
     long seen = await(quick, node -> node.create("ozone")).join();
-    await(quick, node -> node.delete("ozone")).join();
+    await(quick, node -> naming(node).delete("ozone")).join();
     var write = await(quick, node -> node.sentAfter(seen).write("noise", oneRow()));
     assertFalse(write.isCompletedExceptionally(), "the write was refused");
   }
 
   @Test
   void aWriteThatWasStoredIsNotCalledOutdated() {
-    await(slow, node -> node.setRetention("noise", 60_000)).join();
+    await(slow, node -> naming(node).setRetention("noise", 60_000)).join();
     world
         .network()
         .setWrapper(
@@ -218,7 +224,7 @@ class AdminCommandsTest {
   @Test
   void norIsOneThatWasUnderWayWhenAnotherDatasetsRetentionWasLifted() {
     await(quick, node -> node.create("ozone")).join();
-    await(slow, node -> node.setRetention("ozone", 60_000)).join();
+    await(slow, node -> naming(node).setRetention("ozone", 60_000)).join();
     world
         .network()
         .setWrapper(
@@ -273,10 +279,10 @@ class AdminCommandsTest {
 
   @Test
   void aDeletionThatLayAtAPausedNodeDoesNotRunAfterItsCopyHas() {
-    var late = lieAtPausedNode(node -> node.delete("noise"));
-    await(quick, node -> node.delete("noise")).join();
+    var late = lieAtPausedNode(node -> naming(node).delete("noise"));
+    await(quick, node -> naming(node).delete("noise")).join();
     await(quick, node -> node.write("noise", oneRow())).join();
-    wakeAndAssertRefused(late);
+    wakeAndAssertRefused(late, Refusal.Reason.OUTDATED);
     assertEquals(1, count());
   }
 
@@ -287,35 +293,60 @@ class AdminCommandsTest {
     assertTrue(world.runUntil(() -> slow.service().isPresent(), 10 * SECONDS));
     world.runFor(startedMillis * MILLIS);
     slow.host().pause();
-    var late = slow.service().orElseThrow().delete("noise");
+    var late = naming(slow.service().orElseThrow()).delete("noise");
     world.runFor(10 * SECONDS);
-    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> naming(node).delete("noise")).join();
     await(quick, node -> node.write("noise", oneRow())).join();
-    wakeAndAssertRefused(late);
+    // A node that has no ledger yet refuses at once.
+    wakeAndAssertRefused(
+        late, startedMillis == 0 ? Refusal.Reason.UNAVAILABLE : Refusal.Reason.OUTDATED);
     assertEquals(1, count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatLayAtASuspendedMachine(boolean namesCut) {
+    assertDeletionAtSuspendedMachineIsRefused(false, namesCut);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatLayAtAMachineWhoseClocksAllStoodStill(boolean namesCut) {
+    assertDeletionAtSuspendedMachineIsRefused(true, namesCut);
+  }
+
+  /** A number that is higher than any reply's would pass after every later command. */
+  @ParameterizedTest
+  @ValueSource(longs = {Changes.ANY_ADMIN_CUT, 999_999})
+  void whatDropsReadingsNeedsAnAdminCutThatHasBeen(long named) {
+    assertCutRequired(await(slow, node -> node.sentAfter(named).delete("noise")));
+    assertCutRequired(await(slow, node -> node.sentAfter(named).setRetention("noise", 60_000)));
+    assertEquals(UNTOUCHED, datasetsLater());
+
+    await(slow, node -> naming(node).setRetention("noise", 60_000)).join();
+    assertCutRequired(await(slow, node -> node.sentAfter(named).setRetention("noise", 59_999)));
+    await(slow, node -> node.sentAfter(named).setRetention("noise", 60_000)).join();
+    await(slow, node -> node.sentAfter(named).setRetention("noise", 60_001)).join();
+    assertEquals(List.of(60_001L), retentionsLater());
   }
 
   @Test
-  void norDoesOneThatLayAtASuspendedMachine() {
-    wakeAndAssertRefused(deleteAtSuspendedMachine(false));
-    assertEquals(1, count());
+  void aNodeThatIsBehindJudgesARetentionByThePresentOne() {
+    await(slow, node -> naming(node).setRetention("noise", 30_000)).join();
+    holdUpSlowNode();
+    await(quick, node -> node.setRetention("noise", 0)).join();
+    assertCutRequired(await(slow, node -> node.setRetention("noise", 60_000)));
+    assertEquals(UNTOUCHED, datasetsLater());
   }
 
-  @Test
-  @ExpectedToFail("the late deletion ran")
-  void norOneThatLayAtAMachineWhoseClocksAllStoodStill() {
-    var late = deleteAtSuspendedMachine(true);
-    assertTrue(world.runUntil(late::isDone, 10 * SECONDS));
-    assertTrue(late.isCompletedExceptionally(), "the late deletion ran");
-    assertEquals(1, count());
-  }
-
-  private CompletableFuture<Long> deleteAtSuspendedMachine(boolean stopsWallClock) {
+  private void assertDeletionAtSuspendedMachineIsRefused(boolean stopsWallClock, boolean namesCut) {
     world.runFor(SECONDS);
+    Service gateway = slow.service().orElseThrow();
+    Changes sent = namesCut ? naming(gateway) : gateway;
     slow.host().pause();
     long sinceNanos = world.nowNanos();
     world.runFor(10 * SECONDS);
-    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> naming(node).delete("noise")).join();
     await(quick, node -> node.write("noise", oneRow())).join();
     slow.host().hideFromMonotonicClock(world.nowNanos() - sinceNanos);
     if (stopsWallClock) {
@@ -324,23 +355,34 @@ class AdminCommandsTest {
     slow.host().resume();
     // It reads its peers' sockets before the client's.
     world.runFor(SECONDS);
-    return slow.service().orElseThrow().delete("noise");
+    wakeAndAssertRefused(
+        sent.delete("noise"),
+        namesCut ? Refusal.Reason.OUTDATED : Refusal.Reason.ADMIN_CUT_REQUIRED);
+    assertEquals(1, count());
   }
 
   @Test
   void aRetentionThatLayAtAPausedNodeDoesNotUndoALaterOne() {
-    var late = lieAtPausedNode(node -> node.setRetention("noise", 60_000));
+    var late = lieAtPausedNode(node -> naming(node).setRetention("noise", 60_000));
     await(quick, node -> node.setRetention("noise", 0)).join();
-    wakeAndAssertRefused(late);
+    wakeAndAssertRefused(late, Refusal.Reason.OUTDATED);
     assertEquals(UNTOUCHED, datasetsLater());
-    await(slow, node -> node.setRetention("noise", 60_000)).join();
+    await(slow, node -> naming(node).setRetention("noise", 60_000)).join();
+  }
+
+  @Test
+  void norDoesOneThatNeedsNoAdminCut() {
+    var late = lieAtPausedNode(node -> node.setRetention("noise", 0));
+    await(quick, node -> naming(node).setRetention("noise", 60_000)).join();
+    wakeAndAssertRefused(late, Refusal.Reason.UNAVAILABLE);
+    assertEquals(List.of(60_000L), retentionsLater());
   }
 
   @Test
   void aWriteThatLayAtAPausedNodeDoesNotBringADeletedDatasetBack() {
     var late = lieAtPausedNode(node -> node.write("noise", oneRow()));
-    await(quick, node -> node.delete("noise")).join();
-    wakeAndAssertRefused(late);
+    await(quick, node -> naming(node).delete("noise")).join();
+    wakeAndAssertRefused(late, Refusal.Reason.UNAVAILABLE);
     assertEquals(List.of(), datasetsLater());
   }
 
@@ -350,7 +392,7 @@ class AdminCommandsTest {
     for (int stall = 0; stall < 5; stall++) {
       slow.host().pause();
       if (stall == 0) {
-        await(quick, node -> node.delete("ozone")).join();
+        await(quick, node -> naming(node).delete("ozone")).join();
       }
       world.runFor(2 * SECONDS);
       slow.host().resume();
@@ -376,13 +418,13 @@ class AdminCommandsTest {
     stalled.host().pause();
     world.runFor(seconds * SECONDS);
     stalled.host().resume();
-    await(stalled, node -> node.delete("noise")).join();
+    await(stalled, node -> naming(node).delete("noise")).join();
     assertEquals(List.of(), datasetsLater());
   }
 
   @Test
   void andALongerRetentionOrACreationThatChangesNothing() {
-    await(slow, node -> node.setRetention("noise", 60_000)).join();
+    await(slow, node -> naming(node).setRetention("noise", 60_000)).join();
     var late = lieAtPausedNode(node -> node.setRetention("noise", 600_000));
     slow.host().resume();
     assertEquals(List.of(600_000L), retentionsLater());
@@ -398,11 +440,11 @@ class AdminCommandsTest {
   @Test
   void aDeletionThatWasUnderWayAtAStallDoesNotRunAfterItsCopyHas() {
     delayCommands(3 * SECONDS);
-    var first = slow.service().orElseThrow().delete("noise");
+    var first = naming(slow.service().orElseThrow()).delete("noise");
     world.runFor(200 * MILLIS);
     slow.host().pause();
     delayCommands(0);
-    await(quick, node -> node.delete("noise")).join();
+    await(quick, node -> naming(node).delete("noise")).join();
     await(quick, node -> node.write("noise", oneRow())).join();
     world.runFor(2 * SECONDS);
     slow.host().resume();
@@ -419,10 +461,10 @@ class AdminCommandsTest {
     return done;
   }
 
-  private void wakeAndAssertRefused(CompletableFuture<?> late) {
+  private void wakeAndAssertRefused(CompletableFuture<?> late, Refusal.Reason reason) {
     slow.host().resume();
     world.runFor(5 * SECONDS);
-    assertEquals(Refusal.Reason.UNAVAILABLE, ((Refusal) late.exceptionNow()).reason());
+    assertEquals(reason, ((Refusal) late.exceptionNow()).reason());
   }
 
   /** For the next half second it hears nothing, as if it were paused. */
@@ -445,6 +487,10 @@ class AdminCommandsTest {
 
   private static void assertOutdated(CompletableFuture<?> done) {
     assertEquals(Refusal.Reason.OUTDATED, ((Refusal) done.exceptionNow()).reason());
+  }
+
+  private static void assertCutRequired(CompletableFuture<?> done) {
+    assertEquals(Refusal.Reason.ADMIN_CUT_REQUIRED, ((Refusal) done.exceptionNow()).reason());
   }
 
   private static Rows oneRow() {

@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Service;
@@ -41,7 +42,7 @@ class DeafReplicaTest {
     rig.health().await();
     Service any = rig.anyNode().service().orElseThrow();
     await(any.create("noise"));
-    await(any.setRetention("noise", 15_000));
+    await(naming(any).setRetention("noise", 15_000));
     world.runFor(SECONDS);
     List<String> replicas = await(any.status()).tiles().getFirst().replicas();
     List<Member> members = rig.cluster().members();

@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -62,8 +63,8 @@ class EarliestCutTest {
       if (i % 50 == 0) {
         var _ =
             i % 250 == 0
-                ? anyNode().delete("noise")
-                : anyNode().setRetention("noise", i % 100 * 1_000L);
+                ? naming(anyNode()).delete("noise")
+                : naming(anyNode()).setRetention("noise", i % 100 * 1_000L);
       }
       world.runFor(MILLIS);
     }
@@ -102,7 +103,7 @@ class EarliestCutTest {
   @Test
   void aWriteThatWasSentAgainAfterItsRetentionWasLiftedIsNotCalledExpired() {
     Service node = gateway.service().orElseThrow();
-    await(node.setRetention("noise", 60_000));
+    await(naming(node).setRetention("noise", 60_000));
     world.network().setDelay((_, _, message) -> message instanceof Appended ? 400 * MILLIS : 0);
     var rows = new RowsBuilder(1);
     rows.add("mic", world.nowMillis() - 120_000, 1, 2, 3);
@@ -124,7 +125,7 @@ class EarliestCutTest {
     world.runFor(20 * MILLIS);
     world.network().setDelay((_, _, _) -> 0);
     assertEquals(0, await(written).expired());
-    await(node.setRetention("noise", 60_000));
+    await(naming(node).setRetention("noise", 60_000));
     await(node.setRetention("noise", 0));
     // Later writes make the writers forget that they have seen the batch.
     for (int i = 0; i < 110; i++) {

@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -90,7 +91,7 @@ class ManyRegionsTest {
   /** Each longer retention adds a tile. */
   private void makeTiles(int count) {
     for (int hours = 1; hours <= count; hours++) {
-      await(service.setRetention("speed", hours * 3_600_000L)).join();
+      await(naming(service).setRetention("speed", hours * 3_600_000L)).join();
     }
     world.runFor(2 * SECONDS);
   }

@@ -1,6 +1,7 @@
 package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -38,7 +39,7 @@ class ManyTilesHeatMapTest {
     await(service.create("speed"));
     Box box = PIECE.box();
     for (int day = 1; day <= TILES; day++) {
-      await(service.setRetention("speed", day * DAY_MILLIS));
+      await(naming(service).setRetention("speed", day * DAY_MILLIS));
       var rows = new RowsBuilder(Piece.CELLS);
       for (int cell = 0; cell < Piece.CELLS; cell++) {
         rows.add(

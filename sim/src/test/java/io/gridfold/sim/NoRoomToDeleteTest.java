@@ -1,6 +1,7 @@
 package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,7 +22,7 @@ class NoRoomToDeleteTest {
 
     host.disk().setRefusesToDelete(true);
     scene.feed(node, 3 * SECONDS);
-    var _ = node.service().orElseThrow().delete("other");
+    var _ = naming(node.service().orElseThrow()).delete("other");
     scene.awaitTrim();
     scene.world.runFor(2 * SECONDS);
     int files = host.disk().paths().size();

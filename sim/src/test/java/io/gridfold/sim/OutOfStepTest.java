@@ -2,6 +2,7 @@ package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -116,8 +117,8 @@ class OutOfStepTest {
     Service node = service(scene.rig.health().inLedger("leader").getFirst());
     await(scene, node.create("noise")).join();
     scene.swallow((_, message) -> message instanceof AdminCommand);
-    var retained = node.setRetention("noise", 60_000);
-    var deleted = node.delete("noise");
+    var retained = naming(node).setRetention("noise", 60_000);
+    var deleted = naming(node).delete("noise");
     scene.world.runFor(200 * MILLIS);
     scene.swallow((_, message) ->
         message instanceof LedgerMessage.TellCut
@@ -143,11 +144,11 @@ class OutOfStepTest {
             && (message instanceof LedgerMessage.Entries
                 || message instanceof LedgerMessage.LedgerImage));
 
-    await(scene, service(other).setRetention("noise", 3_600_000)).join();
+    await(scene, naming(service(other)).setRetention("noise", 3_600_000)).join();
     var old = new RowsBuilder(1).add("mic", scene.world.nowMillis() - 7_200_000, 1, 2, 3);
     var written = service(gateway).write("noise", old.build());
     scene.passCuts(other, 20);
-    await(scene, service(other).setRetention("noise", 1_800_000)).join();
+    await(scene, naming(service(other)).setRetention("noise", 1_800_000)).join();
     scene.passCuts(other, 10);
     scene.swallow((_, _) -> false);
 

@@ -1,6 +1,7 @@
 package io.gridfold.sim;
 
 import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.client.Client.naming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -302,7 +303,7 @@ class RetentionTest {
   }
 
   private void retain(long millis) {
-    call(node -> node.setRetention("noise", millis));
+    call(node -> naming(node).setRetention("noise", millis));
   }
 
   private Written write(int... days) {

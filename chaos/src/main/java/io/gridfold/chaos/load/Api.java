@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ public final class Api implements AutoCloseable {
 
   private static final Duration STREAM_PATIENCE = Duration.ofSeconds(20);
 
+  private static final String ADMIN_CUT = "Gridfold-Admin-Cut";
+
   /** Reads the body of a success and returns its cut. A runtime exception means it is malformed. */
   interface BodyReader {
     long read(HttpResponse<?> response, InputStream body) throws IOException;
@@ -50,6 +53,7 @@ public final class Api implements AutoCloseable {
   private final HttpClient client;
   private final @Nullable String token;
   private final Map<Target, String> clusterIds = new ConcurrentHashMap<>();
+  private final AtomicLong adminCut = new AtomicLong();
 
   public Api(History history, @Nullable String token, @Nullable Path caFile)
       throws IOException, GeneralSecurityException {
@@ -80,6 +84,11 @@ public final class Api implements AutoCloseable {
   HttpRequest.Builder request(Target node, String path) {
     var request = HttpRequest.newBuilder(URI.create(node.url() + path)).timeout(PATIENCE);
     return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  /** A request that may drop readings, and so names the highest admin cut of any reply. */
+  HttpRequest.Builder destructive(Target node, String path) {
+    return request(node, path).header(ADMIN_CUT, Long.toString(adminCut.get()));
   }
 
   public boolean isReady(Target node) {
@@ -118,6 +127,10 @@ public final class Api implements AutoCloseable {
     try {
       var response = client.send(built, HttpResponse.BodyHandlers.ofInputStream());
       noteCluster(node, response);
+      response
+          .headers()
+          .firstValueAsLong(ADMIN_CUT)
+          .ifPresent(seen -> adminCut.accumulateAndGet(seen, Math::max));
       try (var body = new WatchedStream(response.body(), STREAM_PATIENCE)) {
         if (response.statusCode() == 200) {
           cut = reader.read(response, body);

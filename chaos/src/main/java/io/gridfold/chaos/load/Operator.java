@@ -13,7 +13,7 @@ public record Operator(Api api, History history) {
   boolean retain(Target node, String dataset, int seconds) {
     String body = "{\"retention\": " + (seconds == 0 ? "null" : "\"" + seconds + "s\"") + "}";
     var request =
-        api.request(node, "/v1/datasets/" + dataset + "/retention")
+        api.destructive(node, "/v1/datasets/" + dataset + "/retention")
             .header("Content-Type", "application/json")
             .PUT(BodyPublishers.ofString(body));
     Call call = api.json(node, request).call();
@@ -22,7 +22,7 @@ public record Operator(Api api, History history) {
   }
 
   Call delete(Target node, String dataset) {
-    Call call = api.json(node, api.request(node, "/v1/datasets/" + dataset).DELETE()).call();
+    Call call = api.json(node, api.destructive(node, "/v1/datasets/" + dataset).DELETE()).call();
     history.add(new Event.Delete(call, dataset));
     return call;
   }

@@ -82,7 +82,7 @@ class LimitsIT {
     fillTheConnections(asks);
 
     assertEquals(DAYS * 1025, count());
-    inParallel(DATASETS, 16, at -> insist(at, Ask.of("a deletion", 200, "DELETE " + path(at))));
+    inParallel(DATASETS, 16, this::delete);
     for (int node = 0; node < NODES; node++) {
       awaitEverythingBack(node, before.get(node));
     }
@@ -128,6 +128,29 @@ class LimitsIT {
                 .matches("(?s).*\"tile_count\":1[1-9][0-9]{2}\\D.*"));
   }
 
+  /** Each deletion outdates the admin cut that the others have named. */
+  private void delete(int dataset) throws Exception {
+    var seen = new AtomicReference<>("0");
+    Gridfold.await(
+        "a deletion",
+        () -> {
+          Ask.Reply reply;
+          do {
+            String header = "Gridfold-Admin-Cut: " + seen.get() + "\r\n";
+            reply =
+                tryOnce(
+                    dataset,
+                    Ask.of("a deletion", 200, "DELETE " + path(dataset), header, new byte[0]));
+            cluster
+                .get(dataset % NODES, "/healthz")
+                .headers()
+                .firstValue("Gridfold-Admin-Cut")
+                .ifPresent(seen::set);
+          } while (reply.status() == 409);
+          return !reply.isPassing();
+        });
+  }
+
   private long count() throws Exception {
     String reply = insist(0, Ask.of("a count", 200, "GET " + TILED + "/aggregate")).start();
     return Long.parseLong(reply.replaceAll("(?s).*\"count\":([0-9]+).*", "$1"));
@@ -140,9 +163,11 @@ class LimitsIT {
   private Ask.Reply tryOnce(int number, Ask ask) throws IOException {
     assertAllRun();
     Ask.Reply reply = ask.send(url(number));
-    // An attempt that was left in doubt may have deleted the dataset.
-    boolean gone = reply.status() == 404 && ask.head().startsWith("DELETE");
-    assertTrue(reply.status() == ask.expected() || reply.isPassing() || gone, ask + ": " + reply);
+    // An attempt that was left in doubt may have deleted the dataset, or another came first.
+    boolean overtaken =
+        (reply.status() == 404 || reply.status() == 409) && ask.head().startsWith("DELETE");
+    assertTrue(
+        reply.status() == ask.expected() || reply.isPassing() || overtaken, ask + ": " + reply);
     return reply;
   }
 

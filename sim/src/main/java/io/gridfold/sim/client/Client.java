@@ -1,5 +1,6 @@
 package io.gridfold.sim.client;
 
+import io.gridfold.api.Changes;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Answer;
 import io.gridfold.api.Service.Written;
@@ -151,11 +152,16 @@ public final class Client {
         () -> {});
   }
 
+  /** A node's changes for a client that names the admin cut which that node has just shown it. */
+  public static Changes naming(Service node) {
+    return node.sentAfter(node.adminCut());
+  }
+
   public void setRetention(Member node, Dataset dataset, long retentionMillis) {
     dataset.retain(retentionMillis);
     var request = request("retain", dataset + " " + retentionMillis, node, Outcome.IGNORE);
     request.change(
-        service -> service.setRetention(dataset.name(), retentionMillis),
+        service -> naming(service).setRetention(dataset.name(), retentionMillis),
         _ -> {},
         () -> request.seeMissing(dataset));
   }
@@ -164,7 +170,10 @@ public final class Client {
     if (node.service().isPresent()) {
       Attempt attempt = dataset.delete(history.highestCut());
       request("delete", dataset, node, Outcome.IGNORE)
-          .change(service -> service.delete(dataset.name()), attempt::acknowledge, attempt::refuse);
+          .change(
+              service -> naming(service).delete(dataset.name()),
+              attempt::acknowledge,
+              attempt::refuse);
     }
   }
 
