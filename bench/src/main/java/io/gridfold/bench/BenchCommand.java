@@ -19,15 +19,18 @@ import io.gridfold.bench.run.Meeting;
 import io.gridfold.bench.run.Plan;
 import io.gridfold.bench.run.Report;
 import io.gridfold.bench.run.Run;
+import io.gridfold.bench.run.ScaleSearch;
 import io.gridfold.bench.run.Step;
 import io.gridfold.bench.run.StepResult;
 import io.gridfold.bench.run.Timeline;
+import io.gridfold.client.Gridfold;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -47,21 +50,36 @@ public final class BenchCommand implements Callable<Integer> {
   private static final Duration QUERY_SEARCH_STEP = Duration.ofSeconds(15);
   private static final Duration FEED_SEARCH_STEP = Duration.ofSeconds(30);
 
+  /** A request may be on its way this long, while the horizon moves on. */
+  private static final Duration RETENTION_SLACK = Duration.ofSeconds(30);
+
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private WorkloadOptions workload = new WorkloadOptions();
   @Mixin private DrillOptions drill = new DrillOptions();
   @Mixin private ClusterOptions local = new ClusterOptions();
   @Mixin private AccessOptions remote = new AccessOptions();
 
-  @Option(
-      names = "--search",
-      description = "Find the highest query rate with p99 <= 50 ms and p99.9 <= 200 ms.")
+  @Option(names = "--search", description = "Find the highest query rate that is held.")
   private boolean search;
 
   @Option(
       names = "--search-feed",
       description = "Find the highest reading rate with the usual queries at p99 <= 200 ms.")
   private boolean searchFeed;
+
+  @Option(
+      names = "--search-scale",
+      split = ",",
+      paramLabel = "N",
+      description = "Find the highest of these scales that is held, each on a new cluster.")
+  private List<Double> scales = new ArrayList<>();
+
+  @Option(
+      names = "--retention",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "How long the datasets keep readings (for ever).")
+  private @Nullable Duration retention;
 
   /**
    * Shows a fault as a program would see it. It is off because it costs several times the CPU and
@@ -132,9 +150,43 @@ public final class BenchCommand implements Callable<Integer> {
   public Report measure(PrintWriter log) throws Exception {
     boolean ownCluster = remote.urls.isEmpty();
     drill.check(ownCluster, search, searchFeed);
-    if ((search || searchFeed) && !workload.hasSteps()) {
+    if ((search || searchFeed || !scales.isEmpty()) && !workload.hasSteps()) {
       throw new IllegalArgumentException("a search needs a --duration above 0");
     }
+    checkRetention();
+    if (scales.isEmpty()) {
+      return measureOnce(ownCluster, log);
+    }
+    if (!ownCluster
+        || !local.canStartSeveral()
+        || search
+        || searchFeed
+        || workload.hasRates()
+        || !drill.drills.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--search-scale takes no --url, --dir, --queries, --feed, --drill or other search, and --load-cores only with --cores");
+    }
+    scales.forEach(FleetOptions::cars);
+    return ScaleSearch.run(
+        scales,
+        scale -> {
+          workload.scale = scale;
+          return measureOnce(true, log);
+        },
+        log);
+  }
+
+  /** The oracle knows no horizon, so nothing that it checks may come near one. */
+  private void checkRetention() {
+    Duration least = drill.reach(workload.plan(1, Clock.millis())).plus(RETENTION_SLACK);
+    if (retention != null && retention.compareTo(least) < 0) {
+      throw new IllegalArgumentException(
+          "--retention must cover all that this run writes and asks for: %ds or more, not %ds"
+              .formatted(Math.ceilDiv(least.toMillis(), 1_000), retention.toSeconds()));
+    }
+  }
+
+  private Report measureOnce(boolean ownCluster, PrintWriter log) throws Exception {
     try (Meeting meeting = meeting(ownCluster);
         LocalCluster cluster =
             ownCluster
@@ -148,19 +200,32 @@ public final class BenchCommand implements Callable<Integer> {
         Processes.pinSelf(local.loadCores);
       }
       workload.fleet.seed = meeting.agree(workload.fleet.seed);
-      Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
-      String dataset = "kestrel-" + plan.startMillis();
-      log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
+      String dataset = "kestrel-" + meeting.agree(Clock.millis());
       Access access = remote.access(urls, dataset);
+      if (retention != null && meeting.leads()) {
+        createDatasets(access, retention);
+      }
+      Plan plan = workload.plan(urls.size(), meeting.agree(Clock.millis()));
+      log.printf("seed %d, dataset %s%n%s%n", plan.world().seed(), dataset, plan.workload());
       int connections = remote.connections(drill.floodsQueries());
       try (var target =
               javaClient
-                  ? new ClientTarget(remote.client(urls), dataset, urls.size(), connections)
+                  ? new ClientTarget(remote.client(urls), access, connections)
                   : new HttpTarget(access, connections).goingHome(!inTurn);
           var api = new Api(access)) {
         var traffic = new Traffic(target, workload.patience());
         return drive(plan, traffic, api, meeting, cluster, log);
       }
+    }
+  }
+
+  private void createDatasets(Access access, Duration kept) throws IOException {
+    Gridfold client = remote.client(access.urls()).build();
+    for (int number = 0; number < workload.datasets; number++) {
+      client.request(
+          "PUT",
+          "/v1/datasets/%s?retention=%dms".formatted(access.dataset(number), kept.toMillis()),
+          null);
     }
   }
 
@@ -181,7 +246,7 @@ public final class BenchCommand implements Callable<Integer> {
       PrintWriter log)
       throws Exception {
     List<Step> rates = workload.steps(plan);
-    Monitor monitor = meeting.leads() ? new Probe(api, traffic.balancer()) : Monitor.NONE;
+    Monitor monitor = meeting.leads() ? new Probe(api, traffic.balancer(), cluster) : Monitor.NONE;
     var run = new Run(plan, traffic, monitor, meeting, log);
     Run.Preload preload = run.preload();
     var timeline = new Timeline(traffic, monitor, timelineEvery, log);
@@ -197,7 +262,9 @@ public final class BenchCommand implements Callable<Integer> {
           preload.readings() / preload.seconds(), workload.stepLength(FEED_SEARCH_STEP));
     }
     var steps = new ArrayList<>(capacity.steps());
-    if (!search && !searchFeed && workload.hasSteps()) {
+    if (!scales.isEmpty()) {
+      steps.add(run.attempt(rates.getFirst(), workload.stepLength(), Goal.HELD));
+    } else if (!search && !searchFeed && workload.hasSteps()) {
       for (Step step : rates) {
         steps.add(run.step(step));
       }
@@ -213,19 +280,23 @@ public final class BenchCommand implements Callable<Integer> {
     run.stopFeed();
     long checkNanos = Clock.nanos();
     Verdict verdict = run.check();
+    var found = new LinkedHashMap<>(capacity.found());
+    found.putAll(drills.found());
     return new Report(
         Report.FORMAT,
         plan.world().seed(),
-        plan.workload().toString(),
+        plan.workload()
+            + (plan.datasets() == 1 ? "" : "; " + plan.datasets() + " datasets")
+            + (retention == null ? "" : "; kept for " + retention.toSeconds() + " s"),
         traffic.target().nodes(),
         plan.cars(),
-        searchFeed && !search ? Goal.FEED : Goal.KESTREL,
+        searchFeed && !search ? Goal.FEED : Goal.HELD,
         preload,
         steps,
         drilled,
         moments,
         verdict,
         Clock.secondsSince(checkNanos),
-        capacity.found());
+        found);
   }
 }

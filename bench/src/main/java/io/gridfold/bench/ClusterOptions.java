@@ -58,6 +58,11 @@ public final class ClusterOptions {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   private List<String> settings = new ArrayList<>();
 
+  /** A folder takes one cluster, and unpinned nodes of a second would inherit the load's cores. */
+  boolean canStartSeveral() {
+    return dir == null && (loadCores == null || cores != null);
+  }
+
   /** The one range that a list of adjoining ranges makes up. */
   static String joined(String ranges) {
     if (!ranges.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {

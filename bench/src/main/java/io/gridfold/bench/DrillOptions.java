@@ -1,10 +1,13 @@
 package io.gridfold.bench;
 
 import io.gridfold.bench.run.Drills;
+import io.gridfold.bench.run.Plan;
+import io.gridfold.bench.run.Storm;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import picocli.CommandLine.Option;
 
 /** The options for what happens after the steady steps. */
@@ -31,6 +34,13 @@ final class DrillOptions {
   Duration downTime = Duration.ofSeconds(5);
 
   @Option(
+      names = "--back-time",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "How long the load is still timed once that node is up again (2s).")
+  Duration backTime = Duration.ofSeconds(2);
+
+  @Option(
       names = "--gone-time",
       converter = DurationConverter.class,
       paramLabel = "TIME",
@@ -45,10 +55,31 @@ final class DrillOptions {
   Duration outage = Duration.ofMinutes(10);
 
   @Option(
+      names = "--storm-stored",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "How much of its feed each of the storm's cars has stored (20m).")
+  Duration stormStored = Duration.ofMinutes(20);
+
+  @Option(
+      names = "--storm-time",
+      converter = DurationConverter.class,
+      paramLabel = "TIME",
+      description = "The time within which they all want to send it (1m).")
+  Duration stormTime = Duration.ofMinutes(1);
+
+  @Option(
+      names = "--storm-writes",
+      paramLabel = "N",
+      description = "The most of their requests that are open at once (1024).")
+  private int stormWrites = 1_024;
+
+  @Option(
       names = "--recovery-time",
       converter = DurationConverter.class,
       paramLabel = "TIME",
-      description = "The longest that a drill waits for the cluster to be level (5m).")
+      description =
+          "The longest that a drill waits for the cluster to be level, or to store the storm (5m).")
   Duration recoveryTime = Duration.ofMinutes(5);
 
   @Option(
@@ -99,6 +130,14 @@ final class DrillOptions {
     }
   }
 
+  /** How far back a run with these drills writes and asks. */
+  Duration reach(Plan plan) {
+    Drills.Settings settings = settings(Map.of());
+    return drills.stream()
+        .map(drill -> settings.reach(drill, plan.lateness()))
+        .reduce(plan.reach(), BinaryOperator.maxBy(Duration::compareTo));
+  }
+
   boolean floodsQueries() {
     return drills.contains(Drills.Drill.QUERY_FLOOD);
   }
@@ -108,6 +147,7 @@ final class DrillOptions {
     return new Drills.Settings(
         time,
         downTime,
+        backTime,
         goneTime,
         outage,
         recoveryTime,
@@ -115,6 +155,7 @@ final class DrillOptions {
         feedLimit > 0 ? feedLimit : found.getOrDefault("readings_s", 0.0),
         pages,
         watches,
-        watchStep);
+        watchStep,
+        new Storm.Settings(stormStored, stormTime, stormWrites));
   }
 }

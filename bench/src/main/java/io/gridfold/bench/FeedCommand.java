@@ -72,7 +72,7 @@ public final class FeedCommand implements Callable<Integer> {
     var fleet = new Fleet(0, FleetOptions.cars(scale), Plan.PERIOD_MILLIS, originMillis);
     try (var target = new HttpTarget(remote.access(urls, dataset), remote.connections(false))) {
       var traffic = new Traffic(target, new Traffic.Patience(TIMEOUT, TIMEOUT, Optional.empty()));
-      var feed = new Feed(traffic, world, fleet, cars.feed(urls.size(), false));
+      var feed = new Feed(traffic, world, List.of(fleet), cars.feed(urls.size(), false));
       if (!quiet) {
         out.printf(
             "%d cars write to %s; the largest city is at bbox=%s%n",

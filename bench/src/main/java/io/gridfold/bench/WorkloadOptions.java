@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 public final class WorkloadOptions {
   private static final double KESTREL_QUERIES_PER_SECOND = 2_000;
   private static final Duration KESTREL_PRELOAD = Duration.ofMinutes(19);
+  private static final int MOST_DATASETS = 1_000;
   private static final Duration STEP = Duration.ofMinutes(1);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(6);
 
@@ -26,7 +27,13 @@ public final class WorkloadOptions {
       names = "--scale",
       paramLabel = "N",
       description = "Times 2 million cars and 2,000 queries a second (1).")
-  private double scale = 1;
+  double scale = 1;
+
+  @Option(
+      names = "--datasets",
+      paramLabel = "N",
+      description = "How many datasets, of Zipf sizes, share those cars and queries (1).")
+  int datasets = 1;
 
   @Option(
       names = "--queries",
@@ -110,6 +117,13 @@ public final class WorkloadOptions {
   private @Nullable Duration slowWrite;
 
   public Plan plan(int nodes, long startMillis) {
+    if (datasets < 1
+        || datasets > MOST_DATASETS
+        || (datasets > 1 && FleetOptions.cars(scale) < 10 * datasets)) {
+      throw new IllegalArgumentException(
+          "--datasets is from 1 to %d, and a tenth of the cars at most, not %d"
+              .formatted(MOST_DATASETS, datasets));
+    }
     Workload base = fleet.base();
     var workload =
         new Workload(fleet.world(scale), queries.over(base.queries()), base.sharesCores());
@@ -118,6 +132,7 @@ public final class WorkloadOptions {
         workload,
         fleet.feed(nodes, true),
         FleetOptions.cars(scale),
+        datasets,
         startMillis,
         preload == null ? Duration.ofMillis(reachMillis) : preload,
         history,
@@ -130,8 +145,17 @@ public final class WorkloadOptions {
     return duration == null ? byDefault : duration;
   }
 
+  Duration stepLength() {
+    return stepLength(STEP);
+  }
+
   boolean hasSteps() {
-    return stepLength(STEP).isPositive();
+    return stepLength().isPositive();
+  }
+
+  /** Whether any rate is given apart from the scale. */
+  boolean hasRates() {
+    return !queryRates.isEmpty() || !feedRates.isEmpty();
   }
 
   public Traffic.Patience patience() {
@@ -149,7 +173,7 @@ public final class WorkloadOptions {
       }
       for (double rate :
           queryRates.isEmpty() ? List.of(KESTREL_QUERIES_PER_SECOND * scale) : queryRates) {
-        steps.add(new Step("step", rate, feed, Step.Event.waiting(stepLength(STEP))));
+        steps.add(new Step("step", rate, feed, Step.Event.waiting(stepLength())));
       }
     }
     return steps;

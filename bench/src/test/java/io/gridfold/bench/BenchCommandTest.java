@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,9 @@ class BenchCommandTest {
   private static final String SMALL =
       "--scale 0.0002 --preload 3m --window 1m --rows 4 --preload-rows 200 --queries 100"
           + " --warm-up 0 --settle 0 --duration 1s --late 0.2 --repeats 0.2";
+
+  private static final String STORM =
+      " --drill storm --storm-time 200ms --drill-time 200ms --storm-writes 16";
 
   @TempDir Path dir;
 
@@ -166,6 +170,65 @@ class BenchCommandTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"NONE, 0, 0", "PUTS_OFF_LATE_WRITES, 5, 0", "REFUSES_LATE_WRITES, 0, 5"})
+  void aStormIsStoredWholeAndItsRefusalsAreNotLiveOnes(Flaw flaw, int putOff, int failed)
+      throws IOException {
+    try (var store = new ListStore(flaw)) {
+      Report report = bench(store, STORM + " --retention 30m", 0);
+      StepResult storm = report.drills().getFirst();
+      String note =
+          "19200 late rows all stored after \\S+ s, %d writes put off, %d failed.*"
+              .formatted(putOff, failed);
+      assertTrue(storm.note().matches(note), storm.note());
+      assertEquals(0, storm.counts().getOrDefault(Tally.RETRIES, 0L));
+      assertEquals(0, report.found().get("storm_unstored"));
+      assertTrue(putOff == 0 || report.found().get("storm_s") >= 1, storm.note());
+    }
+  }
+
+  @Test
+  void aStormsRowsAreCheckedEvenBeyondTheUsualWindows() throws IOException {
+    try (var store = new ListStore(Flaw.DROPS_LATE_ROWS)) {
+      assertEquals(1, bench(store, STORM, 1).verdict().wrong());
+    }
+  }
+
+  @Test
+  void aStormThatIsNotStoredInTimeSaysSo() throws IOException {
+    try (var store = new ListStore(Flaw.PUTS_OFF_LATE_WRITES)) {
+      Report report = bench(store, STORM + " --recovery-time 100ms", 0);
+      assertTrue(report.summary().contains("NOT stored"), report.summary());
+      assertTrue(report.found().get("storm_unstored") > 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, 0", "LOSES_REPLIES, 0", "MIXES_DATASETS, 1"})
+  void eachDatasetHasItsOwnAnswersAndRetention(Flaw flaw, int exitCode) throws IOException {
+    try (var store = new ListStore(flaw)) {
+      Report report = bench(store, STORM + " --datasets 8 --retention 30m --mix 0,0,1,1", exitCode);
+      assertTrue(exitCode == 1 || report.verdict().exact() > 0, report.summary());
+      assertEquals(
+          Collections.nCopies(8, 1_800_000L), List.copyOf(store.retentionsMillis().values()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--retention 10m, 630s",
+    "--retention 4m --series 0, 270s",
+    "--retention 21m --drill storm, 1620s"
+  })
+  void aRetentionThatWouldCutAnswersOrWritesIsRefusedAtOnce(String options, String least)
+      throws IOException {
+    try (var store = new ListStore(Flaw.NONE)) {
+      Outcome refused = run(new BenchCommand(), store, SMALL + " " + options);
+      assertTrue(refused.output().contains(least + " or more"), refused.output());
+      assertEquals(0, store.lines().size());
+    }
+  }
+
   @Test
   void aFloodWithoutALimitIsRefusedAtOnce() throws IOException {
     try (var store = new ListStore(Flaw.NONE)) {
@@ -175,15 +238,16 @@ class BenchCommandTest {
     }
   }
 
-  @Test
-  void partsCheckEachOthersReadingsAndMergeTheirResults() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", STORM + " --datasets 3"})
+  void partsCheckEachOthersReadingsAndMergeTheirResults(String options) throws Exception {
     int port;
     try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = free.getLocalPort();
     }
     try (var store = new ListStore(Flaw.LOSES_REPLIES);
         var threads = Executors.newCachedThreadPool()) {
-      String meet = " --meet 127.0.0.1:" + port;
+      String meet = options + " --meet 127.0.0.1:" + port;
       var second = threads.submit(() -> bench(store, meet + " --part 1/2", 0));
       Report first = bench(store, meet + " --part 0/2", 0);
       assertEquals(first.seed(), second.get().seed());

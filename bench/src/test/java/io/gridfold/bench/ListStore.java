@@ -17,7 +17,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,15 +39,29 @@ final class ListStore implements AutoCloseable {
     SWAPS_COLUMNS_AND_ROWS,
     ANSWERS_STALE,
     REFUSES_QUERIES,
+    /** Gives the first late requests 429 with {@code Retry-After}. */
+    PUTS_OFF_LATE_WRITES,
+    /** The same without that header. */
+    REFUSES_LATE_WRITES,
+    DROPS_LATE_ROWS,
+    MIXES_DATASETS,
     WANTS_TOKEN
   }
 
-  private record Row(long timeMillis, long latE7, long lonE7, long valueE6, long cut) {}
+  /** Older than any other row or window of the tests. */
+  private static final long LATE_MILLIS = 11 * 60_000;
+
+  private static final int LATE_REFUSALS = 5;
+
+  private record Row(
+      String dataset, long timeMillis, long latE7, long lonE7, long valueE6, long cut) {}
 
   private final Flaw flaw;
   private final HttpServer server;
   private final Set<String> lines = new HashSet<>();
   private final List<Row> rows = new ArrayList<>();
+  private final Map<String, Long> retentionsMillis = new ConcurrentHashMap<>();
+  private final AtomicInteger lateWrites = new AtomicInteger();
   private long cut;
 
   ListStore(Flaw flaw) throws IOException {
@@ -72,17 +88,32 @@ final class ListStore implements AutoCloseable {
     return Set.copyOf(lines);
   }
 
+  Map<String, Long> retentionsMillis() {
+    return retentionsMillis;
+  }
+
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       String token = exchange.getRequestHeaders().getFirst("Authorization");
+      String dataset = exchange.getRequestURI().getPath().split("/", -1)[3];
       if (flaw == Flaw.WANTS_TOKEN && !"Bearer sesame".equals(token)) {
         reply(exchange, 401, "{\"error\": {\"message\": \"a token is needed\"}}");
       } else if (!url().equals(exchange.getRequestHeaders().getFirst("Gridfold-Cluster"))) {
         reply(exchange, 400, "{\"error\": {\"message\": \"not this cluster\"}}");
+      } else if (exchange.getRequestMethod().equals("PUT")) {
+        retentionsMillis.put(dataset, millis(exchange.getRequestURI().getQuery()));
+        reply(exchange, 200, "{}");
+      } else if ((flaw == Flaw.PUTS_OFF_LATE_WRITES || flaw == Flaw.REFUSES_LATE_WRITES)
+          && body.lines().skip(1).anyMatch(ListStore::late)
+          && lateWrites.incrementAndGet() <= LATE_REFUSALS) {
+        if (flaw == Flaw.PUTS_OFF_LATE_WRITES) {
+          exchange.getResponseHeaders().add("Retry-After", "1");
+        }
+        reply(exchange, 429, "{}");
       } else if (exchange.getRequestMethod().equals("POST")) {
         List<String> sent = body.lines().skip(1).toList();
-        long added = write(sent);
+        long added = write(dataset, sent);
         int status = flaw == Flaw.LOSES_REPLIES && added % 3 == 0 ? 503 : 200;
         String early = flaw == Flaw.ADMITS_EARLY_WRITES ? ", \"earliest_cut\": " + added : "";
         long given =
@@ -95,7 +126,7 @@ final class ListStore implements AutoCloseable {
             "{\"accepted\": %d, \"cut\": %d%s}".formatted(sent.size(), given, early));
       } else {
         int status = flaw == Flaw.REFUSES_QUERIES ? 429 : 200;
-        reply(exchange, status, aggregate(exchange.getRequestURI().getQuery()));
+        reply(exchange, status, aggregate(dataset, exchange.getRequestURI().getQuery()));
       }
     }
   }
@@ -106,14 +137,23 @@ final class ListStore implements AutoCloseable {
     exchange.getResponseBody().write(bytes);
   }
 
-  private synchronized long write(List<String> sent) {
+  private static boolean late(String line) {
+    return Instant.parse(line.split(",", -1)[1]).toEpochMilli()
+        < System.currentTimeMillis() - LATE_MILLIS;
+  }
+
+  private synchronized long write(String dataset, List<String> sent) {
     cut++;
     for (String line : flaw == Flaw.DROPS_ROWS ? sent.subList(1, sent.size()) : sent) {
+      if (flaw == Flaw.DROPS_LATE_ROWS && late(line)) {
+        continue;
+      }
       if (lines.add(line) || flaw == Flaw.KEEPS_REPEATS) {
         String[] field = line.split(",", -1);
         long timeMillis = Instant.parse(field[1]).toEpochMilli();
         rows.add(
             new Row(
+                dataset,
                 timeMillis,
                 fixed(field[2], 7),
                 fixed(field[3], 7),
@@ -128,10 +168,10 @@ final class ListStore implements AutoCloseable {
   /** Leaves time for some queries, and gives a new cut. */
   private long laterCut() {
     LockSupport.parkNanos(50_000_000);
-    return write(List.of());
+    return write("", List.of());
   }
 
-  private synchronized String aggregate(String query) {
+  private synchronized String aggregate(String dataset, String query) {
     Map<String, String> asked =
         Arrays.stream(query.split("&", -1))
             .map(pair -> pair.split("=", 2))
@@ -139,12 +179,15 @@ final class ListStore implements AutoCloseable {
     long[] box =
         Arrays.stream(asked.get("bbox").split(",", -1)).mapToLong(e -> fixed(e, 7)).toArray();
     long at = flaw == Flaw.ANSWERS_STALE ? cut - 2 : cut;
+    long now = System.currentTimeMillis();
+    long horizon = now - retentionsMillis.getOrDefault(dataset, now);
     List<Row> inBox =
         rows.stream()
+            .filter(row -> row.dataset.equals(dataset) || flaw == Flaw.MIXES_DATASETS)
+            .filter(row -> row.timeMillis >= horizon)
             .filter(row -> row.cut <= at && row.lonE7 >= box[0] && row.latE7 >= box[1])
             .filter(row -> row.lonE7 <= box[2] && row.latE7 <= box[3])
             .toList();
-    long now = System.currentTimeMillis();
     long start = time(asked.get("from"), now);
     long end = time(asked.get("to"), now);
     if (asked.containsKey("cols")) {

@@ -123,6 +123,9 @@ public final class PeersCommand implements Callable<Integer> {
     try (var server = new QuestDbServer(cluster.port, cluster.port + 1, cluster.cores, settings);
         var meeting = new Meeting(0, 1, null)) {
       Plan plan = workload.plan(PRELOAD_NODES, Clock.millis());
+      if (plan.datasets() > 1) {
+        throw new IllegalArgumentException("QuestDB here takes one dataset");
+      }
       if (plan.world().cities() > 40) {
         throw new IllegalArgumentException("QuestDB's rollups here need 40 cities or fewer");
       }

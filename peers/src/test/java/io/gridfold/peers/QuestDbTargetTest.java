@@ -47,7 +47,8 @@ class QuestDbTargetTest {
       Duration minute = Duration.ofMinutes(1);
       var traffic = new Traffic(target, new Traffic.Patience(minute, minute, Optional.empty()));
       var fleet = new Fleet(0, 2_000, 5_000, now - 1_200_000);
-      var feed = new Feed(traffic, world, fleet, new Feed.Settings(1, 1_000, 500, 0.1, true));
+      var feed =
+          new Feed(traffic, world, List.of(fleet), new Feed.Settings(1, 1_000, 500, 0.1, true));
       feed.loadHistory(() -> now);
       feed.awaitHistory();
       assertTrue(target.catchUp(0));
@@ -58,8 +59,7 @@ class QuestDbTargetTest {
       }
       target.stop();
       assertEquals(
-          new Verdict(60, 0, 0, List.of()),
-          new Oracle(world, List.of(feed.receipts())).check(answers));
+          new Verdict(60, 0, 0, List.of()), new Oracle(world, feed.receipts()).check(answers));
     }
   }
 }

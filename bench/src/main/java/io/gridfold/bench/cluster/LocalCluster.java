@@ -1,6 +1,7 @@
 package io.gridfold.bench.cluster;
 
 import io.gridfold.bench.http.Json;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -110,6 +111,19 @@ public final class LocalCluster implements AutoCloseable {
 
   public ShrinkingDisk lastDisk() {
     return Objects.requireNonNull(lastDisk);
+  }
+
+  /** The bytes in all of the cluster's files. */
+  public long folderBytes() {
+    return bytes(dir.toFile());
+  }
+
+  /** Unlike a walk by {@link Files}, this passes over files that are deleted meanwhile. */
+  private static long bytes(File file) {
+    File[] entries = file.listFiles();
+    return entries == null
+        ? file.length()
+        : Stream.of(entries).mapToLong(LocalCluster::bytes).sum();
   }
 
   public int size() {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a cluster's figures from {@code /metrics} and {@code /v1/status}. */
@@ -22,8 +23,10 @@ public final class Probe implements Monitor {
   private static final String SEARCH = "gridfold_tile_query_seconds_sum";
   static final String CPU = "process_cpu_seconds_total";
   private static final String CONNECTIONS = "gridfold_peer_connections";
+  private static final String ANONYMOUS = "gridfold_memory_anonymous_bytes";
   private static final double MIB = 1 << 20;
   private static final int STATUS_TRIES = 3;
+  private static final int COPIES = 3;
 
   /** One node at the end of a stretch, and what it gained during it. */
   private record Spent(Metrics now, Metrics gained) {
@@ -35,8 +38,11 @@ public final class Probe implements Monitor {
 
   private final Api api;
   private final Balancer balancer;
+  private final @Nullable LocalCluster cluster;
 
-  public Probe(Api api, Balancer balancer) {
+  /** Only a local cluster's folders can be measured. */
+  public Probe(Api api, Balancer balancer, @Nullable LocalCluster cluster) {
+    this.cluster = cluster;
     this.api = api;
     this.balancer = balancer;
   }
@@ -98,19 +104,20 @@ public final class Probe implements Monitor {
           SEARCH_CORES, nodes.stream().mapToDouble(n -> n.gained().value(SEARCH)).sum() / seconds);
     }
     figures.put("max_cores", most(nodes, n -> n.gained().value(CPU)) / seconds);
-    figures.put(
-        "max_anon_mib", most(nodes, n -> n.now().value("gridfold_memory_anonymous_bytes")) / MIB);
+    figures.put("max_anon_mib", most(nodes, n -> n.now().value(ANONYMOUS)) / MIB);
     figures.put(
         "max_rss_mib", most(nodes, n -> n.now().value("process_resident_memory_bytes")) / MIB);
     figures.put("max_msgs_s", most(nodes, Spent::messages) / seconds);
     figures.put("max_conns", most(nodes, n -> n.now().value(CONNECTIONS)));
   }
 
-  private static void addStatus(
+  private void addStatus(
       Map<String, Double> figures, JsonNode status, Map<URI, Spent> byUrl, double seconds) {
+    double copies = 0;
     double sealedRows = 0;
     double sealedBytes = 0;
     for (JsonNode node : status.path("nodes")) {
+      copies += node.path("tile_rows").asLong(0);
       sealedRows += node.path("sealed_rows").asLong(0);
       sealedBytes += node.path("sealed_bytes").asLong(0);
       Spent leader =
@@ -127,6 +134,28 @@ public final class Probe implements Monitor {
     figures.put("buffer_mib", status.path("buffer_bytes").asDouble(Double.NaN) / MIB);
     figures.put("tiles", status.path("tile_count").asDouble(Double.NaN));
     figures.put("bytes_a_reading", sealedBytes / sealedRows);
+    int nodes = status.path("nodes").size();
+    if (copies > 0 && byUrl.size() == nodes) {
+      addSizes(figures, byUrl.values(), copies, copies / Math.min(COPIES, nodes));
+    }
+  }
+
+  private void addSizes(
+      Map<String, Double> figures, Collection<Spent> nodes, double copies, double readings) {
+    figures.put("readings", readings);
+    figures.put(
+        "memory_a_reading",
+        (sum(nodes, "gridfold_hot_bytes") + sum(nodes, "gridfold_unsealed_bytes")) / readings);
+    figures.put("anon_a_reading", sum(nodes, ANONYMOUS) / readings);
+    if (cluster != null) {
+      long bytes = cluster.folderBytes();
+      figures.put("folders_mib", bytes / MIB);
+      figures.put("folders_a_copy", bytes / copies);
+    }
+  }
+
+  private static double sum(Collection<Spent> nodes, String gauge) {
+    return nodes.stream().mapToDouble(node -> node.now().value(gauge)).sum();
   }
 
   private static double most(Collection<Spent> nodes, ToDoubleFunction<Spent> figure) {

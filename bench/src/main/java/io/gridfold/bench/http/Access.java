@@ -15,7 +15,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** How to reach a dataset: the nodes, the certificates to trust and the headers to send. */
+/** How to reach a run's datasets: the nodes, the certificates to trust and the headers to send. */
 public final class Access {
   private final List<URI> urls;
   private final String dataset;
@@ -54,9 +54,18 @@ public final class Access {
     return urls;
   }
 
-  /** The path of one of the dataset's endpoints. */
+  /** The name of the dataset with this number. The first has no suffix. */
+  public String dataset(int number) {
+    return number == 0 ? dataset : dataset + "-" + number;
+  }
+
+  /** The path of one of the first dataset's endpoints. */
   public String path(String endpoint) {
-    return "/v1/datasets/" + dataset + "/" + endpoint;
+    return path(0, endpoint);
+  }
+
+  String path(int number, String endpoint) {
+    return "/v1/datasets/" + dataset(number) + "/" + endpoint;
   }
 
   Map<String, String> headers() {

@@ -31,16 +31,16 @@ import java.util.function.Supplier;
 public final class ClientTarget implements Target {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Gridfold client;
-  private final String dataset;
+  private final Access access;
   private final int nodes;
   private final Semaphore writes;
   private final Semaphore queries;
   private volatile Consumer<Reply.Failed> onRetry = _ -> {};
 
-  public ClientTarget(ClientBuilder builder, String dataset, int nodes, int callsPerNode) {
+  public ClientTarget(ClientBuilder builder, Access access, int callsPerNode) {
     this.client = builder.onRetry(refusal -> onRetry.accept(failed(refusal))).build();
-    this.dataset = dataset;
-    this.nodes = nodes;
+    this.access = access;
+    this.nodes = access.urls().size();
     int most = nodes * HttpTarget.withinLimit(callsPerNode, nodes);
     this.writes = new Semaphore(most, true);
     this.queries = new Semaphore(most, true);
@@ -71,7 +71,8 @@ public final class ClientTarget implements Target {
           ByteBuffer csv = new Csv().format(batch);
           var body = new byte[csv.remaining()];
           csv.get(body);
-          WriteResult result = client.write(dataset, "text/csv", body, Map.of());
+          WriteResult result =
+              client.write(access.dataset(batch.fleet().dataset()), "text/csv", body, Map.of());
           return result.accepted() == batch.rows()
               ? new Reply.Done(result.cut(), result.earliestCut(), List::of)
               : new Reply.Failed(400, batch.rows() + " rows got " + result);
@@ -86,7 +87,7 @@ public final class ClientTarget implements Target {
   }
 
   private Reply ask(Query query) {
-    var box = new io.gridfold.client.Query(dataset, query.scope());
+    var box = new io.gridfold.client.Query(access.dataset(query.dataset()), query.scope());
     if (query.heatMap()) {
       // The client's heat maps do not say which window "now" came to.
       long to = Clock.millis() - query.endsAgoMillis();

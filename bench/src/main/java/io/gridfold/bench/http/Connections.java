@@ -54,7 +54,7 @@ final class Connections {
     SCOUT
   }
 
-  record Response(int status, byte[] body, @Nullable String homes) {}
+  record Response(int status, byte[] body, @Nullable String homes, int retryAfterSeconds) {}
 
   private final Access access;
   private final URI url;
@@ -206,7 +206,8 @@ final class Connections {
             new Response(
                 reply.status().code(),
                 ByteBufUtil.getBytes(reply.content()),
-                reply.headers().get(Homes.HEADER)));
+                reply.headers().get(Homes.HEADER),
+                reply.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0)));
       }
       if (!HttpUtil.isKeepAlive(reply)) {
         var _ = context.close();

@@ -106,7 +106,12 @@ public final class HttpTarget implements Target {
   public CompletableFuture<Reply> write(int node, Batch batch, Duration timeout, Runnable taken) {
     return writes
         .to(node)
-        .send(Connections.Kind.WRITE, access.path("readings"), () -> csv(batch), timeout, taken)
+        .send(
+            Connections.Kind.WRITE,
+            access.path(batch.fleet().dataset(), "readings"),
+            () -> csv(batch),
+            timeout,
+            taken)
         .thenApply(response -> acknowledgement(response, batch))
         .exceptionally(HttpTarget::silent);
   }
@@ -129,7 +134,11 @@ public final class HttpTarget implements Target {
     Box box = query.box();
     var place =
         new Homes.Place(
-            "", box.westE7() / 1e7, box.southE7() / 1e7, box.eastE7() / 1e7, box.northE7() / 1e7);
+            access.dataset(query.dataset()),
+            box.westE7() / 1e7,
+            box.southE7() / 1e7,
+            box.eastE7() / 1e7,
+            box.northE7() / 1e7);
     return Objects.requireNonNullElse(homes.choose(place, usable::test), -1);
   }
 
@@ -140,14 +149,14 @@ public final class HttpTarget implements Target {
         .to(node)
         .send(
             query.equals(scout) ? Connections.Kind.SCOUT : Connections.Kind.QUERY,
-            access.path(endpoint(query)),
+            access.path(query.dataset(), endpoint(query)),
             () -> Unpooled.wrappedBuffer(query.body().getBytes(UTF_8)),
             timeout,
             taken)
         .whenComplete((response, _) -> {
           homes.count(node, -1);
           if (response != null && response.homes() instanceof String header) {
-            homes.learn(node, "", header);
+            homes.learn(node, access.dataset(query.dataset()), header);
           }
         })
         .thenApply(response -> answer(response, query))
@@ -225,7 +234,7 @@ public final class HttpTarget implements Target {
 
   private static Reply refusal(Connections.Response response) {
     String cause = response.status() + " " + new String(response.body(), UTF_8);
-    return new Reply.Failed(response.status(), cause);
+    return new Reply.Failed(response.status(), cause, response.retryAfterSeconds());
   }
 
   private static Reply silent(Throwable failure) {

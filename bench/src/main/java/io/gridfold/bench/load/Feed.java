@@ -5,15 +5,21 @@ import io.gridfold.bench.workload.Batch;
 import io.gridfold.bench.workload.Fleet;
 import io.gridfold.bench.workload.World;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one fleet's readings in order: history as fast as it is taken, then each request when it is
- * due. One thread sends at a time; the target's threads take the replies.
+ * Sends the readings of some fleets, one for each dataset, in order: history as fast as it is
+ * taken, then each request when it is due. One thread sends at a time; the target's threads take
+ * the replies.
  */
 public final class Feed {
   private static final int MOST_UNACKNOWLEDGED = 100_000;
@@ -40,42 +46,67 @@ public final class Feed {
 
   private final Traffic traffic;
   private final World world;
-  private final Fleet fleet;
+  private final List<Source> sources;
   private final Settings settings;
-  private final Repeats repeats;
-  private final ReceiptBook book = new ReceiptBook();
   private final Semaphore bulkRoom;
   private final Semaphore liveRoom = new Semaphore(MOST_UNACKNOWLEDGED);
-  private volatile long nextSlot;
-  private volatile long historySlots;
+  private final AtomicLong sentReadings = new AtomicLong();
+  private volatile long nextDueMillis;
   private volatile boolean abandoned;
   private volatile @Nullable Throwable refusal;
 
-  public Feed(Traffic traffic, World world, Fleet fleet, Settings settings) {
+  /** Sends a fleet's next request, and says whether there was one. */
+  private interface Turn {
+    boolean take(Source source, long due) throws InterruptedException;
+  }
+
+  public Feed(Traffic traffic, World world, List<Fleet> fleets, Settings settings) {
     this.traffic = traffic;
     this.world = world;
-    this.fleet = fleet;
+    this.sources = fleets.stream().map(fleet -> new Source(fleet, settings)).toList();
     this.settings = settings;
-    this.repeats = new Repeats(settings.repeatShare());
     this.bulkRoom = new Semaphore(settings.bulkWrites());
+    this.nextDueMillis =
+        fleets.stream().mapToLong(Fleet::originMillis).min().orElse(Long.MAX_VALUE);
   }
 
   public long nextDueMillis() {
-    return fleet.dueMillis(nextSlot);
+    return nextDueMillis;
   }
 
   /** Sends history up to a time that may move on meanwhile. No query may have started. */
   public void loadHistory(LongSupplier untilMillis) throws InterruptedException {
-    while (fleet.dueMillis(nextSlot + settings.bulkRows()) < untilMillis.getAsLong()) {
-      bulkRoom.acquire();
-      start(
-          nextWrite(settings.bulkRows(), BULK_TIMEOUT),
-          settings.bulkRows(),
-          Clock.nanos(),
-          bulkRoom,
-          _ -> {});
-      historySlots = nextSlot;
+    inOrder(
+        source -> source.dueMillisAfter(source.bulkRows),
+        (source, dueMillis) -> {
+          if (dueMillis >= untilMillis.getAsLong()) {
+            return false;
+          }
+          sendHistory(source, source.bulkRows);
+          return true;
+        });
+    // What many fleets have left would otherwise be one burst of live requests.
+    for (Source source : sources) {
+      long endMillis = untilMillis.getAsLong();
+      int slots = 0;
+      while (slots + source.rows <= source.bulkRows
+          && source.dueMillisAfter(slots + source.rows) < endMillis) {
+        slots += source.rows;
+      }
+      if (slots > 0) {
+        sendHistory(source, slots);
+      }
     }
+  }
+
+  private void sendHistory(Source source, int slots) throws InterruptedException {
+    bulkRoom.acquire();
+    start(
+        source,
+        write(source.takeHistory(world, slots), BULK_TIMEOUT),
+        Clock.nanos(),
+        bulkRoom,
+        _ -> {});
   }
 
   public void awaitHistory() throws InterruptedException {
@@ -86,39 +117,88 @@ public final class Feed {
 
   /** Sends each request when its last reading is due, until the thread is interrupted. */
   public void runLive() throws InterruptedException {
-    while (true) {
-      long dueNanos =
-          fleet.originMillis() * 1_000_000
-              + fleet.dueNanosAfterOrigin(nextSlot + settings.rows() - 1);
-      Clock.sleepUntil(dueNanos);
-      liveRoom.acquire();
-      Write write = nextWrite(settings.rows(), traffic.patience().write());
-      start(
-          write,
-          settings.rows(),
-          dueNanos,
-          liveRoom,
-          receipt(write).andThen(_ -> write.timeSince(dueNanos)));
-    }
+    inOrder(
+        Source::liveDueNanos,
+        (source, dueNanos) -> {
+          Clock.sleepUntil(dueNanos);
+          liveRoom.acquire();
+          Write write = write(source.take(world, source.rows), traffic.patience().write());
+          start(
+              source,
+              write,
+              dueNanos,
+              liveRoom,
+              receipt(source, write).andThen(_ -> write.timeSince(dueNanos)));
+          return true;
+        });
   }
 
   /**
    * Sends old readings beside the queries, as fast as they are taken, up to a time that may move.
    */
   public void runBackfill(LongSupplier untilMillis) throws InterruptedException {
-    while (fleet.dueMillis(nextSlot + settings.rows()) < untilMillis.getAsLong()) {
-      bulkRoom.acquire();
-      Write write = nextWrite(settings.rows(), BULK_TIMEOUT);
-      start(write, settings.rows(), Clock.nanos(), bulkRoom, receipt(write));
+    inOrder(
+        source -> source.dueMillisAfter(source.rows),
+        (source, dueMillis) -> {
+          if (dueMillis >= untilMillis.getAsLong()) {
+            return false;
+          }
+          sendLate(source, source.rows);
+          return true;
+        });
+  }
+
+  /**
+   * Sends all that the cars have stored, due evenly over a time, and waits until it is
+   * acknowledged.
+   */
+  public void sendStored(Duration within) throws InterruptedException {
+    long startNanos = Clock.nanos();
+    inOrder(
+        source ->
+            startNanos
+                + (long) ((double) source.sentSlots() / source.storedSlots() * within.toNanos()),
+        (source, dueNanos) -> {
+          long left = source.storedSlots() - source.sentSlots();
+          if (left == 0) {
+            return false;
+          }
+          Clock.sleepUntil(dueNanos);
+          sendLate(source, (int) Math.min(source.rows, left));
+          return true;
+        });
+    awaitHistory();
+  }
+
+  private void sendLate(Source source, int slots) throws InterruptedException {
+    bulkRoom.acquire();
+    Write write = write(source.take(world, slots), BULK_TIMEOUT);
+    start(source, write, Clock.nanos(), bulkRoom, receipt(source, write));
+  }
+
+  /** Gives the turn to the fleet that is due first, until that one has nothing to send. */
+  private void inOrder(ToLongFunction<Source> due, Turn turn) throws InterruptedException {
+    var waiting = new PriorityQueue<Source>(Comparator.comparingLong(due));
+    waiting.addAll(sources);
+    for (Source next = waiting.poll();
+        next != null && turn.take(next, due.applyAsLong(next));
+        next = waiting.poll()) {
+      waiting.add(next);
     }
   }
 
   public long sentReadings() {
-    return nextSlot;
+    return sentReadings.get();
   }
 
-  public Receipts receipts() {
-    return book.receipts(fleet, historySlots, settings.rows());
+  /** No thread may be sending. */
+  public List<Receipts> receipts() {
+    return sources.stream().map(Source::receipts).toList();
+  }
+
+  /** Stops retrying the requests that are in flight. */
+  public void abandon() {
+    abandoned = true;
   }
 
   /** Waits for the requests in flight, and stops retrying those that are left then. */
@@ -131,7 +211,7 @@ public final class Feed {
     try {
       throwIfRefused();
     } finally {
-      abandoned = true;
+      abandon();
     }
   }
 
@@ -143,32 +223,36 @@ public final class Feed {
     }
   }
 
-  private Write nextWrite(int slots, Duration timeout) {
+  private Write write(Batch batch, Duration timeout) {
     throwIfRefused();
-    var batch = new Batch(world, fleet, nextSlot, slots, repeats.pick(slots));
     return new Write(traffic, batch, timeout, () -> abandoned);
   }
 
-  private Consumer<Write.Acknowledgement> receipt(Write write) {
+  private Consumer<Write.Acknowledgement> receipt(Source source, Write write) {
     if (!settings.keepsReceipts()) {
       return _ -> {};
     }
-    int request = book.sent(write.floorCut());
-    return acknowledgement -> book.acknowledged(request, acknowledgement);
+    int request = source.book.sent(write.floorCut());
+    return acknowledgement -> source.book.acknowledged(request, acknowledgement);
   }
 
   private void start(
-      Write write, int slots, long dueNanos, Semaphore room, Consumer<Write.Acknowledgement> then) {
-    long firstSlot = nextSlot;
-    nextSlot = firstSlot + slots;
+      Source source,
+      Write write,
+      long dueNanos,
+      Semaphore room,
+      Consumer<Write.Acknowledgement> then) {
+    Batch batch = write.batch();
+    sentReadings.addAndGet(batch.slots());
+    nextDueMillis = source.dueMillisAfter(0);
     var _ =
         write
             .send(dueNanos)
             .whenComplete((acknowledgement, failure) -> {
               if (failure == null) {
-                repeats.acknowledged(firstSlot, slots);
+                source.repeats.acknowledged(batch.firstSlot(), batch.slots());
                 then.accept(acknowledgement);
-              } else {
+              } else if (!abandoned) {
                 refusal = failure;
               }
               room.release();

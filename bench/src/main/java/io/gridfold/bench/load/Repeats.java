@@ -7,31 +7,49 @@ import java.util.concurrent.ThreadLocalRandom;
  * already, so a repeat must change no answer. Any thread may use it.
  */
 final class Repeats {
-  private static final int REMEMBERED_REQUESTS = 1 << 13;
+  private static final int MOST_REMEMBERED_REQUESTS = 1 << 13;
 
   private final double share;
-  private final long[] firstSlots = new long[REMEMBERED_REQUESTS];
-  private final int[] slotCounts = new int[REMEMBERED_REQUESTS];
+  private final int runSlots;
+  private final long[] firstSlots;
+  private final int[] slotCounts;
+  private long oldest;
   private long requests;
 
-  /** Picks {@code share} repeats for each new reading. */
-  Repeats(double share) {
+  /** Picks {@code share} repeats for each new reading, in whole runs of {@code runSlots}. */
+  Repeats(double share, int runSlots, long rememberedRequests) {
     this.share = share;
+    this.runSlots = runSlots;
+    this.firstSlots = new long[Math.clamp(rememberedRequests, 1, MOST_REMEMBERED_REQUESTS)];
+    this.slotCounts = new int[firstSlots.length];
   }
 
   synchronized void acknowledged(long firstSlot, int slots) {
-    int at = (int) (requests++ % REMEMBERED_REQUESTS);
+    int at = place(requests++);
     firstSlots[at] = firstSlot;
     slotCounts[at] = slots;
+    oldest = Math.max(oldest, requests - firstSlots.length);
   }
 
-  synchronized long[] pick(int newSlots) {
+  /** First forgets the requests that ended before {@code leastSlot}. */
+  synchronized long[] pick(int newSlots, long leastSlot) {
+    while (oldest < requests && firstSlots[place(oldest)] + slotCounts[place(oldest)] < leastSlot) {
+      oldest++;
+    }
     var random = ThreadLocalRandom.current();
-    var slots = new long[requests == 0 ? 0 : (int) (newSlots * share + random.nextDouble())];
-    for (int i = 0; i < slots.length; i++) {
-      int at = (int) random.nextLong(Math.min(requests, REMEMBERED_REQUESTS));
-      slots[i] = firstSlots[at] + random.nextInt(slotCounts[at]);
+    int runs = oldest == requests ? 0 : (int) (newSlots * share / runSlots + random.nextDouble());
+    var slots = new long[runs * runSlots];
+    for (int run = 0; run < runs; run++) {
+      int at = place(random.nextLong(oldest, requests));
+      long first = firstSlots[at] + random.nextLong(slotCounts[at] / runSlots) * runSlots;
+      for (int i = 0; i < runSlots; i++) {
+        slots[run * runSlots + i] = first + i;
+      }
     }
     return slots;
+  }
+
+  private int place(long request) {
+    return (int) (request % firstSlots.length);
   }
 }

@@ -22,10 +22,15 @@ public sealed interface Reply {
    * It did not.
    *
    * @param status the HTTP status, or {@link #SILENT}
+   * @param retryAfterSeconds how long the store asks the client to wait, or 0
    */
-  record Failed(int status, String cause) implements Reply {
+  record Failed(int status, String cause, int retryAfterSeconds) implements Reply {
     /** No reply came. */
     public static final int SILENT = 0;
+
+    public Failed(int status, String cause) {
+      this(status, cause, 0);
+    }
 
     boolean overloaded() {
       return status == 429;

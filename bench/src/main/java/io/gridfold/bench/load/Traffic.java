@@ -32,13 +32,26 @@ public final class Traffic {
   private final Balancer balancer;
   private final List<Tally> open = new CopyOnWriteArrayList<>();
   private final Set<Write> unfinished = ConcurrentHashMap.newKeySet();
-  private final AtomicLong highestCut = new AtomicLong();
+  private final AtomicLong highestCut;
   private final AtomicLong lastAckNanos = new AtomicLong(Clock.nanos());
-  private final AtomicReference<Verdict> violations = new AtomicReference<>(Verdict.NONE);
+  private final AtomicReference<Verdict> violations;
+  private final boolean late;
   private volatile long troubledUntilNanos;
   private volatile String lastFailure = "none";
 
   public Traffic(Target target, Patience patience) {
+    this(target, patience, new AtomicLong(), new AtomicReference<>(Verdict.NONE), false);
+  }
+
+  private Traffic(
+      Target target,
+      Patience patience,
+      AtomicLong highestCut,
+      AtomicReference<Verdict> violations,
+      boolean late) {
+    this.highestCut = highestCut;
+    this.violations = violations;
+    this.late = late;
     this.target = target;
     this.patience = patience;
     this.balancer = new Balancer(target.nodes());
@@ -46,6 +59,19 @@ public final class Traffic {
       failed(0, failure);
       retried(true);
     });
+  }
+
+  /**
+   * Traffic for late writes. It has connections and tallies of its own, so that no live request
+   * waits behind it here or shares its figures. The cuts of both are checked against each other.
+   */
+  public Traffic forLateWrites(Target other) {
+    return new Traffic(other, patience, highestCut, violations, true);
+  }
+
+  /** Whether this reply only puts a write off. A store may do that to late writes alone. */
+  boolean putsOff(Reply.Failed reply) {
+    return late && reply.overloaded() && reply.retryAfterSeconds() > 0;
   }
 
   public Target target() {

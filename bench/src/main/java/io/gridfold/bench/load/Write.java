@@ -27,7 +27,10 @@ final class Write {
   private final long sentNanos = Clock.nanos();
   private final CompletableFuture<Acknowledgement> outcome = new CompletableFuture<>();
   private int failures;
-  private boolean inDoubt;
+
+  /** The lowest cut in which an attempt that failed may have put the rows. */
+  private long inDoubtFromCut = Long.MAX_VALUE;
+
   private volatile boolean metDrill;
 
   Write(Traffic traffic, Batch batch, Duration timeout, BooleanSupplier abandoned) {
@@ -37,6 +40,10 @@ final class Write {
     this.abandoned = abandoned;
     this.tallies = traffic.tallies();
     this.floorCut = traffic.highestCut();
+  }
+
+  Batch batch() {
+    return batch;
   }
 
   /** A cut that existed before the first attempt, and so cannot hold this request. */
@@ -69,15 +76,16 @@ final class Write {
     }
     int node = traffic.balancer().pick();
     long attemptNanos = Clock.nanos();
+    long cutBefore = traffic.highestCut();
     var _ =
         traffic
             .target()
             .write(node, batch, timeout, taken)
-            .thenAccept(reply -> ended(node, attemptNanos, reply));
+            .thenAccept(reply -> ended(node, attemptNanos, cutBefore, reply));
   }
 
-  private void ended(int node, long attemptNanos, Reply reply) {
-    if (reply instanceof Reply.Failed failed) {
+  private void ended(int node, long attemptNanos, long cutBefore, Reply reply) {
+    if (reply instanceof Reply.Failed failed && !traffic.putsOff(failed)) {
       traffic.failed(node, failed);
     }
     metDrill |= !traffic.counts(node, sentNanos);
@@ -86,23 +94,34 @@ final class Write {
         traffic.sawCut("a write", node, floorCut, done.cut());
         traffic.acknowledged(batch.slots());
         var took = Duration.ofNanos(Clock.nanos() - sentNanos);
-        inDoubt |=
-            traffic.patience().slowWrite().filter(slow -> took.compareTo(slow) >= 0).isPresent();
+        boolean slow =
+            traffic.patience().slowWrite().filter(limit -> took.compareTo(limit) >= 0).isPresent();
         outcome.complete(
-            new Acknowledgement(done.cut(), inDoubt ? floorCut + 1 : done.earliestCut()));
+            new Acknowledgement(
+                done.cut(), slow ? floorCut + 1 : Math.min(inDoubtFromCut, done.earliestCut())));
       }
       case Reply.Failed failed when failed.permanent() ->
           outcome.completeExceptionally(
               new IllegalStateException("a write was refused: " + failed.cause()));
+      case Reply.Failed failed when traffic.putsOff(failed) -> {
+        traffic.retried(false);
+        retryAfter(1_000L * failed.retryAfterSeconds());
+      }
       case Reply.Failed failed -> {
         traffic.retried(traffic.counts(node, attemptNanos));
         long pauseMillis =
             Math.min(LONGEST_PAUSE_MILLIS, 25L * (failed.overloaded() ? failures + 1 : failures));
         failures++;
-        inDoubt |= !failed.overloaded();
-        CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS)
-            .execute(() -> attempt(() -> {}));
+        if (!failed.overloaded()) {
+          inDoubtFromCut = Math.min(inDoubtFromCut, cutBefore + 1);
+        }
+        retryAfter(pauseMillis);
       }
     }
+  }
+
+  private void retryAfter(long millis) {
+    CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS)
+        .execute(() -> attempt(() -> {}));
   }
 }

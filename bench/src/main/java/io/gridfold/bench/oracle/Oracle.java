@@ -43,10 +43,15 @@ public final class Oracle {
 
   private Expectation[] scanShare(int share, List<Answer> answers) {
     Expectation[] expected = answers.stream().map(Expectation::new).toArray(Expectation[]::new);
-    Box[] boxes = answers.stream().map(answer -> answer.query().box()).toArray(Box[]::new);
     for (Receipts receipts : fleets) {
       Fleet fleet = receipts.fleet();
-      var byTick = new Reading[Math.toIntExact(Math.ceilDiv(receipts.sentSlots(), fleet.cars()))];
+      Expectation[] asked =
+          Arrays.stream(expected)
+              .filter(each -> each.answer().query().dataset() == fleet.dataset())
+              .toArray(Expectation[]::new);
+      Box[] boxes =
+          Arrays.stream(asked).map(each -> each.answer().query().box()).toArray(Box[]::new);
+      var byTick = new Reading[Math.toIntExact(fleet.ticksWithin(receipts.sentSlots(), 0))];
       for (int index = share; index < fleet.cars(); index += SHARES) {
         Car car = fleet.car(world, index);
         List<Box> reach = car.reach();
@@ -55,7 +60,7 @@ public final class Oracle {
         Arrays.fill(byTick, null);
         for (int i = 0; i < boxes.length; i++) {
           if (boxes[i].overlaps(usual) || boxes[i].overlaps(other)) {
-            scanCar(receipts, car, index, byTick, expected[i]);
+            scanCar(receipts, car, index, byTick, asked[i]);
           }
         }
       }
@@ -68,7 +73,7 @@ public final class Oracle {
     Fleet fleet = receipts.fleet();
     Answer answer = expected.answer();
     Box box = answer.query().box();
-    long sentTicks = Math.ceilDiv(receipts.sentSlots() - index, fleet.cars());
+    long sentTicks = fleet.ticksWithin(receipts.sentSlots(), index);
     int first = Math.clamp(fleet.tickAt(answer.fromMillis()), 0, byTick.length);
     long end =
         Math.min(fleet.tickAt(answer.toMillis()) + fleet.mostTicksLate(world) + 1, sentTicks);

@@ -43,7 +43,9 @@ record Attempt(
     }
   }
 
-  /** Whether too many of the whole step's queries were slow, or the feed is far behind. */
+  /**
+   * Whether too many of the whole step's queries were slow or refused, or the feed is far behind.
+   */
   boolean lost(Tally tally, double seconds) {
     double wholeSeconds = length.toMillis() / 1e3;
     double queries = queriesPerSecond * wholeSeconds;
@@ -51,6 +53,7 @@ record Attempt(
     return !goal.equals(Goal.NONE)
         && (tally.countOver(Tally.QUERIES, goal.p99Ms()) > LOST * queries / 100
             || tally.countOver(Tally.QUERIES, goal.p999Ms()) > LOST * queries / 1_000
+            || tally.count(Tally.MISSES) + tally.count(Tally.REFUSED_WRITES) > goal.refusals()
             || secondsBehind > Math.max(LEAST_SECONDS_BEHIND, wholeSeconds / 10));
   }
 }

@@ -41,7 +41,7 @@ public final class Capacity {
 
   /** Measures the usual rate and its new boxes alone, doubles it in short steps, and searches. */
   public void findQueries(Duration length) throws Exception {
-    Goal goal = Goal.KESTREL;
+    Goal goal = Goal.HELD;
     StepResult first = whole(usual, length);
     StepResult onlyNew = whole(usual.as("new boxes", Step.Kind.NEW_BOXES), length);
     double tooHigh = usual.queriesPerSecond();

@@ -11,8 +11,10 @@ import io.gridfold.bench.workload.Outline;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class Drills {
     FEED_FLOOD,
     LONG_SERIES,
     OUTAGE,
+    STORM,
     MERGE_STOP,
     BACKLOG,
     DASHBOARDS,
@@ -84,6 +87,7 @@ public final class Drills {
    *
    * @param time how long a flood or a lasting fault goes on, or another user is busy
    * @param downTime how long a node stays killed or paused
+   * @param backTime how long the load is still timed once that node is up again
    * @param goneTime how long one node has been gone when a second restarts
    * @param outage how far behind the feed is when it resumes
    * @param recoveryTime the longest wait for the cluster to be level again
@@ -92,6 +96,7 @@ public final class Drills {
   public record Settings(
       Duration time,
       Duration downTime,
+      Duration backTime,
       Duration goneTime,
       Duration outage,
       Duration recoveryTime,
@@ -99,7 +104,19 @@ public final class Drills {
       double feedLimit,
       int pages,
       int watches,
-      Duration watchStep) {
+      Duration watchStep,
+      Storm.Settings storm) {
+    /** How far back a drill's own writes, and those of its queries that are checked, may reach. */
+    public Duration reach(Drill drill, Duration lateness) {
+      return switch (drill) {
+        case STORM -> storm.stored().plus(lateness).plus(recoveryTime).plus(time);
+        case OUTAGE -> outage.plus(lateness).plus(recoveryTime);
+        case BACKFILL -> Run.BACKFILL_AGE.plusDays(1);
+        case LONG_SERIES, DISTRICTS, ROADS, PAGES -> Duration.ofMinutes(12);
+        default -> Duration.ZERO;
+      };
+    }
+
     double seconds() {
       return time.toMillis() / 1e3;
     }
@@ -110,6 +127,7 @@ public final class Drills {
   private final @Nullable LocalCluster cluster;
   private final Settings settings;
   private final Step usual;
+  private final Map<String, Double> found = new LinkedHashMap<>();
 
   /** The drills run at the rates of {@code usual}. */
   public Drills(Run run, Api api, @Nullable LocalCluster cluster, Settings settings, Step usual) {
@@ -143,6 +161,11 @@ public final class Drills {
           List.of(step("feed-flood", _ -> floods.readings()).fed(2 * settings.feedLimit()));
       case LONG_SERIES -> led(drill, floods::longSeries);
       case OUTAGE -> List.of(step("outage", _ -> floods.outage()));
+      case STORM ->
+          List.of(
+              usual
+                  .as("storm", Step.Kind.STORM)
+                  .during(_ -> new Storm(run, api.access(), settings).happen(found)));
       case MERGE_STOP -> led(drill, _ -> stopMerging());
       case BACKLOG -> led(drill, this::backlog);
       case DASHBOARDS -> led(drill, neighbours::dashboards);
@@ -167,6 +190,11 @@ public final class Drills {
               step("crowded", Step.Event.waiting(settings.time())));
       case CRASHING_WORKERS -> List.of(step(drill.toString(), _ -> crashWorkers()));
     };
+  }
+
+  /** Figures for programs, of the drills that have run. */
+  public Map<String, Double> found() {
+    return found;
   }
 
   private List<Step> focused(Drill drill, Focus focus) {

@@ -146,10 +146,10 @@ record Faults(LocalCluster cluster, Traffic traffic, Api api, Drills.Settings se
   private String recover(int node) throws IOException, InterruptedException {
     long startNanos = Clock.nanos();
     double ready = awaitReady(node);
-    var probe = new Probe(api, traffic.balancer());
+    var probe = new Probe(api, traffic.balancer(), cluster);
     double up = await(node, startNanos, () -> probe.status().filter(s -> up(s, node)).isPresent());
     traffic.trouble();
-    Thread.sleep(CALM);
+    Thread.sleep(settings.backTime());
     return "ready %s s, up %s s".formatted(Lines.number(ready), Lines.number(up));
   }
 

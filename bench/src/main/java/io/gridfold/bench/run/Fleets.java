@@ -5,8 +5,10 @@ import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Feed;
 import io.gridfold.bench.load.Traffic;
 import io.gridfold.bench.oracle.Receipts;
+import io.gridfold.bench.workload.Car;
 import io.gridfold.bench.workload.Fleet;
 import io.gridfold.bench.workload.World;
+import io.gridfold.bench.workload.Zipf;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,14 +20,17 @@ final class Fleets {
   private static final Duration FINISH_PATIENCE = Duration.ofSeconds(20);
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
   private static final int STUCK_SECONDS = 120;
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   private final Traffic traffic;
   private final World world;
   private final Meeting meeting;
   private final List<Feed> feeds = new ArrayList<>();
+  private final int datasets;
   private long nextCar;
 
-  Fleets(Traffic traffic, World world, Meeting meeting) {
+  Fleets(Traffic traffic, World world, Meeting meeting, int datasets) {
+    this.datasets = datasets;
     this.traffic = traffic;
     this.world = world;
     this.meeting = meeting;
@@ -33,12 +38,52 @@ final class Fleets {
 
   /** Every part must add the same fleets in the same order. */
   Feed add(long cars, long periodMillis, long originMillis, Feed.Settings settings) {
-    long first = cars * meeting.part() / meeting.parts();
-    long end = cars * (meeting.part() + 1) / meeting.parts();
-    var fleet =
-        new Fleet(nextCar + first, Math.toIntExact(end - first), periodMillis, originMillis);
+    return add(nextCar, cars, periodMillis, originMillis, 0, traffic, settings);
+  }
+
+  /** Cars in the storm's cities, which have each stored {@code ticks} readings since the origin. */
+  Feed addStorm(long cars, long originMillis, int ticks, Traffic late, Feed.Settings settings) {
+    return add(
+        Car.FIRST_IN_STORM + nextCar,
+        cars,
+        Plan.PERIOD_MILLIS,
+        originMillis,
+        ticks,
+        late,
+        settings);
+  }
+
+  private Feed add(
+      long firstCar,
+      long cars,
+      long periodMillis,
+      long originMillis,
+      int storedTicks,
+      Traffic through,
+      Feed.Settings settings) {
+    var sizes = new Zipf(datasets);
+    var fleets = new ArrayList<Fleet>();
+    for (int dataset = 0; dataset < datasets; dataset++) {
+      long before = sizes.below(dataset, cars);
+      long size = sizes.below(dataset + 1, cars) - before;
+      long first = size * meeting.part() / meeting.parts();
+      int count = Math.toIntExact(size * (meeting.part() + 1) / meeting.parts() - first);
+      // Small datasets send once a period, and must not all do so at the same moment.
+      long phaseMillis =
+          storedTicks > 0 ? 0 : (long) (dataset * GOLDEN_RATIO % 1 * Plan.PERIOD_MILLIS);
+      if (count > 0) {
+        fleets.add(
+            new Fleet(
+                firstCar + before + first,
+                count,
+                periodMillis,
+                originMillis + phaseMillis,
+                dataset,
+                storedTicks));
+      }
+    }
     nextCar += cars;
-    feeds.add(new Feed(traffic, world, fleet, settings));
+    feeds.add(new Feed(through, world, fleets, settings));
     return feeds.getLast();
   }
 
@@ -61,8 +106,8 @@ final class Fleets {
         gainedNanos = Clock.nanos();
       } else if (Clock.secondsSince(gainedNanos) > STUCK_SECONDS) {
         loader.stop();
-        throw new IllegalStateException(
-            "the store takes readings more slowly than the feed makes them; lower --scale");
+        feed.abandon();
+        throw new PreloadTooSlowException(traffic.lastFailure());
       }
     }
     loader.stop();
@@ -79,6 +124,6 @@ final class Fleets {
   }
 
   List<Receipts> receipts() {
-    return feeds.stream().map(Feed::receipts).toList();
+    return feeds.stream().flatMap(feed -> feed.receipts().stream()).toList();
   }
 }

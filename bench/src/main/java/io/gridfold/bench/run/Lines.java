@@ -7,15 +7,21 @@ import io.gridfold.bench.load.Tally;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Gatherers;
 
 /** Results as short lines of text. */
 public final class Lines {
   static final String LEGEND = "latencies are p50/p99/p99.9/max in ms";
   private static final List<String> KINDS =
       List.of("plain", "series", "street", "district", "city", "region", Tally.HEAT_MAPS);
+  private static final List<String> COSTS =
+      List.of("cores", "memory_a_reading", "bytes_a_reading", "folders_a_copy");
   private static final int WORST_NODES = 3;
+  private static final int MOST_COLUMNS = 15;
 
   private Lines() {}
 
@@ -68,6 +74,41 @@ public final class Lines {
                 : ", " + step.count(Tally.REFUSED_WRITES) + " refused",
             lag != null ? "; lag p99 " + number(lag) : "",
             step.note().isEmpty() ? "" : "; " + step.note());
+  }
+
+  /** Whether the load was held, at what cost, and how each minute went. */
+  static String outcome(StepResult step) {
+    List<String> missed = step.missed(Goal.HELD);
+    var costs = new LinkedHashMap<>(step.cluster());
+    costs.keySet().retainAll(COSTS);
+    return (missed.isEmpty() ? "  held" : "  NOT held (" + String.join(", ", missed) + ")")
+        + (costs.isEmpty() ? "" : "; " + figures(costs))
+        + (step.minutes().isEmpty() ? "" : "\n  " + minutes(step.minutes()));
+  }
+
+  /** A long step's minutes share columns, each of which shows its worst. */
+  private static String minutes(List<StepResult> minutes) {
+    int together = Math.ceilDiv(minutes.size(), MOST_COLUMNS);
+    List<List<StepResult>> columns =
+        minutes.stream().gather(Gatherers.windowFixed(together)).toList();
+    return "%d of %d minutes held; %s: p99 %s; p99.9 %s; ack p99 %s; missed %s; refused %s"
+        .formatted(
+            minutes.stream().filter(minute -> minute.meets(Goal.HELD)).count(),
+            minutes.size(),
+            together == 1 ? "in each" : "the worst of each " + together,
+            row(columns, minute -> minute.latency(Tally.QUERIES).p99Ms()),
+            row(columns, minute -> minute.latency(Tally.QUERIES).p999Ms()),
+            row(columns, minute -> minute.latency(Tally.ACKS).p99Ms()),
+            row(columns, minute -> (double) minute.count(Tally.MISSES)),
+            row(columns, minute -> (double) minute.count(Tally.REFUSED_WRITES)));
+  }
+
+  private static String row(List<List<StepResult>> columns, ToDoubleFunction<StepResult> figure) {
+    List<String> worst =
+        columns.stream()
+            .map(column -> millis(column.stream().mapToDouble(figure).max().orElseThrow()))
+            .toList();
+    return worst.stream().allMatch("0"::equals) ? "none" : String.join(" ", worst);
   }
 
   static String boxes(Tally.Spread fresh, Tally.Spread saved) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 /**
  * The load of a run. Rates and counts are for all load machines together.
  *
+ * @param datasets how many share the cars and the queries, in Zipf sizes
  * @param startMillis when the run began, by part 0's clock
  * @param preload how much of the feed before the start is loaded
  * @param history a stretch before that, over which {@code historyReadings} are spread
@@ -19,6 +20,7 @@ public record Plan(
     Workload workload,
     Feed.Settings feed,
     int cars,
+    int datasets,
     long startMillis,
     Duration preload,
     Duration history,
@@ -29,6 +31,18 @@ public record Plan(
 
   public World.Settings world() {
     return workload.world();
+  }
+
+  /** No reading is older than this when it is due. */
+  public Duration lateness() {
+    return Duration.ofMillis(
+        Math.max(world().lateByMillis(), PERIOD_MILLIS) + world().delayMillis());
+  }
+
+  /** How far back the usual writes and queries reach. */
+  public Duration reach() {
+    long writesMillis = preload.plus(history).plus(lateness()).toMillis();
+    return Duration.ofMillis(Math.max(writesMillis, workload.queries().reachMillis()));
   }
 
   public double readingsPerSecond() {

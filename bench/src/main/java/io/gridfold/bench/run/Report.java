@@ -1,12 +1,12 @@
 package io.gridfold.bench.run;
 
 import io.gridfold.bench.oracle.Verdict;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Everything that a run found. It is also the JSON output.
@@ -41,7 +41,9 @@ public record Report(
                 .thenComparingDouble(StepResult::feedRate));
   }
 
-  /** Under 2,000 characters; the first steps' lines are left out if they do not fit. */
+  /**
+   * Under 2,000 characters; the details, and then the first steps, are left out if they do not fit.
+   */
   public String summary() {
     String head =
         "seed %d, %d nodes, %s cars; %s\n%s\npreload: %s readings in %s s, %s/s\n"
@@ -54,10 +56,15 @@ public record Report(
                 Lines.number((double) preload.readings()),
                 Lines.number(preload.seconds()),
                 Lines.number(preload.readings() / preload.seconds()));
-    var lines = new ArrayList<String>();
-    steps.forEach(step -> lines.add(Lines.step(step) + "\n"));
-    drills.forEach(drill -> lines.add(Lines.step(drill) + "\n"));
-    String tail = headline() + checked() + result();
+    List<String> lines =
+        Stream.concat(steps.stream(), drills.stream())
+            .map(step -> Lines.step(step) + "\n" + Lines.outcome(step) + "\n")
+            .toList();
+    String whole = head + String.join("", lines) + headline(true) + checked() + result();
+    if (whole.length() <= MOST_CHARACTERS) {
+      return whole;
+    }
+    String tail = headline(false) + checked() + result();
     for (int leftOut = 0; ; leftOut++) {
       String text =
           head
@@ -70,19 +77,19 @@ public record Report(
     }
   }
 
-  private String headline() {
+  private String headline(boolean withDetails) {
     if (steps.isEmpty()) {
       return "";
     }
     Optional<StepResult> best = best(steps, goal);
     StepResult shown = best.orElse(steps.getLast());
-    return "%s %s: %s queries/s with %s readings/s\n%s\n"
+    return "%s %s: %s queries/s with %s readings/s\n%s"
         .formatted(
             best.isPresent() ? "best at" : "no step met",
             best.isPresent() ? goal : goal + "; the last",
             Lines.number(shown.queryRate()),
             Lines.number(shown.feedRate()),
-            Lines.details(shown));
+            withDetails ? Lines.details(shown) + "\n" : "");
   }
 
   private String result() {

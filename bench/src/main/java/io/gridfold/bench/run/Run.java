@@ -6,6 +6,7 @@ import io.gridfold.bench.load.Background;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Feed;
 import io.gridfold.bench.load.Queries;
+import io.gridfold.bench.load.Reply;
 import io.gridfold.bench.load.Sampler;
 import io.gridfold.bench.load.Tally;
 import io.gridfold.bench.load.Traffic;
@@ -13,6 +14,7 @@ import io.gridfold.bench.oracle.Answer;
 import io.gridfold.bench.oracle.Oracle;
 import io.gridfold.bench.oracle.Receipts;
 import io.gridfold.bench.oracle.Verdict;
+import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.bench.workload.World;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One benchmark against one store: {@link #preload}, any number of {@link #step}s while the feed
@@ -32,15 +35,20 @@ public final class Run {
   /** The share of the feed that must be acknowledged within a step, give or take a request. */
   private static final double FEED_HELD = 0.97;
 
+  static final Duration BACKFILL_AGE = Duration.ofDays(2);
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
   /** History that was loaded as fast as it was taken. */
   public record Preload(long readings, double seconds) {}
 
+  /** What one part saw of a step, or of one of its minutes. */
   record Share(
       Tally.Encoded tally,
       double seconds,
       Map<String, Double> cluster,
       double cores,
-      String note) {}
+      String note,
+      List<Share> minutes) {}
 
   record Sent(List<Receipts> fleets) {}
 
@@ -62,8 +70,8 @@ public final class Run {
     this.meeting = meeting;
     this.log = log;
     this.world = new World(plan.world());
-    this.mix = new QueryMix(world, plan.workload().queries(), plan.startMillis());
-    this.fleets = new Fleets(traffic, world, meeting);
+    this.mix = mix(plan.workload().queries(), false);
+    this.fleets = new Fleets(traffic, world, meeting, plan.datasets());
   }
 
   /**
@@ -93,8 +101,7 @@ public final class Run {
   }
 
   public StepResult step(Step step) throws Exception {
-    return step(
-        step, step.readingsPerSecond() > plan.readingsPerSecond() ? Goal.FEED : Goal.KESTREL);
+    return step(step, step.readingsPerSecond() > plan.readingsPerSecond() ? Goal.FEED : Goal.HELD);
   }
 
   public void warmUp(Step step) throws Exception {
@@ -118,9 +125,11 @@ public final class Run {
   private StepResult step(Step step, Goal goal) throws Exception {
     boolean rough = step.kind() == Step.Kind.ROUGH;
     QueryMix asked =
-        step.kind() == Step.Kind.NEW_BOXES
-            ? new QueryMix(world, plan.workload().queries().withoutSavedBoxes(), plan.startMillis())
-            : mix;
+        switch (step.kind()) {
+          case NEW_BOXES -> mix(plan.workload().queries().withoutSavedBoxes(), false);
+          case STORM -> mix(plan.workload().queries(), true);
+          case USUAL, ROUGH -> mix;
+        };
     long moreCars = Math.round(step.readingsPerSecond() * Plan.PERIOD_MILLIS / 1e3) - plan.cars();
     long nowMillis = meeting.agree(Clock.millis());
     var senders = new ArrayList<Background>();
@@ -132,20 +141,24 @@ public final class Run {
     var queries = new Queries(traffic, sampler);
     double rate = step.queriesPerSecond() / meeting.parts();
     senders.add(new Background("queries", () -> queries.run(asked, step.change(), rate)));
-    Thread.sleep(plan.settle());
+    Thread.sleep(step.kind() == Step.Kind.STORM ? Duration.ZERO : plan.settle());
 
     Supplier<Map<String, Double>> spending = monitor.start();
     meeting.agree(0);
     double cpuSeconds = Processes.cpuSeconds(ProcessHandle.current());
     long startNanos = Clock.nanos();
     Tally tally = traffic.openTally();
+    var minutes = new ArrayList<Intervals.Interval>();
+    var clock = new Intervals(traffic, rough ? Monitor.NONE : monitor, MINUTE, minutes::add);
     String note = step.event().happen(queries);
     meeting.agree(0);
     traffic.closeTally(tally);
+    clock.end();
     double seconds = Clock.secondsSince(startNanos);
     double cores = (Processes.cpuSeconds(ProcessHandle.current()) - cpuSeconds) / seconds;
     long endNanos = Clock.nanos();
     Map<String, Double> spent = spending.get();
+    clock.finish();
 
     for (Background sender : senders) {
       sender.stop();
@@ -154,13 +167,55 @@ public final class Run {
     traffic.awaitWritesSentBefore(endNanos);
     liveFeeds.forEach(Background::throwIfFailed);
     samples.addAll(sampler.sample());
-    var share = new Share(tally.encode(), seconds, spent, cores, note);
+    var share = new Share(tally.encode(), seconds, spent, cores, note, shares(minutes));
     StepResult result = merge(step, meeting.gather(share, Share.class)).judged(goal);
-    log.println(Lines.step(result) + (rough ? "" : "\n" + Lines.details(result)));
+    result
+        .minutes()
+        .forEach(minute -> log.println(Lines.step(minute) + "\n" + Lines.outcome(minute)));
+    log.println(
+        Lines.step(result)
+            + (rough ? "" : "\n" + Lines.outcome(result) + "\n" + Lines.details(result)));
     if (result.count(Tally.MISSES) + result.count(Tally.RETRIES) > 0) {
       log.println("  last failure: " + traffic.lastFailure());
     }
     return result;
+  }
+
+  /** A last interval of under half a minute joins the one before. A single minute is left out. */
+  static List<Share> shares(List<Intervals.Interval> minutes) {
+    var shares = new ArrayList<Share>();
+    for (Intervals.Interval minute : minutes) {
+      var share =
+          new Share(minute.tally().encode(), minute.seconds(), minute.cluster(), 0, "", List.of());
+      if (!shares.isEmpty() && 2 * minute.seconds() < MINUTE.toSeconds()) {
+        Share before = shares.removeLast();
+        minute.tally().absorb(before.tally());
+        share =
+            new Share(
+                minute.tally().encode(),
+                before.seconds() + minute.seconds(),
+                before.cluster(),
+                0,
+                "",
+                List.of());
+      }
+      shares.add(share);
+    }
+    return shares.size() > 1 ? shares : List.of();
+  }
+
+  /** Part 0's clock says how many there are, since another's may end just past a half minute. */
+  private List<StepResult> mergeMinutes(Step step, List<Share> shares) {
+    int count = shares.getFirst().minutes().size();
+    return IntStream.range(0, count)
+        .mapToObj(minute ->
+            merge(
+                step.as(step.name() + ", minute " + (minute + 1), step.kind()),
+                shares.stream()
+                    .flatMap(share ->
+                        share.minutes().stream().skip(minute).limit(minute == count - 1 ? 2 : 1))
+                    .toList()))
+        .toList();
   }
 
   private StepResult merge(Step step, List<Share> shares) {
@@ -180,7 +235,8 @@ public final class Run {
         all.counts(),
         lead.cluster(),
         shares.stream().mapToDouble(Share::cores).sum(),
-        lead.note());
+        lead.note(),
+        mergeMinutes(step, shares));
   }
 
   /**
@@ -240,7 +296,7 @@ public final class Run {
   Feed backfill() {
     Feed.Settings live = plan.feed();
     var bulk = new Feed.Settings(live.bulkRows(), live.bulkRows(), live.bulkWrites(), 0, true);
-    long originMillis = plan.startMillis() - Duration.ofDays(2).toMillis();
+    long originMillis = plan.startMillis() - BACKFILL_AGE.toMillis();
     return fleets.add(plan.cars(), Plan.PERIOD_MILLIS, originMillis, bulk);
   }
 
@@ -266,6 +322,26 @@ public final class Run {
               feed.runLive();
             }));
     return feed;
+  }
+
+  private QueryMix mix(QueryMix.Settings settings, boolean inStorm) {
+    return new QueryMix(world, settings, plan.startMillis(), plan.datasets(), inStorm);
+  }
+
+  /** Asks one query outside the figures, whose answer is sure to be checked. Says if it got one. */
+  boolean askAndCheck(Query query) {
+    var sampler = new Sampler(1);
+    Reply reply = new Queries(traffic, sampler).send(query, Clock.nanos(), List.of()).join();
+    samples.addAll(sampler.sample());
+    return reply instanceof Reply.Done;
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  Fleets fleets() {
+    return fleets;
   }
 
   public QueryMix mix() {

@@ -24,6 +24,8 @@ public record Step(
     USUAL,
     /** No query is for a saved box. */
     NEW_BOXES,
+    /** The queries turn to the storm's cities, and are timed from that moment. */
+    STORM,
     /**
      * It only steers a search, so it gets one line, and of its answers only the cuts are checked.
      */

@@ -3,6 +3,7 @@ package io.gridfold.bench.run;
 import io.gridfold.bench.cluster.Probe;
 import io.gridfold.bench.load.Tally;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -13,6 +14,8 @@ import java.util.Optional;
  * @param heldFeed whether the store kept up with the feed
  * @param cluster the store's own figures
  * @param loadCores the CPU that the load machines used
+ * @param minutes the same for each minute of a step of 90 s or more. A rest of under 30 s counts
+ *     with the last
  */
 public record StepResult(
     String name,
@@ -24,7 +27,8 @@ public record StepResult(
     Map<String, Long> counts,
     Map<String, Double> cluster,
     double loadCores,
-    String note) {
+    String note,
+    List<StepResult> minutes) {
   /** Lateness counts once it takes this share of a limit. */
   private static final double LATE_SHARE = 0.1;
 
@@ -69,17 +73,38 @@ public record StepResult(
     return spoiled(goal)
         ? new StepResult(
             name, queryRate, feedRate, heldFeed, seconds, latencies, counts, cluster, loadCores,
-            warned)
+            warned, minutes)
         : this;
   }
 
+  StepResult named(String other) {
+    return new StepResult(
+        other, queryRate, feedRate, heldFeed, seconds, latencies, counts, cluster, loadCores, note,
+        minutes);
+  }
+
+  /** The queries, and the attempts at live writes, that failed. */
+  long refusals() {
+    return count(Tally.MISSES) + count(Tally.REFUSED_WRITES);
+  }
+
   public boolean meets(Goal goal) {
+    return missed(goal).isEmpty();
+  }
+
+  /** The names of the goal's limits that were not kept. */
+  List<String> missed(Goal goal) {
     Tally.Spread queries = latency(Tally.QUERIES);
-    return (queries.count() > 0 || queryRate == 0)
-        && queries.p99Ms() <= goal.p99Ms()
-        && queries.p999Ms() <= goal.p999Ms()
-        && heldFeed()
-        && cluster.getOrDefault(Probe.LAG_NOW, 0.0) <= goal.mergeLagMs();
+    var kept = new LinkedHashMap<String, Boolean>();
+    kept.put("no queries", queries.count() > 0 || queryRate == 0);
+    kept.put("p99", queries.p99Ms() <= goal.p99Ms());
+    kept.put("p99.9", queries.p999Ms() <= goal.p999Ms());
+    kept.put("ack", latency(Tally.ACKS).p99Ms() <= goal.ackP99Ms());
+    kept.put("refusals", refusals() <= goal.refusals());
+    kept.put("feed", heldFeed);
+    kept.put("lag", cluster.getOrDefault(Probe.LAG_NOW, 0.0) <= goal.mergeLagMs());
+    kept.values().removeIf(Boolean::booleanValue);
+    return List.copyOf(kept.keySet());
   }
 
   /**
@@ -91,6 +116,7 @@ public record StepResult(
     Tally.Spread late = latency(Tally.SEND_DELAYS);
     return (queries.p99Ms() > goal.p99Ms() && late.p99Ms() > LATE_SHARE * goal.p99Ms())
         || (queries.p999Ms() > goal.p999Ms() && late.p999Ms() > LATE_SHARE * goal.p999Ms())
-        || (!heldFeed && latency(Tally.WRITE_DELAYS).p99Ms() > LATE_WRITES_MS);
+        || ((!heldFeed || latency(Tally.ACKS).p99Ms() > goal.ackP99Ms())
+            && latency(Tally.WRITE_DELAYS).p99Ms() > LATE_WRITES_MS);
   }
 }

@@ -1,10 +1,10 @@
 package io.gridfold.bench.run;
 
 import io.gridfold.bench.cluster.Monitor;
-import io.gridfold.bench.load.Background;
 import io.gridfold.bench.load.Clock;
 import io.gridfold.bench.load.Tally;
 import io.gridfold.bench.load.Traffic;
+import io.gridfold.bench.run.Intervals.Interval;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * Prints this load machine's latencies and the cluster's state every few seconds. A line comes once
@@ -21,7 +20,7 @@ import java.util.function.Supplier;
  */
 public final class Timeline {
   private static final List<String> SHOWN =
-      List.of("lag_p99_ms", "cores", "max_anon_mib", "buffer_mib", "tiles");
+      List.of("lag_p99_ms", "cores", "max_anon_mib", "buffer_mib", "folders_mib", "tiles");
 
   /** The interval that ended {@code atSeconds} after the timeline began. */
   public record Moment(
@@ -34,39 +33,24 @@ public final class Timeline {
       Tally.Spread acks,
       Map<String, Double> cluster) {}
 
-  private record Interval(
-      long endNanos, double seconds, Tally tally, Map<String, Double> cluster) {}
-
   private final long startNanos = Clock.nanos();
   private final Deque<Interval> unprinted = new ArrayDeque<>();
   private final List<Moment> moments = new ArrayList<>();
   private final PrintWriter out;
-  private final Background thread;
+  private final Intervals intervals;
 
   /** A timeline with an interval of zero stays empty. */
   public Timeline(Traffic traffic, Monitor monitor, Duration every, PrintWriter out) {
     this.out = out;
-    this.thread = new Background("timeline", () -> run(traffic, monitor, every));
-  }
-
-  private void run(Traffic traffic, Monitor monitor, Duration every) throws InterruptedException {
-    Tally tally = traffic.openTally();
-    long beginNanos = startNanos;
-    try {
-      while (every.isPositive()) {
-        Supplier<Map<String, Double>> spending = monitor.start();
-        Clock.sleepUntil(beginNanos + every.toNanos());
-        Tally ended = tally;
-        tally = traffic.openTally();
-        traffic.closeTally(ended);
-        long endNanos = Clock.nanos();
-        unprinted.add(new Interval(endNanos, (endNanos - beginNanos) / 1e9, ended, spending.get()));
-        beginNanos = endNanos;
-        printUntil(endNanos - traffic.patience().query().toNanos());
-      }
-    } finally {
-      traffic.closeTally(tally);
-    }
+    this.intervals =
+        new Intervals(
+            traffic,
+            monitor,
+            every,
+            interval -> {
+              unprinted.add(interval);
+              printUntil(interval.endNanos() - traffic.patience().query().toNanos());
+            });
   }
 
   private void printUntil(long nanos) {
@@ -99,7 +83,7 @@ public final class Timeline {
   }
 
   public List<Moment> stop() throws InterruptedException {
-    thread.stop();
+    intervals.finish();
     printUntil(Long.MAX_VALUE);
     return moments;
   }

@@ -1,5 +1,7 @@
 package io.gridfold.bench.workload;
 
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /**
@@ -11,12 +13,25 @@ public record Batch(World world, Fleet fleet, long firstSlot, int slots, long[] 
     return slots + repeatedSlots.length;
   }
 
+  /** Stored readings come car by car, and each car's in no order of time. */
   public void forEach(Consumer<Reading> sink) {
-    for (int i = 0; i < slots; i++) {
-      sink.accept(fleet.reading(world, firstSlot + i));
+    var order = new long[rows()];
+    Arrays.setAll(order, row -> row < slots ? firstSlot + row : repeatedSlots[row - slots]);
+    if (fleet.storedTicks() > 0) {
+      shuffleEachCar(order);
     }
-    for (long slot : repeatedSlots) {
+    for (long slot : order) {
       sink.accept(fleet.reading(world, slot));
+    }
+  }
+
+  private void shuffleEachCar(long[] order) {
+    var random = new SplittableRandom(firstSlot);
+    for (int row = 0; row < order.length; row++) {
+      int other = row - random.nextInt(row % fleet.storedTicks() + 1);
+      long slot = order[row];
+      order[row] = order[other];
+      order[other] = slot;
     }
   }
 }

@@ -4,6 +4,9 @@ import java.util.List;
 
 /** One car, whose reading at any instant follows from the world's seed and the car's number. */
 public final class Car {
+  /** The cars from this number on all drive in the storm's cities. */
+  public static final long FIRST_IN_STORM = 1L << 39;
+
   private static final int JAM_METRES_SHIFT = 9;
   private static final int JAM_MILLIS = 240_000;
   private static final int HOT_SPOT_LAP_MILLIS = 3_000_000;
@@ -17,7 +20,10 @@ public final class Car {
     this.world = world;
     this.number = number;
     this.hash = Hash.of(Hash.mix(world.settings().seed()), number);
-    this.usual = Route.of(world, hash);
+    this.usual =
+        number < FIRST_IN_STORM
+            ? Route.of(world, hash)
+            : Route.of(world, hash, world.stormCity(Route.cityDraw(hash)));
   }
 
   long hash() {
@@ -26,6 +32,10 @@ public final class Car {
 
   World world() {
     return world;
+  }
+
+  boolean inStormCity() {
+    return number >= FIRST_IN_STORM || world.isStormCity(Route.cityDraw(hash));
   }
 
   boolean joinsCrowd() {

@@ -6,8 +6,12 @@ package io.gridfold.bench.workload;
  *
  * @param firstCar the number of the car with index 0
  * @param originMillis when slot 0 is sent
+ * @param dataset the number of the dataset that they write to
+ * @param storedTicks 0, or how many reports each car has kept while it could not send. Those are
+ *     all of the fleet's, and are numbered car by car: slot {@code index * storedTicks + tick}
  */
-public record Fleet(long firstCar, int cars, long periodMillis, long originMillis) {
+public record Fleet(
+    long firstCar, int cars, long periodMillis, long originMillis, int dataset, int storedTicks) {
   public Fleet {
     if (cars < 1 || periodMillis < 1_000) {
       throw new IllegalArgumentException(
@@ -16,13 +20,32 @@ public record Fleet(long firstCar, int cars, long periodMillis, long originMilli
     }
   }
 
+  public Fleet(long firstCar, int cars, long periodMillis, long originMillis) {
+    this(firstCar, cars, periodMillis, originMillis, 0, 0);
+  }
+
   public long slot(long tick, int index) {
-    return tick * cars + index;
+    return storedTicks == 0 ? tick * cars + index : (long) index * storedTicks + tick;
+  }
+
+  private long tick(long slot) {
+    return storedTicks == 0 ? slot / cars : slot % storedTicks;
+  }
+
+  private int index(long slot) {
+    return (int) (storedTicks == 0 ? slot % cars : slot / storedTicks);
+  }
+
+  /** How many of a car's reports are among the first {@code slots}. */
+  public long ticksWithin(long slots, int index) {
+    return storedTicks == 0
+        ? Math.ceilDiv(slots - index, cars)
+        : Math.clamp(slots - slot(0, index), 0, storedTicks);
   }
 
   /** When the slot is sent, which is the time of its reading unless that is a late one. */
   public long dueMillis(long slot) {
-    return dueMillis(slot / cars, (int) (slot % cars));
+    return dueMillis(tick(slot), index(slot));
   }
 
   private long dueMillis(long tick, int index) {
@@ -53,8 +76,8 @@ public record Fleet(long firstCar, int cars, long periodMillis, long originMilli
   }
 
   public Reading reading(World world, long slot) {
-    int index = (int) (slot % cars);
-    return reading(car(world, index), slot / cars, index);
+    int index = index(slot);
+    return reading(car(world, index), tick(slot), index);
   }
 
   public Reading reading(Car car, long tick, int index) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param heatMap whether the box is divided into {@link #GRID_SIDE} columns and as many rows
  * @param outline the part of the box that counts, if not all of it
  * @param minValueE6 the least value that counts; no value is below 0
+ * @param dataset the number of the dataset that it asks
  */
 public record Query(
     Box box,
@@ -23,7 +24,8 @@ public record Query(
     long endsAgoMillis,
     boolean heatMap,
     @Nullable Outline outline,
-    int minValueE6) {
+    int minValueE6,
+    int dataset) {
   public static final long STEP_MILLIS = 60_000;
   public static final int GRID_SIDE = 64;
   static final int LONG_SERIES_WINDOWS = 600;
@@ -52,7 +54,7 @@ public record Query(
       int windows,
       long endsAgoMillis,
       boolean heatMap) {
-    this(box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, null, 0);
+    this(box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, null, 0, 0);
   }
 
   public Query in(Outline region) {
@@ -65,12 +67,27 @@ public record Query(
         endsAgoMillis,
         heatMap,
         region,
-        minValueE6);
+        minValueE6,
+        dataset);
   }
 
   Query from(int leastE6) {
     return new Query(
-        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, leastE6);
+        box, size, saved, windowMillis, windows, endsAgoMillis, heatMap, outline, leastE6, dataset);
+  }
+
+  Query of(int otherDataset) {
+    return new Query(
+        box,
+        size,
+        saved,
+        windowMillis,
+        windows,
+        endsAgoMillis,
+        heatMap,
+        outline,
+        minValueE6,
+        otherDataset);
   }
 
   /** The parameters that choose its readings, but for the time and a region that needs a body. */

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Draws queries. The size is drawn first and a saved box among those of that size, so that one
- * popular box cannot bend the mix. A saved box keeps its window's length. Immutable.
+ * popular box cannot bend the mix. A saved box keeps its window's length and its dataset.
+ * Immutable.
  */
 public final class QueryMix {
   private static final int SAVED_BOXES = 3_000;
@@ -40,6 +40,12 @@ public final class QueryMix {
       return new Settings(sizeWeights, shapes, windows, 0, seriesShare, heatMapShare);
     }
 
+    /** How far back any query reaches. */
+    public long reachMillis() {
+      return (seriesShare > 0 ? longestSpanMillis() : windows.longestMillis())
+          + (windows.pastShare() > 0 ? windows.pastByMillis() : 0);
+    }
+
     /** How far back the longest series that ends now reaches. */
     public long longestSpanMillis() {
       return windows.longestMillis() + (SERIES_WINDOWS - 1) * Query.STEP_MILLIS;
@@ -50,10 +56,23 @@ public final class QueryMix {
 
   private final World world;
   private final Settings settings;
+  private final Zipf datasets;
+  private final boolean inStorm;
   private final List<SizeClass> classes = new ArrayList<>();
   private final List<Query> savedQueries = new ArrayList<>();
 
   public QueryMix(World world, Settings settings, long nowMillis) {
+    this(world, settings, nowMillis, 1, false);
+  }
+
+  /**
+   * A mix that asks each of several datasets in proportion to its size.
+   *
+   * @param inStorm whether it has only the boxes, saved and new, of the storm's cities
+   */
+  public QueryMix(World world, Settings settings, long nowMillis, int datasets, boolean inStorm) {
+    this.datasets = new Zipf(datasets);
+    this.inStorm = inStorm;
     this.world = world;
     this.settings = settings;
     var random = new Random(~world.settings().seed());
@@ -61,12 +80,15 @@ public final class QueryMix {
     var weights = settings.sizeWeights().iterator();
     for (Size size : Size.values()) {
       double share = weights.next() / total;
-      List<Query> saved =
-          Stream.generate(() -> box(size, false, nowMillis, random))
-              .map(box ->
-                  new Query(box, size, true, settings.windows().lengthMillis(random), 1, 0, false))
-              .limit((long) Math.ceil(SAVED_BOXES * share - 1e-9))
-              .toList();
+      var saved = new ArrayList<Query>();
+      for (int i = 0; i < SAVED_BOXES * share - 1e-9; i++) {
+        Car car = car(false, random);
+        Box box = settings.shapes().around(car.at(nowMillis), size, random);
+        long windowMillis = settings.windows().lengthMillis(random);
+        if (asksAbout(car)) {
+          saved.add(ofItsDataset(new Query(box, size, true, windowMillis, 1, 0, false)));
+        }
+      }
       if (!saved.isEmpty()) {
         classes.add(new SizeClass(size, share, saved, new Zipf(saved.size())));
       }
@@ -80,6 +102,15 @@ public final class QueryMix {
   }
 
   public Query next(long nowMillis, RandomGenerator random) {
+    return ofItsDataset(draw(nowMillis, random));
+  }
+
+  private Query ofItsDataset(Query query) {
+    long hash = Hash.of(query.box().westE7(), query.box().southE7());
+    return query.of(datasets.rank(Hash.bits(hash, 0, 30) / (double) (1 << 30)));
+  }
+
+  private Query draw(long nowMillis, RandomGenerator random) {
     long windowMillis = settings.windows().lengthMillis(random);
     long endsAgoMillis = settings.windows().endsAgoMillis(random);
     if (random.nextDouble() < settings.heatMapShare()) {
@@ -118,14 +149,27 @@ public final class QueryMix {
   private Box box(Size size, boolean inCrowd, long nowMillis, RandomGenerator random) {
     Car car;
     do {
+      car = car(inCrowd, random);
+    } while (!asksAbout(car));
+    return settings.shapes().around(car.at(nowMillis), size, random);
+  }
+
+  private boolean asksAbout(Car car) {
+    return !inStorm || car.inStormCity();
+  }
+
+  private Car car(boolean inCrowd, RandomGenerator random) {
+    Car car;
+    do {
       car = new Car(world, random.nextInt(Integer.MAX_VALUE));
     } while (car.joinsCrowd() != inCrowd);
-    return settings.shapes().around(car.at(nowMillis), size, random);
+    return car;
   }
 
   /** A square near a city's centre that holds from about half to nearly all of its cars. */
   private Box overACity(RandomGenerator random) {
-    City city = world.city(random.nextInt(1 << 16));
+    int draw = random.nextInt(1 << 16);
+    City city = inStorm ? world.stormCity(draw) : world.city(draw);
     double spread = city.spreadMetres();
     return city.around(
         random.nextDouble(-spread, spread) / 2,

@@ -31,12 +31,20 @@ record Route(City city, Kind kind, int x, int y, int width, int height) {
 
   /** The usual route of the car with this hash. */
   static Route of(World world, long carHash) {
+    return of(world, carHash, world.city(cityDraw(carHash)));
+  }
+
+  static int cityDraw(long carHash) {
+    return Hash.bits(carHash, 16, 16);
+  }
+
+  /** The same for a car of this city, unless it is in the hot spot. */
+  static Route of(World world, long carHash, City city) {
     long place = Hash.of(carHash, -1);
     int percentile = Hash.bits(carHash, 0, 16) * 100 / 65_536;
     if (percentile >= 98) {
       return loop(world.largestCity(), Kind.IN_HOT_SPOT, place, 0, 150, 1);
     }
-    City city = world.city(Hash.bits(carHash, 16, 16));
     if (percentile >= 10) {
       return loop(city, Kind.DRIVING, place, 0, city.spreadMetres(), 4);
     }

@@ -9,6 +9,7 @@ import java.util.Random;
 public final class World {
   private static final Box COUNTRY = new Box(60_000_000, 470_000_000, 140_000_000, 550_000_000);
   private static final Box CONTINENT = new Box(-90_000_000, 370_000_000, 300_000_000, 600_000_000);
+  private static final int STORM_CITIES = 3;
 
   /**
    * What defines a world.
@@ -43,6 +44,7 @@ public final class World {
 
   private final Settings settings;
   private final City[] cityByDraw = new City[1 << 16];
+  private final int stormDraws;
   private volatile long crowdFromMillis;
   private volatile long allCarsFromMillis = Long.MAX_VALUE;
 
@@ -58,6 +60,7 @@ public final class World {
     for (int draw = 0; draw < cityByDraw.length; draw++) {
       cityByDraw[draw] = cities[sizes.rank((draw + 0.5) / cityByDraw.length)];
     }
+    stormDraws = (int) sizes.below(Math.min(STORM_CITIES, cities.length), cityByDraw.length);
   }
 
   public Settings settings() {
@@ -93,6 +96,15 @@ public final class World {
   /** The city for 16 random bits. */
   City city(int draw) {
     return cityByDraw[draw];
+  }
+
+  /** The same among the storm's cities, which are the three largest. */
+  City stormCity(int draw) {
+    return cityByDraw[(int) ((long) draw * stormDraws / cityByDraw.length)];
+  }
+
+  boolean isStormCity(int draw) {
+    return draw < stormDraws;
   }
 
   City largestCity() {

@@ -58,7 +58,8 @@ class CapacityTest {
             Probe.LAG_NOW,
             readings > mostMerged ? 5_000.0 : 100.0),
         1,
-        "");
+        "",
+        List.of());
   }
 
   private static void assertJustBelow(double limit, double found) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.bench.workload.Query.Size;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -111,5 +112,40 @@ class WorkloadTest {
       double side = (query.box().northE7() - query.box().southE7()) / Box.LAT_E7_PER_METRE;
       assertTrue(side > query.size().leastMetres - 1 && side < query.size().mostMetres + 1);
     }
+  }
+
+  @Test
+  void aStormsCarsAndQueriesAreInThreeCities() {
+    var world = new World(KESTREL);
+    List<Box> cities =
+        IntStream.range(0, 1 << 16)
+            .mapToObj(world::stormCity)
+            .distinct()
+            .map(city -> city.around(0, 0, 20 * city.spreadMetres()))
+            .toList();
+    assertEquals(3, cities.size());
+    var settings = Workload.kestrel(7).queries();
+    var mix = new QueryMix(world, settings, NOW, 1, true);
+    assertTrue(Set.copyOf(new QueryMix(world, settings, NOW).saved()).containsAll(mix.saved()));
+    var random = new Random(1);
+    for (int i = 0; i < 2_000; i++) {
+      Reading reading = new Car(world, Car.FIRST_IN_STORM + i).at(NOW);
+      assertTrue(cities.stream().anyMatch(city -> city.contains(reading.latE7(), reading.lonE7())));
+      assertTrue(cities.stream().anyMatch(mix.next(NOW, random).box()::overlaps));
+    }
+  }
+
+  @Test
+  void newBoxesGoToDatasetsByTheirSizes() {
+    var settings = Workload.kestrel(7).queries().withoutSavedBoxes();
+    var mix = new QueryMix(new World(KESTREL), settings, NOW, 800, false);
+    var random = new Random(1);
+    var asked = new int[800];
+    for (int i = 0; i < 100_000; i++) {
+      asked[mix.next(NOW, random).dataset()]++;
+    }
+    assertEquals(13_770, asked[0], 500);
+    assertEquals(1_377, asked[9], 150);
+    assertTrue(IntStream.of(asked).allMatch(count -> count > 0));
   }
 }

@@ -18,6 +18,20 @@ class BenchIT {
   }
 
   @Test
+  void aStormIntoSeveralDatasetsWithARetentionGetsRightAnswers() throws Exception {
+    String line =
+        "bench --scale 0.002 --preload 2m --queries 50 --warm-up 0 --duration 0 --datasets 5"
+            + " --retention 30m --drill storm --storm-time 1s --drill-time 500ms"
+            + " --nodes 1 --memory 512m --storm-writes 8 --port "
+            + Gridfold.freePorts(5);
+    String output = Gridfold.run((Object[]) line.split(" ", -1)).succeeded();
+    assertTrue(
+        output.matches(
+            "(?s).*192000 late rows all stored.*folders_a_copy.*: [1-9]\\d* exact, .* wrong=0\\s*"),
+        output);
+  }
+
+  @Test
   void regionsAndFiltersGetRightAnswers() throws Exception {
     String line =
         "bench --scale 0.002 --preload 2m --rows 50 --queries 50 --warm-up 0 --settle 0 --duration 0"
