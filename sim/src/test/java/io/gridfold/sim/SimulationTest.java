@@ -58,7 +58,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("is synced only on")
   void aHealedClusterHasThreeCopiesAfterAClone() {
     assertTrue(Simulation.run(new World(8081002)).get("checked answers") > 0);
   }

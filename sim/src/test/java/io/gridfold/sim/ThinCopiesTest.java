@@ -39,6 +39,21 @@ class ThinCopiesTest {
           .with("giveUpNanos", NEVER);
 
   @Test
+  @ExpectedToFail("is synced only on")
+  void aHalfFullBufferIsTrimmedOnlyOnceAllThreeReplicasHaveTheRows() {
+    var scene = new Scene(1, SMALL_BUFFER, 3);
+    Member fed = scene.rig.health().inLedger("leader").getFirst();
+    scene.write(fed, scene.newReadings(10));
+    scene.awaitTrim();
+    scene.rig.health().inLedger("member").getFirst().host().setSyncNanos(300 * MILLIS);
+    for (int rows = 100; rows <= 800; rows += 100) {
+      scene.write(fed, scene.newReadings(rows));
+      scene.awaitTrim();
+      scene.rig.audit().checkHealed();
+    }
+  }
+
+  @Test
   void aFullBufferIsNotTrimmedWhileOneReplicaHasTheRows() {
     var scene = new Scene(1, SMALL_BUFFER, 3);
     Member fed = scene.rig.anyNode();
