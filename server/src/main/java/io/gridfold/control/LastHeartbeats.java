@@ -5,7 +5,6 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
-import io.gridfold.tile.CopyRoom;
 import io.gridfold.tile.Holdings;
 import io.gridfold.tile.Loads;
 import io.gridfold.tile.TileMessage;
@@ -152,12 +151,6 @@ final class LastHeartbeats {
     return freeBytes(node) < context.tuning().reserveBytes();
   }
 
-  /** Its free bytes cannot tell this, since a copy under way has taken some of them. */
-  boolean refusesACopy(NodeId node) {
-    return last(node) instanceof Heartbeat beat
-        && beat.warnings().contains(CopyRoom.warningOf(node));
-  }
-
   /** Whether the node has lacked some of the buffer or the ledger for longer than a sync takes. */
   boolean lacksItsShare(NodeId node) {
     return last(node) instanceof Heartbeat beat
@@ -222,6 +215,13 @@ final class LastHeartbeats {
   /** Whether the node has said, in this term and since its start, that it lacks the tile. */
   boolean lacks(NodeId node, Tile tile) {
     return last(node) != null && known(node).lacking.contains(tile.id());
+  }
+
+  /** Whether it lacks the tile, and is getting no bytes of it. */
+  boolean isStuck(NodeId node, Tile tile) {
+    return lacks(node, tile)
+        && last(node) instanceof Heartbeat beat
+        && !beat.holdings().copying().contains(tile.id());
   }
 
   /** Whether the sizes of all its replicas are known. */

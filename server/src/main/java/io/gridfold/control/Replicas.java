@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -107,8 +106,9 @@ final class Replicas implements Policy {
         tile.replicas().stream().filter(node -> !plan.placement.info(node).isLeaving()).toList();
     if (!tile.incoming().isEmpty()) {
       admit(plan, tile);
-      helpIfLate(plan, tile, staying);
-      return;
+      if (plan.draft.changes(tile) || !isLate(tile)) {
+        return;
+      }
     }
     if (staying.size() < plan.copies && reboots.mayWait(tile, staying)) {
       return;
@@ -133,7 +133,12 @@ final class Replicas implements Policy {
       plan.addIncoming(tile, List.of(node));
     } else if (tile.replicas().size() > Math.min(wanted, Math.max(plan.copies, staying.size()))) {
       dropWorst(plan, tile);
-    } else if (staying.size() >= plan.copies && roomy && !isOutgrown(plan, tile)) {
+    } else if (underWay(tile).size() < tile.incoming().size()) {
+      plan.draft.place(tile, tile.replicas(), underWay(tile));
+    } else if (tile.incoming().isEmpty()
+        && staying.size() >= plan.copies
+        && roomy
+        && !isOutgrown(plan, tile)) {
       addReaders(plan, tile);
     }
   }
@@ -149,37 +154,19 @@ final class Replicas implements Policy {
   }
 
   /**
-   * Nothing else happens to a tile while it has incoming replicas. Those that are late may only be
-   * slow, so they go on, but another node tries beside them. Once one is through, the rest go.
+   * Nothing else happens to a tile until its incoming replicas are late. They may only be slow, so
+   * they then go on, but the tile is tended as if it had none.
    */
-  private void helpIfLate(MovePlan plan, Tile tile, List<NodeId> staying) {
+  private boolean isLate(Tile tile) {
     long now = context.nowNanos();
-    long waitedNanos = now - incomingSinceNanos.computeIfAbsent(tile.id(), _ -> now);
-    long lateNanos = LATE_GIVE_UPS * context.tuning().giveUpNanos();
-    if (waitedNanos < lateNanos
-        || plan.draft.changes(tile)
-        || !tile.incoming().stream().allMatch(node -> heartbeats.lacks(node, tile))) {
-      return;
-    }
-    Predicate<NodeId> wanted =
-        node ->
-            tile.replicas().size() <= plan.copies
-                || (isNeeded(plan, node, able(plan, tile, staying))
-                    && !(heartbeats.refusesACopy(node) && isStranded(plan, node, tile)));
-    if (tile.incoming().stream().noneMatch(wanted)) {
-      plan.draft.place(tile, tile.replicas(), List.of());
-    } else if (waitedNanos > lateNanos * tile.incoming().size()
-        && tile.incoming().size() < Placement.COPIES
-        && plan.candidate(tile, staying, Placement.RESERVES_AFTER_REPAIR) instanceof NodeId other
-        && wanted.test(other)) {
-      plan.addIncoming(tile, List.of(other));
-    }
+    return now - incomingSinceNanos.computeIfAbsent(tile.id(), _ -> now)
+            > LATE_GIVE_UPS * context.tuning().giveUpNanos() * tile.incoming().size()
+        && underWay(tile).size() < Placement.COPIES
+        && tile.incoming().stream().allMatch(node -> heartbeats.lacks(node, tile));
   }
 
-  /** A copy to such a node would only begin again if it were called off. */
-  private static boolean isNeeded(MovePlan plan, NodeId node, List<NodeId> able) {
-    return able.size() < plan.copies
-        || plan.placement.spread(with(able, node)) > plan.placement.spread(able);
+  private List<NodeId> underWay(Tile tile) {
+    return tile.incoming().stream().filter(node -> !heartbeats.isStuck(node, tile)).toList();
   }
 
   /** Puts the incoming replicas that have caught up into service, and drops those that failed. */
@@ -294,7 +281,7 @@ final class Replicas implements Policy {
         && plan.draft.map.isSpread(serving)
         && !thins
         && heartbeats.verify(serving, tile)) {
-      plan.draft.place(tile, rest, List.of());
+      plan.draft.place(tile, rest, underWay(tile));
       plan.placement.addTile(worst, -plan.placement.heat(tile), -plan.placement.rows(tile));
     }
   }

@@ -2,6 +2,7 @@ package io.gridfold.control;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tile;
 import io.gridfold.ledger.Tiling;
@@ -9,10 +10,12 @@ import io.gridfold.reading.Box;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -20,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Plans a new layer of tiles for a dataset when its busiest {@link OldLayer} is uneven, too coarse,
- * too fine or too large. The new layer takes over from some time on, and history stays where it is.
+ * too fine or too large, or when the feed outruns the copy of a tile. The new layer takes over from
+ * some time on, and history stays where it is.
  */
 final class Retiler implements Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Retiler.class);
@@ -81,6 +85,9 @@ final class Retiler implements Policy {
         .anyMatch(shape -> Objects.requireNonNull(draft.map.tile(shape.tile())).isPlanned())) {
       return false;
     }
+    if (closeOutrunTiles(draft, dataset)) {
+      return true;
+    }
     int most = counts.most();
     int sampled =
         Math.max(2_048, 128 * Math.min(most, counts.wanted(traffic.rowsPerSecond(dataset))));
@@ -90,6 +97,36 @@ final class Retiler implements Policy {
     }
     redraw(draft, dataset, old, verdict);
     return true;
+  }
+
+  /**
+   * Closes the open tiles whose copies the buffer could not wait for, so that they stop growing,
+   * and says whether there were any. A node that restarts, or copies a tile in time, closes none.
+   */
+  private boolean closeOutrunTiles(Draft draft, int dataset) {
+    var byLayer = new TreeMap<Integer, Set<Shape>>();
+    for (NodeInfo node : draft.map.nodes()) {
+      if (node.takesWork()
+          && !heartbeats.keepsCrashing(node.id())
+          && heartbeats.last(node.id()) instanceof Heartbeat beat) {
+        for (int id : beat.holdings().outrun()) {
+          if (draft.map.tile(id) instanceof Tile tile
+              && tile.shape().dataset() == dataset
+              && tile.box().untilMillis() == Box.FOREVER) {
+            byLayer
+                .computeIfAbsent(tile.shape().layer(), _ -> new LinkedHashSet<>())
+                .add(tile.shape());
+          }
+        }
+      }
+    }
+    for (Set<Shape> layer : byLayer.values()) {
+      long from = takeOver.aheadMillis(dataset, layer.iterator().next().box());
+      if (from < Box.FOREVER) {
+        goOn(draft, dataset, List.copyOf(layer), from);
+      }
+    }
+    return draft.addedTiles() > 0;
   }
 
   private void redraw(Draft draft, int dataset, OldLayer old, LayerJudge.Verdict verdict) {

@@ -89,6 +89,9 @@ public sealed interface IntakeMessage extends Message {
 
     /** The replica has yet to draw level with the cuts, and answers no query until it has. */
     public static final long CATCHING_UP = -2;
+
+    /** It has copied the tile but for the rows that came meanwhile, and is fetching those. */
+    public static final long TOPPING_UP = -3;
   }
 
   /** What a writer would ask one node. */

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * How far tiles' replicas have applied the cuts, as they tell a stream's writer when it asks. A
  * majority speaks for a tile, so a slow replica is left behind like a dead one. Writes that are not
  * live, or are overloaded, also wait for the others while those are nearly as quick, or a long
- * backfill would leave one so far behind that it had to be copied afresh. Owned by the main loop.
+ * backfill would leave one so far behind that it had to be copied afresh. Those that are not live
+ * also wait for the end of a copy, which they could otherwise outrun for ever. Owned by the main
+ * loop.
  */
 final class TileProgress {
   private static final long LEAVE_BEHIND_NANOS = Tuning.SECONDS;
@@ -42,6 +44,7 @@ final class TileProgress {
     /** For the other tiles, why there is no such cut. */
     final Map<Integer, Long> excuses = new HashMap<>();
 
+    long heardAtNanos;
     long holdNanos;
     long historyAtNanos;
     boolean leftBehind;
@@ -72,7 +75,7 @@ final class TileProgress {
     tiles.stream()
         .forEach(id -> {
           if (serving(id) instanceof Tile tile) {
-            tile.replicas()
+            tile.holders()
                 .forEach(node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(id));
           }
         });
@@ -113,6 +116,7 @@ final class TileProgress {
     long now = context.nowNanos();
     Holder holder = holders.computeIfAbsent(from, _ -> new Holder());
     holder.unanswered = 0;
+    holder.heardAtNanos = now;
     unansweredSinceNanos = isRemote(from) ? null : unansweredSinceNanos;
     holder.holdNanos = progress.holdNanos();
     Set<Urgency> served = EnumSet.noneOf(Urgency.class);
@@ -155,7 +159,9 @@ final class TileProgress {
     tiles.addTo(ids);
     var lacking = new ArrayList<Holder>();
     for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
-      if (serving(id) instanceof Tile tile && !hasMajority(tile, cut, ageNanos, urgency, lacking)) {
+      if (serving(id) instanceof Tile tile
+          && (!hasMajority(tile, cut, ageNanos, urgency, lacking)
+              || (urgency != Urgency.LIVE && awaitsCopy(tile)))) {
         return false;
       }
     }
@@ -175,7 +181,7 @@ final class TileProgress {
     for (NodeId node : tile.replicas()) {
       Holder holder = holders.computeIfAbsent(node, _ -> new Holder());
       long excuse = holder.excuses.getOrDefault(tile.id(), 0L);
-      if (!context.map().isUp(node) || excuse == Progress.ABSENT) {
+      if (!context.map().isUp(node) || excuse == Progress.ABSENT || excuse == Progress.TOPPING_UP) {
         continue;
       }
       if (ageNanos < holder.holdNanos) {
@@ -191,6 +197,14 @@ final class TileProgress {
     }
     return behind == (applied.isEmpty() ? 0 : catchingUp)
         || context.map().isMajority(applied, tile.replicas());
+  }
+
+  private boolean awaitsCopy(Tile tile) {
+    return tile.holders().stream()
+        .anyMatch(node ->
+            holders.get(node) instanceof Holder holder
+                && holder.excuses.getOrDefault(tile.id(), 0L) == Progress.TOPPING_UP
+                && context.nowNanos() - holder.heardAtNanos < LEAVE_BEHIND_NANOS);
   }
 
   private boolean isAwaited(Holder holder, long cut) {

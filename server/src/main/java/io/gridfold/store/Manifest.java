@@ -30,12 +30,6 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
       return new Entry(newNumber, bytes, crc32c, newOutline, byPlace);
     }
 
-    boolean hasContentsOf(Entry other) {
-      return bytes == other.bytes
-          && crc32c == other.crc32c
-          && Arrays.equals(outline, other.outline);
-    }
-
     String name() {
       return name(number);
     }

@@ -6,12 +6,7 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
 import io.gridfold.reading.Rows;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,47 +44,6 @@ public final class StoredTile {
     return folder.segmentNumbers().stream()
         .mapToLong(number -> disk.size(folder.pathOf(Manifest.Entry.name(number))))
         .sum();
-  }
-
-  /**
-   * Copies the sound segments that a peer's manifest has too into another folder, under the peer's
-   * names, and syncs them. Returns those names.
-   */
-  public Set<String> copyShared(byte[] peersManifest, String toFolder) {
-    List<Manifest.Entry> own = entries();
-    var names = new HashSet<String>();
-    for (Manifest.Entry wanted : folder.decode(peersManifest).segments()) {
-      if (own.stream().filter(wanted::hasContentsOf).findAny().orElse(null)
-              instanceof Manifest.Entry same
-          && copyIfSound(same, toFolder + "/" + wanted.name())) {
-        names.add(wanted.name());
-      }
-    }
-    return names;
-  }
-
-  private List<Manifest.Entry> entries() {
-    try {
-      return folder.readManifest() instanceof Manifest manifest ? manifest.segments() : List.of();
-    } catch (DamagedFileException _) {
-      return List.of();
-    }
-  }
-
-  private boolean copyIfSound(Manifest.Entry file, String toPath) {
-    var crc = new CRC32C();
-    try (Disk.Output out = disk.create(toPath)) {
-      for (long at = 0; at < file.bytes(); at += Disk.HUGE_PAGE_BYTES) {
-        int length = (int) Math.min(Disk.HUGE_PAGE_BYTES, file.bytes() - at);
-        byte[] bytes = disk.read(folder.pathOf(file.name()), at, length);
-        crc.update(bytes);
-        out.append(ByteBuffer.wrap(bytes));
-      }
-      out.sync();
-      return (int) crc.getValue() == file.crc32c();
-    } catch (DamagedFileException _) {
-      return false;
-    }
   }
 
   public void delete() {

@@ -39,7 +39,7 @@ final class Acquirer {
   private static final int AT_ONCE = 4;
   private static final int QUIET_AT_ONCE = 2;
   private static final int OPENING_AT_ONCE = 16;
-  private static final long RETRY_NANOS = 200 * Tuning.MILLIS;
+  static final long RETRY_NANOS = 200 * Tuning.MILLIS;
 
   final CopyRoom room;
 
@@ -220,8 +220,7 @@ final class Acquirer {
 
     /**
      * Takes the peers in turn, from the one that sends this node the fewest copies. One connection
-     * carries only so much, and the quicker peer then sends more. But the one that its files came
-     * from is first, since only its newer segments are needed.
+     * carries only so much, and the quicker peer then sends more.
      */
     NodeId chooseSource() {
       Tile tile = replica.tile;
@@ -245,7 +244,6 @@ final class Acquirer {
           Collections.min(
               answering,
               Comparator.comparing((NodeId node) -> !tile.replicas().contains(node))
-                  .thenComparing(node -> !node.equals(replica.copiedFrom))
                   .thenComparingInt(node -> Collections.frequency(sources.values(), node)));
       replica.askedSources.add(source);
       sources.put(replica, source);
@@ -271,8 +269,6 @@ final class Acquirer {
                   this::reportDamage),
           installed -> {
             copiesCounter.accept(1);
-            replica.copiedFrom = sources.get(replica);
-            replica.askedSources.remove(replica.copiedFrom);
             if (replica.tile.incoming().contains(context.self())) {
               tiles.vouch(replica);
             }
@@ -329,6 +325,7 @@ final class Acquirer {
     private void end() {
       running.remove(replica);
       sources.remove(replica);
+      replica.copy = null;
       room.end(replica);
       if (opening.remove(replica)) {
         openSome();

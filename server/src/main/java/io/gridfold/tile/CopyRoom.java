@@ -1,6 +1,5 @@
 package io.gridfold.tile;
 
-import io.gridfold.env.NodeId;
 import io.gridfold.intake.DiskReserve;
 import io.gridfold.ledger.Context;
 import java.util.HashMap;
@@ -11,7 +10,7 @@ import java.util.Map;
  * Decides whether a copy of a tile fits on the disk, above the reserve and beside the copies that
  * are under way. Owned by the main loop.
  */
-public final class CopyRoom {
+final class CopyRoom {
   /** Where an offered copy fits. */
   enum Fit {
     BESIDE_THE_OLD,
@@ -64,14 +63,10 @@ public final class CopyRoom {
     shortages.keySet().removeIf(replica -> replica.retired || replica.follower != null);
     return shortages.isEmpty() || !unwrittenBytes.isEmpty() || !reserve.allowsMore()
         ? List.of()
-        : List.of(warningOf(context.self()));
-  }
-
-  /** What a node's heartbeats say while a copy does not fit. */
-  public static String warningOf(NodeId node) {
-    return "The disk of node "
-        + node
-        + " has no room for a tile that it should hold. Make room, set a retention, or add a node.";
+        : List.of(
+            "The disk of node "
+                + context.self()
+                + " has no room for a tile that it should hold. Make room, set a retention, or add a node.");
   }
 
   private long roomBytes(long freeBytes) {

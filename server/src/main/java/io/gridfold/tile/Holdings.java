@@ -13,6 +13,8 @@ import java.util.List;
  * @param servingThrough the same, if the newcomers may have to begin again
  * @param newcomers the tiles that are planned, or incoming here
  * @param lacking the tiles that it could not rebuild from its files and the buffer
+ * @param copying those of them whose bytes are coming from a peer
+ * @param outrun those of these that the buffer has been trimmed past
  * @param behind the tiles that it holds, but whose cuts it applies late
  * @param verified the tiles whose files it has read through since their move began
  * @param unchecked how many tiles it has not read through since it started
@@ -24,6 +26,8 @@ public record Holdings(
     long servingThrough,
     List<Integer> newcomers,
     List<Integer> lacking,
+    List<Integer> copying,
+    List<Integer> outrun,
     List<Integer> behind,
     List<Integer> verified,
     int unchecked,
@@ -95,6 +99,10 @@ public record Holdings(
         servingThrough,
         newcomers,
         lacking,
+        lacking.stream().filter(tile -> tiles.copy(tile) != null).toList(),
+        lacking.stream()
+            .filter(tile -> tiles.copy(tile) instanceof TileCopy copy && copy.isOutrun())
+            .toList(),
         behind,
         verified,
         tiles.uncheckedCount(),

@@ -39,10 +39,16 @@ public record ProgressReports(Context context, Tiles tiles, BooleanSupplier crow
       Follower follower = tiles.follower(ask.tiles().get(i));
       cuts[i] =
           follower == null
-              ? Progress.ABSENT
+              ? excuse(ask.tiles().get(i))
               : follower.hasCaughtUp() ? follower.appliedThrough() : Progress.CATCHING_UP;
       level &= follower != null && follower.isCurrent();
     }
     context.send(from, new Progress(ask, cuts, roomFor, tiles.pace().holdNanos(), level));
+  }
+
+  private long excuse(int tile) {
+    return tiles.copy(tile) instanceof TileCopy copy && copy.isToppingUp()
+        ? Progress.TOPPING_UP
+        : Progress.ABSENT;
   }
 }

@@ -49,11 +49,8 @@ final class Replica {
   /** The peers that it has asked for a copy, since it last had asked them all. */
   final List<NodeId> askedSources = new ArrayList<>(0);
 
-  /** The peer whose checkpoint it last installed. Each replica's segments are its own. */
-  @Nullable NodeId copiedFrom;
-
-  /** The size of the last checkpoint that it began to fetch whole. */
-  long wholeCopyBytes;
+  /** The copy that is under way, from its first bytes on. */
+  @Nullable TileCopy copy;
 
   int attempts;
   long retryAtNanos;

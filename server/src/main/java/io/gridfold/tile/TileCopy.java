@@ -1,13 +1,11 @@
 package io.gridfold.tile;
 
-import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.Tile;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.StoredTile;
@@ -17,14 +15,18 @@ import io.gridfold.tile.TileMessage.CopyOffer;
 import io.gridfold.tile.TileMessage.FileBytes;
 import io.gridfold.tile.TileMessage.FileSize;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a peer's checkpoint of a tile, file by file. What the folder held goes only once the copy
- * beside it is verified, unless the disk has no room for both. The buffer may have been trimmed
- * past a slow copy by the time that it ends. The next from that peer then fetches only the segments
- * that are new, unless that would be no shorter. Owned by the main loop.
+ * beside it is verified, unless the disk has no room for both.
+ *
+ * <p>A copy is <em>outrun</em> once the buffer has lost rows that came after its checkpoint. The
+ * leader then closes the tile. The copy goes on, and ends with the files that the peer has written
+ * since, while late rows wait. Owned by the main loop.
  */
 final class TileCopy {
   private static final int TRIES = 4;
@@ -54,8 +56,11 @@ final class TileCopy {
 
   private final Pacer renewer;
 
-  /** The offered files that were taken from the old ones. */
-  private Set<String> reused = Set.of();
+  /** The files that are whole in the folder. Installing them checks them against the manifest. */
+  private final Set<FileSize> fetched = new LinkedHashSet<>();
+
+  private long firstCut;
+  private boolean toppingUp;
 
   private record Source(NodeId node, CopyOffer offer) {}
 
@@ -76,41 +81,64 @@ final class TileCopy {
   }
 
   void start() {
-    Tile tile = attempt.replica.tile;
-    NodeId node = attempt.chooseSource();
+    ask(attempt.chooseSource(), 1);
+  }
+
+  boolean isOutrun() {
+    return isPassed(firstCut);
+  }
+
+  /** Whether it has one whole checkpoint, and is fetching what has come since. */
+  boolean isToppingUp() {
+    return toppingUp;
+  }
+
+  private boolean isPassed(long cut) {
+    return cut < context.cuts().trimmedTouch(attempt.replica.id());
+  }
+
+  private void ask(NodeId node, int tries) {
     context
         .peers()
         .call(
             node,
-            call -> new AskCopy(call, tile.id()),
+            call -> new AskCopy(call, attempt.replica.id()),
             CopyOffer.class,
             CopyServer.MOST_WAIT_NANOS + Tuning.SECONDS,
             Peers.GiveUp.WHEN_SILENT,
             offer -> {
-              if (offer == null || offer.cut() == 0 || offer.mapCut() > context.view().cut()) {
-                attempt.fail(node + " has offered no copy");
-                return;
+              if (offer != null && offer.cut() > 0 && offer.mapCut() <= context.view().cut()) {
+                take(new Source(node, offer));
+              } else if (toppingUp && tries < TRIES) {
+                context.loop().schedule(Acquirer.RETRY_NANOS, () -> ask(node, tries + 1));
+              } else {
+                giveUp(node + " has offered no copy");
               }
-              attempt.onDisk(this::measure, use -> begin(new Source(node, offer), use));
             });
   }
 
-  private DiskUse measure() {
-    disk.delete(folder);
-    return new DiskUse(old.bytes(), disk.freeBytes());
+  private void take(Source source) {
+    firstCut = toppingUp ? firstCut : source.offer.cut();
+    fetched.retainAll(source.offer.files());
+    List<String> kept = fetched.stream().map(FileSize::name).toList();
+    attempt.onDisk(
+        () -> {
+          disk.list(folder).stream()
+              .filter(name -> !kept.contains(name))
+              .forEach(name -> disk.delete(folder + "/" + name));
+          return new DiskUse(old.bytes(), disk.freeBytes());
+        },
+        use -> begin(source, use));
   }
 
   private void begin(Source source, DiskUse use) {
-    long bytes = source.offer.files().stream().mapToLong(FileSize::bytes).sum();
+    long bytes =
+        source.offer.files().stream()
+            .filter(file -> !fetched.contains(file))
+            .mapToLong(FileSize::bytes)
+            .sum();
     switch (room.claim(attempt.replica, bytes, use.oldBytes, use.freeBytes)) {
-      case BESIDE_THE_OLD -> {
-        if (source.node.equals(attempt.replica.copiedFrom)) {
-          reuseAndCopy(source, bytes);
-        } else {
-          attempt.replica.wholeCopyBytes = bytes;
-          copy(source, 0, 0, 1);
-        }
-      }
+      case BESIDE_THE_OLD -> copy(source, 0, 0, 1);
       // The old files are outdated or damaged, and a peer has just offered the tile. Their room
       // may come back only after some seconds.
       case IN_PLACE_OF_THE_OLD ->
@@ -120,52 +148,27 @@ final class TileCopy {
                 return true;
               },
               _ -> attempt.fail("its old files were deleted, to make room for a copy"));
-      case NOT -> attempt.fail("the disk has no room for its " + bytes + " bytes");
+      case NOT -> giveUp("the disk has no room for its " + bytes + " bytes");
     }
   }
 
-  private void reuseAndCopy(Source source, long bytes) {
-    keepOffer(source);
-    attempt.onDisk(
-        () -> copyShared(source.offer),
-        names -> {
-          renewal = null;
-          if (names == null) {
-            attempt.fail("the segments that it has could not be kept");
-            return;
-          }
-          reused = names;
-          long keptBytes =
-              source.offer.files().stream()
-                  .filter(file -> names.contains(file.name()))
-                  .mapToLong(FileSize::bytes)
-                  .sum();
-          if (bytes - keptBytes < attempt.replica.wholeCopyBytes) {
-            room.onWritten(attempt.replica, keptBytes);
-            copy(source, 0, 0, 1);
-          } else {
-            attempt.replica.copiedFrom = null;
-            attempt.onDisk(
-                this::discard,
-                _ -> attempt.fail("it has grown faster than " + source.node + " sent it"));
-          }
-        });
+  private void finish(Source source) {
+    if (isPassed(source.offer.cut())) {
+      toppingUp = true;
+      ask(source.node, 1);
+    } else {
+      attempt.install(source.offer.manifest(), source.offer.cut());
+    }
   }
 
-  /** Null if the disk is full, or the offer is damaged. */
-  private @Nullable Set<String> copyShared(CopyOffer offer) {
-    try {
-      return old.copyShared(offer.manifest(), folder);
-    } catch (DiskFullException | DamagedFileException _) {
-      disk.deleteIfRoom(folder);
-      return null;
-    }
+  private void giveUp(String why) {
+    attempt.onDisk(this::discard, _ -> attempt.fail(why));
   }
 
   private void copy(Source source, int first, long offset, int tries) {
     int file = nextToFetch(source.offer, first);
     if (file == source.offer.files().size()) {
-      attempt.install(source.offer.manifest(), source.offer.cut());
+      finish(source);
       return;
     }
     long size = source.offer.files().get(file).bytes();
@@ -185,9 +188,7 @@ final class TileCopy {
                   } else if (reply == null
                       || reply.bytes().length != length
                       || attempt.replica.retired) {
-                    attempt.onDisk(
-                        this::discard,
-                        _ -> attempt.fail("the copy from " + source.node + " broke off"));
+                    giveUp("the copy from " + source.node + " broke off");
                   } else {
                     boolean last = offset + length == size;
                     attempt.onDisk(
@@ -196,6 +197,10 @@ final class TileCopy {
                                 source.offer.files().get(file).name(), offset, reply.bytes(), last),
                         _ -> {
                           room.onWritten(attempt.replica, length);
+                          attempt.replica.copy = this;
+                          if (last) {
+                            fetched.add(source.offer.files().get(file));
+                          }
                           copy(source, last ? file + 1 : file, last ? 0 : offset + length, 1);
                         });
                   }
@@ -204,7 +209,7 @@ final class TileCopy {
 
   private int nextToFetch(CopyOffer offer, int first) {
     int file = first;
-    while (file < offer.files().size() && reused.contains(offer.files().get(file).name())) {
+    while (file < offer.files().size() && fetched.contains(offer.files().get(file))) {
       file++;
     }
     return file;

@@ -296,6 +296,10 @@ public final class Tiles {
     return replicas.get(tile) instanceof Replica replica && replica.verified;
   }
 
+  @Nullable TileCopy copy(int tile) {
+    return replicas.get(tile) instanceof Replica replica ? replica.copy : null;
+  }
+
   @Nullable Follower follower(int tile) {
     Replica replica = replicas.get(tile);
     return replica == null ? null : replica.follower;
@@ -341,7 +345,6 @@ public final class Tiles {
         replica.hasNoPeer() ? "has no other replica" : "will be copied from another replica");
     damageCounter.accept(1);
     replica.damage = damage;
-    replica.copiedFrom = null;
   }
 
   /**

@@ -63,7 +63,18 @@ final class FakeLeader implements Loop {
         verifies ? context.map().tiles().stream().map(Tile::id).toList() : List.of();
     var holdings =
         new Holdings(
-            cut, cut, List.of(), lacking, List.of(), verified, uncheckedTiles, true, false, 0);
+            cut,
+            cut,
+            List.of(),
+            lacking,
+            List.of(),
+            List.of(),
+            List.of(),
+            verified,
+            uncheckedTiles,
+            true,
+            false,
+            0);
     heartbeats.take(
         new Heartbeat(
             node,

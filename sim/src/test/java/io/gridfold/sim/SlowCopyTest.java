@@ -3,19 +3,27 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.gridfold.api.Refusal;
+import io.gridfold.sim.check.Batch;
+import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
 import io.gridfold.tile.TileMessage;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A tile takes longer to copy than the buffer, or the leader, waits for it. */
 class SlowCopyTest {
@@ -27,24 +35,21 @@ class SlowCopyTest {
   @Test
   void itGetsItsThirdCopyWhileTheFeedGoesOn() {
     Scene scene = loseAReplicaUnderAFeed(SETTINGS, 1L << 30);
-    assertTrue(scene.world.meters().count("gridfold_tile_copies_total") > 1, "one copy did it");
     scene.finish();
   }
 
   @Test
-  @ExpectedToFail("healthy replicas")
   void evenOnADiskThatCannotHoldItTwice() {
     loseAReplicaUnderAFeed(SETTINGS, 3_000_000);
   }
 
   @Test
-  @ExpectedToFail("healthy replicas")
   void orIfItGrowsNearlyAtThePaceOfCopying() {
     loseAReplicaUnderAFeed(SETTINGS.with("copyBytesPerSecond", 65_536L), 1L << 30);
   }
 
   @Test
-  void aPeerThatSendsItMoreSlowlyThanItGrowsIsLeftForAnother() {
+  void orIfItsPeerSendsItMoreSlowlyThanItGrows() {
     Scene scene = withSlowSenders(1);
     List<Member> replicas = scene.replicas();
     scene.rig.cluster().remove(replicas.getLast());
@@ -55,15 +60,58 @@ class SlowCopyTest {
   }
 
   @Test
-  void andTwoSuchPeersForTheThird() {
-    Scene scene = withSlowSenders(2);
+  void aDrainEndsThoughEveryPeerIsThatSlow() {
+    Scene scene = withSlowSenders(3);
     Member leaver = scene.replicas().getLast();
     scene.rig.insist("a drain", outcome -> scene.rig.client().drain(leaver, leaver, outcome));
-
-    for (int i = 0; i < 70 && senders.size() < 3; i++) {
+    for (int i = 0; i < 70 && !scene.rig.health().shows(leaver, "drained"); i++) {
       scene.feed(leaver, SECONDS);
     }
-    assertEquals(3, senders.size());
+    assertTrue(scene.rig.health().shows(leaver, "drained"), scene.status()::toString);
+  }
+
+  @Test
+  void lateRowsAboveThePaceOfCopyingAreRefusedButTheFeedIsNot() {
+    Scene scene = loseAReplica(SETTINGS.with("copyBytesPerSecond", 32_768L), 4, 1L << 30);
+    var live = new ArrayList<Boolean>();
+    var late = new ArrayList<Boolean>();
+    Member gateway = scene.rig.anyNode();
+    Batch stored = scene.dataset.newBatch(lateReadings(scene));
+    scene.rig.insist("a write", outcome -> scene.rig.client().write(gateway, stored, outcome));
+    feedWithLateRows(scene, 1, live, late, () -> late.contains(false));
+    var again = gateway.service().orElseThrow().write(scene.dataset.name(), stored.rows());
+    feedWithLateRows(scene, 1, live, late, () -> isRepaired(scene));
+    assertEquals(Refusal.Reason.OVERLOADED, ((Refusal) again.exceptionNow()).reason());
+    assertEquals(List.of(3, 3), healthyReplicas(scene));
+    assertFalse(live.contains(false));
+    scene.write(gateway, lateReadings(scene));
+    scene.finish();
+  }
+
+  @Test
+  void aFewLateRowsAreTakenWhileItIsCopied() {
+    Scene scene = loseAReplica(SETTINGS, 40, 1L << 30);
+    var outcomes = new ArrayList<Boolean>();
+    feedWithLateRows(scene, 40, outcomes, outcomes, () -> isRepaired(scene));
+    assertEquals(List.of(3, 3), healthyReplicas(scene));
+    assertFalse(outcomes.contains(false));
+    scene.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8000", "0, 1500", "2500, 1500", "4000, 700"})
+  void restartsBreedNoTiles(long downMillis, long upMillis) {
+    var scene = new Scene(1, SETTINGS, 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(400));
+    List<Member> nodes = scene.rig.health().inLedger("member");
+    for (int i = 0; i < 8; i++) {
+      scene.rig.cluster().holdDown(nodes.getLast());
+      nodes.getLast().host().crash();
+      scene.feed(nodes.getFirst(), downMillis * MILLIS);
+      scene.rig.cluster().release(nodes.getLast());
+      scene.feed(nodes.getFirst(), upMillis * MILLIS);
+    }
+    assertEquals(1, scene.status().tileCount());
   }
 
   @Test
@@ -121,6 +169,10 @@ class SlowCopyTest {
     return scene;
   }
 
+  private static List<Integer> healthyReplicas(Scene scene) {
+    return scene.status().tiles().stream().map(tile -> tile.healthy().size()).toList();
+  }
+
   private static Scene inTwoZones() {
     UnaryOperator<String> zones =
         machine -> machine.equals("new") ? "third" : "zone" + machine.hashCode() % 2;
@@ -137,10 +189,44 @@ class SlowCopyTest {
     return late;
   }
 
-  /** The tile grows from 1.1 to 2.6 MB meanwhile. */
+  /** The dataset grows from 1.1 to 2.6 MB meanwhile. */
   private static Scene loseAReplicaUnderAFeed(Settings settings, long spareBytes) {
+    Scene scene = loseAReplica(settings, 40, spareBytes);
+    scene.feed(scene.node(scene.status().tiles().getFirst().replicas().getFirst()), 30 * SECONDS);
+    assertTrue(scene.world.meters().count("gridfold_copied_bytes_total") < 1_600_000, "bytes");
+    assertEquals(List.of(3, 3), healthyReplicas(scene), "healthy replicas");
+    assertEquals(1, scene.world.meters().count("gridfold_tile_copies_total"), "copies");
+    return scene;
+  }
+
+  private static boolean isRepaired(Scene scene) {
+    return healthyReplicas(scene).equals(List.of(3, 3));
+  }
+
+  private static List<Reading> lateReadings(Scene scene) {
+    return scene.newReadings(10).stream()
+        .map(one ->
+            new Reading(one.sensor(), one.timeMillis() - 600_000, one.latE7(), one.lonE7(), 1))
+        .toList();
+  }
+
+  /** For a minute at most, 200 current readings a second, and a share as many late ones. */
+  private static void feedWithLateRows(
+      Scene scene, int oneIn, List<Boolean> live, List<Boolean> late, BooleanSupplier over) {
+    Member gateway = scene.rig.anyNode();
+    scene.write(gateway, scene.newReadings(1));
+    for (int i = 0; i < 1_200 && !over.getAsBoolean(); i++) {
+      scene.rig.client().write(gateway, scene.dataset.newBatch(scene.newReadings(10)), live::add);
+      if (i % oneIn == 0) {
+        scene.rig.client().write(gateway, scene.dataset.newBatch(lateReadings(scene)), late::add);
+      }
+      scene.world.runFor(50 * MILLIS);
+    }
+  }
+
+  private static Scene loseAReplica(Settings settings, int batches, long spareBytes) {
     var scene = new Scene(1, settings, 4);
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < batches; i++) {
       scene.write(scene.rig.anyNode(), scene.newReadings(100));
     }
     scene.awaitTrim();
@@ -150,8 +236,6 @@ class SlowCopyTest {
         .forEach(spare -> spare.host().disk().fill(spareBytes));
     scene.rig.cluster().remove(replicas.getLast());
 
-    scene.feed(replicas.getFirst(), 30 * SECONDS);
-    assertEquals(3, scene.status().tiles().getFirst().healthy().size(), "healthy replicas");
     return scene;
   }
 }
