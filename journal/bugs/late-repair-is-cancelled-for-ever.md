@@ -13,3 +13,5 @@ But a reader, or a copy for a drain, may share a machine with another replica. T
 And an incoming node that had lost its room was never called off, so a lost replica could not be dropped. It is, once it says that a copy does not fit. Its free bytes alone would count a copy under way twice, and bring the first bug back on a tight disk.
 
 **Tests.** `SlowCopyTest.oneThatIsLateForAThirdZonePutsTheTileOnOnlyOneMoreNode` and the next, `DrainTest.aSlowCopyToAThirdMachineIsNotCalledOff`, `SimulationTest.aCrowdsTileGetsItsCopyAfterAMachineIsLost`, and `known-issues/late-repair-is-cancelled-for-ever.py` on real nodes.
+
+**Since 0.5.0** these fixes are replaced by [closing the tile](../closing-a-tile-to-copy-it.md).

@@ -19,3 +19,5 @@ Another test then saw two slow peers take turns, since each install forgot which
 Merges at the source about double what is new, so a tile that grew at half the pace was not repaired in 700 s with a buffer of 1 MB. At 35%, or with 16 MB, it was.
 
 **Tests.** `SlowCopyTest`, two of whose tests are expected to fail, and `known-issues/slow-copy-starts-over-for-ever.py` on real nodes.
+
+**Since 0.5.0** these fixes are replaced by [closing the tile](../closing-a-tile-to-copy-it.md).
