@@ -48,7 +48,8 @@ final class Json {
             .toList(),
         tree.path("expired").asLong(0),
         attempts.othersMayCount() ? 0 : tree.path("earliest_cut").asLong(cut),
-        attempts.sent());
+        attempts.sent(),
+        tree.path("passed_over").asLong(0));
   }
 
   static String errorMessage(int status, byte[] reply) {

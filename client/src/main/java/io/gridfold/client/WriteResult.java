@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param accepted the rows that are stored, repeats included
  * @param cut every answer at this cut or later holds them
- * @param rejected the bad rows that {@code on_error=skip} passed over
+ * @param rejected the bad rows that {@code on_error=skip} left out
  * @param errors the first 100 of those
  * @param expired the rows that are not stored because they are past the dataset's retention
  * @param earliestCut this call put its rows in no answer below this cut. It is below {@code cut} if
  *     the node sent them more than once, and 0 if another of the attempts may have stored them
  * @param attempts how many requests the client sent, which is 1 if it neither retried nor hedged
+ * @param passedOver the lines of CSV that were taken for titles or comments, or that {@code skip=}
+ *     covers
  */
 public record WriteResult(
     long accepted,
@@ -21,7 +23,8 @@ public record WriteResult(
     List<BadRow> errors,
     long expired,
     long earliestCut,
-    int attempts) {
+    int attempts,
+    long passedOver) {
   /** A row's line, or its number in a JSON array, from 1, and what is wrong with it. */
   public record BadRow(long line, String message) {}
 }

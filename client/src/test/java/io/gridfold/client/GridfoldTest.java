@@ -291,7 +291,7 @@ class GridfoldTest {
     List<StubNode.Script> replies =
         List.of(
             ACCEPT,
-            reply(200, "{'accepted':1,'expired':2,'cut':9,'earliest_cut':8}"),
+            reply(200, "{'accepted':1,'expired':2,'cut':9,'earliest_cut':8,'passed_over':3}"),
             reply(429, "{}"),
             ACCEPT,
             BUSY,
@@ -299,10 +299,14 @@ class GridfoldTest {
     Gridfold client =
         cluster((exchange, seen) -> replies.get(calls.getAndIncrement()).answer(exchange, seen))
             .build();
-    assertEquals(new WriteResult(1, 7, 0, List.of(), 0, 7, 1), client.write("s", List.of(READING)));
-    assertEquals(new WriteResult(1, 9, 0, List.of(), 2, 8, 1), client.write("s", List.of(READING)));
-    assertEquals(new WriteResult(1, 7, 0, List.of(), 0, 7, 2), client.write("s", List.of(READING)));
-    assertEquals(new WriteResult(1, 7, 0, List.of(), 0, 0, 2), client.write("s", List.of(READING)));
+    assertEquals(
+        new WriteResult(1, 7, 0, List.of(), 0, 7, 1, 0), client.write("s", List.of(READING)));
+    assertEquals(
+        new WriteResult(1, 9, 0, List.of(), 2, 8, 1, 3), client.write("s", List.of(READING)));
+    assertEquals(
+        new WriteResult(1, 7, 0, List.of(), 0, 7, 2, 0), client.write("s", List.of(READING)));
+    assertEquals(
+        new WriteResult(1, 7, 0, List.of(), 0, 0, 2, 0), client.write("s", List.of(READING)));
   }
 
   @Test

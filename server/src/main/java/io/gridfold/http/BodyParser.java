@@ -118,7 +118,8 @@ record BodyParser(
     return new Parsed(
         Rows.join(batches.stream().map(Parsed::rows).toList()),
         batches.stream().mapToLong(Parsed::rejected).sum(),
-        batches.stream().flatMap(batch -> batch.errors().stream()).toList());
+        batches.stream().flatMap(batch -> batch.errors().stream()).toList(),
+        batches.stream().mapToLong(Parsed::passedOver).sum());
   }
 
   static long heapBytes(List<Parsed> batches) {

@@ -18,7 +18,7 @@ final class InfluxWrites {
   static final String V2_PATH = "/api/v2/write";
 
   private static final List<String> READ =
-      List.of("precision", "sensor", "lat", "lon", "value", "constant");
+      List.of("precision", "sensor", "lat", "lon", "value", "exponents", "hemispheres", "constant");
 
   /** Clients send these unasked, and they mean nothing here. */
   private static final List<String> IGNORED =

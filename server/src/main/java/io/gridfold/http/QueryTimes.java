@@ -81,6 +81,13 @@ final class QueryTimes {
     return text.startsWith("now");
   }
 
+  /**
+   * Whether a time is a date or is rounded, so that its writer may mean all of that day or hour.
+   */
+  static boolean namesPeriod(String text) {
+    return text.startsWith("/", text.length() - 2) || DATE.matcher(text).matches();
+  }
+
   private static long absolute(String name, String text, @Nullable ZoneId zone) {
     if (EPOCH_MILLIS.matcher(text).matches()) {
       var number = new BigDecimal(text);

@@ -1,5 +1,7 @@
 package io.gridfold.http;
 
+import static io.gridfold.input.BadInputException.quote;
+
 import io.gridfold.reading.Box;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -9,6 +11,13 @@ record TimeRange(long fromMillis, long toMillis) {
   static TimeRange parse(Parameters parameters, long nowMillis) {
     String from = parameters.get("from");
     String to = parameters.get("to");
+    if (to != null && to.equals(from) && QueryTimes.namesPeriod(to)) {
+      throw HttpError.badRequest(
+          "from and to are both "
+              + quote(to)
+              + ", so the range is always empty. The end is rounded down and"
+              + " left out: yesterday is from=now-1d/d&to=now/d, and one day is from=2027-01-05&to=2027-01-06");
+    }
     if (to == null && from != null && QueryTimes.isRelative(from)) {
       to = "now";
     }

@@ -33,12 +33,12 @@ record WriteEndpoint(Service service, HttpMeters meters, InstantSource clock) {
     }
     HttpHeaders headers = exchange.request.headers();
     boolean gzip = GzipBody.isAnnounced(headers);
+    boolean stored = StoredReadings.areIn(headers.get(HttpHeaderNames.CONTENT_TYPE, ""));
     // A customer must not store readings that no retention would reach.
-    boolean stored =
-        StoredReadings.areIn(headers.get(HttpHeaderNames.CONTENT_TYPE, ""))
-            && !exchange.permit.isNarrowed();
-    long nowMillis = stored ? StoredReadings.CLOCK_MILLIS : clock.millis();
-    var parser = new BodyParser(write.format(), write.options(), gzip, exchange.lease, nowMillis);
+    long nowMillis =
+        stored && !exchange.permit.isNarrowed() ? StoredReadings.CLOCK_MILLIS : clock.millis();
+    var options = stored ? write.options().forStoredReadings() : write.options();
+    var parser = new BodyParser(write.format(), options, gzip, exchange.lease, nowMillis);
     exchange.timeWith(meters.writeNanos);
     exchange.readBody(
         new Body(

@@ -45,6 +45,9 @@ record WriteRequest(String dataset, InputFormat format, InputOptions options, Re
       if (written.earliestCut() < written.cut()) {
         out.writeNumberProperty("earliest_cut", written.earliestCut());
       }
+      if (parsed.passedOver() > 0) {
+        out.writeNumberProperty("passed_over", parsed.passedOver());
+      }
       if (options.skipsBadRows()) {
         out.writeNumberProperty("rejected", parsed.rejected());
         out.writePOJOProperty("errors", parsed.errors());

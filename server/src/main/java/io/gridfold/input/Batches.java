@@ -23,6 +23,7 @@ final class Batches {
   private LongConsumer headerListener = _ -> {};
   private long handedOn;
   private long rejected;
+  private long passedOver;
   private long rejectedInAll;
   private long brokenLines;
 
@@ -75,6 +76,11 @@ final class Batches {
     }
   }
 
+  /** Counts lines that are neither rows, headers nor empty. */
+  void passOver(int lines) {
+    passedOver += lines;
+  }
+
   void onHeader(LongConsumer listener) {
     headerListener = listener;
   }
@@ -90,12 +96,13 @@ final class Batches {
       sink.accept(current());
       rows = new RowsBuilder(expectedRows);
       rejected = 0;
+      passedOver = 0;
       errors.clear();
     }
   }
 
   /** What has not been handed on. */
   Parsed current() {
-    return new Parsed(rows.build(), rejected, List.copyOf(errors));
+    return new Parsed(rows.build(), rejected, List.copyOf(errors), passedOver);
   }
 }

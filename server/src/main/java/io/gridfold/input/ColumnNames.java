@@ -69,14 +69,17 @@ final class ColumnNames {
     var given = new EnumMap<Field, String>(Field.class);
     for (Field field : Field.ALL) {
       if (parameters.get(field.key) instanceof String name
-          && (field.bit() & Field.TIME_PARTS) == 0) {
+          && (field.bit() & (Field.TIME_PARTS | Field.HEMISPHERES)) == 0) {
         given.put(field, name);
       }
     }
-    String[] parts = given.getOrDefault(Field.TIME, "").split(",", -1);
-    if (parts.length == 2 && !parts[0].isBlank() && !parts[1].isBlank()) {
-      given.put(Field.DATE, parts[0]);
-      given.put(Field.CLOCK, parts[1]);
+    putPair(given, given.getOrDefault(Field.TIME, ""), Field.DATE, Field.CLOCK);
+    if (parameters.get("hemispheres") instanceof String pair
+        && !pair.equals("none")
+        && !putPair(given, pair, Field.NORTH_SOUTH, Field.EAST_WEST)) {
+      throw new BadInputException(
+          "hemispheres must be none, or two names such as ns,ew, not "
+              + BadInputException.quote(pair));
     }
     if (given.getOrDefault(Field.LAT, "lat").equals(given.getOrDefault(Field.LON, "lon"))) {
       throw new BadInputException(
@@ -88,6 +91,17 @@ final class ColumnNames {
       throw new BadInputException("give position=, or lat= and lon=, not both");
     }
     return given.isEmpty() ? USUAL : new ColumnNames(given);
+  }
+
+  /** Says whether the text is two names with a comma between them. */
+  private static boolean putPair(Map<Field, String> given, String text, Field first, Field second) {
+    String[] parts = text.split(",", -1);
+    boolean pair = parts.length == 2 && !parts[0].isBlank() && !parts[1].isBlank();
+    if (pair) {
+      given.put(first, parts[0]);
+      given.put(second, parts[1]);
+    }
+    return pair;
   }
 
   boolean isGiven(Field field) {

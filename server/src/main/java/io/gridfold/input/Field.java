@@ -15,11 +15,15 @@ enum Field {
   POSITION("position"),
   /** The first of two columns that {@code time=} names. */
   DATE("time"),
-  CLOCK("time");
+  CLOCK("time"),
+  /** The first of two columns that {@code hemispheres=} names. */
+  NORTH_SOUTH("hemispheres"),
+  EAST_WEST("hemispheres");
 
   static final List<Field> ALL = List.of(values());
   static final List<Field> STORED = List.of(SENSOR, TIME, LAT, LON, VALUE);
   static final int TIME_PARTS = DATE.bit() | CLOCK.bit();
+  static final int HEMISPHERES = NORTH_SOUTH.bit() | EAST_WEST.bit();
   private static final Field[] BY_INDEX = values();
 
   /** The field's usual column name, and the parameter that names another. */

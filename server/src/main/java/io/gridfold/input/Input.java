@@ -33,6 +33,10 @@ public final class Input {
   static final String LOST_LINE_ENDS =
       "If the line ends were lost, as with curl -d, send the file with --data-binary";
 
+  static final String LOST_DIGITS =
+      " may have lost its last digits, as in a spreadsheet; save the column with all of them, or give"
+          + " exponents=exact if none is lost";
+
   /** A CSV body up to this size is decoded in one piece. */
   private static final int SMALL_BYTES = 16 << 10;
 

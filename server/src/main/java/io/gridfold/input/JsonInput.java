@@ -38,6 +38,8 @@ final class JsonInput {
   private long element = 1;
 
   private boolean byLines;
+  private long outerObjects;
+  private boolean foundRows;
 
   JsonInput(PlainText text, InputOptions options, LongSupplier clockMillis, Batches batches) {
     format = batches.format;
@@ -71,6 +73,9 @@ final class JsonInput {
       throw e.getCause();
     } catch (JacksonException e) {
       throw new BadInputException(format, element, JsonTokens.reason(e));
+    }
+    if (options.rows != null && outerObjects > 0 && !foundRows) {
+      throw notOneArray("no array", options.rows);
     }
   }
 
@@ -188,19 +193,34 @@ final class JsonInput {
     }
   }
 
-  /** An object without the array is refused, or a misspelt name would store nothing in silence. */
+  /** An object without the array is bad, or a misspelt name would store nothing in silence. */
   private void readOuterObject(JsonParser parser, String rows) throws IOException {
     int arrays = readArraysAt(parser, new KeyPath(rows));
-    if (arrays != 1) {
+    outerObjects++;
+    foundRows |= arrays > 0;
+    if (arrays > 1) {
+      throw notOneArray("more than one array", rows);
+    }
+    if (arrays == 0 && !options.skipsBadRows()) {
       throw new BadInputException(
-          (arrays == 0 ? "no array" : "more than one array")
-              + " in the outer object is named "
-              + quote(rows)
-              + "; rows= takes a key such as entity, or a path such as data.vehicles");
+          notOneArray("no array", rows).reason()
+              + ". If only some objects have it, give on_error=skip");
+    }
+    if (arrays == 0) {
+      batches.reject(
+          element, "outer object " + outerObjects + " has no array named " + quote(rows));
     }
   }
 
-  /** Reads the arrays at a path inside the current value, and counts them. */
+  private static BadInputException notOneArray(String found, String rows) {
+    return new BadInputException(
+        found
+            + " in the outer object is named "
+            + quote(rows)
+            + "; rows= takes a key such as entity, or a path such as data.vehicles");
+  }
+
+  /** Reads the arrays at a path inside the current value, and counts them. Null is an empty one. */
   private int readArraysAt(JsonParser parser, KeyPath path) throws IOException {
     if (!parser.currentToken().isStructStart()) {
       return 0;
@@ -212,6 +232,8 @@ final class JsonInput {
       JsonToken value = named ? parser.nextToken() : parser.currentToken();
       if (value == JsonToken.START_ARRAY && path.endsWith(key)) {
         readElements(parser);
+        arrays++;
+      } else if (value == JsonToken.VALUE_NULL && path.endsWith(key)) {
         arrays++;
       } else if (path.leadsInto(key)) {
         arrays += readArraysAt(parser, path.after(key));

@@ -45,7 +45,17 @@ final class JsonRow {
 
   /** Reads the current value, whose key this is. */
   void readValue(JsonParser parser, InputKey key) {
-    for (int won = choice.offer(key); won != 0; won &= won - 1) {
+    int fields = choice.offer(key);
+    // GeoJSON's coordinates always have their signs.
+    if (fields == 0
+        && !feature
+        && options.checksHemispheres
+        && parser.currentToken() == JsonToken.VALUE_STRING) {
+      char[] text = parser.getStringCharacters();
+      int from = parser.getStringOffset();
+      draft.passUnread(text, from, from + parser.getStringLength());
+    }
+    for (int won = fields; won != 0; won &= won - 1) {
       readField(Field.first(won), parser);
     }
     if (key.equals(InputKey.CRS)) {

@@ -66,7 +66,8 @@ final class LaterHeader {
     }
   }
 
-  private List<String> cells(int count, String sensor) {
+  /** The cells of the latest row. */
+  List<String> cells(int count, String sensor) {
     String[] cells = new String[Math.min(count, CsvLines.MAX_COLUMNS + 1)];
     int sensorColumn = layout.column(Field.SENSOR);
     Arrays.setAll(cells, column -> column == sensorColumn ? sensor : DATA);
@@ -80,13 +81,13 @@ final class LaterHeader {
    * Whether the row, which is no reading, repeats the header. Throws {@link BadInputException} if
    * it is a header that orders the columns differently, since the rows below would be misread.
    */
-  boolean repeatsHeader(long line, int cellCount, String sensor) {
-    List<String> cells = cells(cellCount, sensor);
+  boolean repeatsHeader(long line, List<String> cells) {
     String row = String.join(",", cells);
     List<String> pieces = CsvLines.pieces(row);
     int names = Integer.bitCount(options.names.namedAmong(pieces));
     boolean words = pieces.size() >= 4 && !CsvLines.hasDigit(row);
-    if (names < (words ? 1 : 2)) {
+    boolean mayBeComment = row.startsWith("#") && options.columns == null;
+    if (names < (words && !mayBeComment ? 1 : 2)) {
       if (layout.fits(cells) || CsvLines.numbers(row) >= 2) {
         passData();
         return false;

@@ -161,6 +161,9 @@ final class LineInput {
   }
 
   private void set(int won, String value) {
+    if (won == 0) {
+      draft.passUnread(value.toCharArray(), 0, value.length());
+    }
     for (int mask = won; mask != 0; mask &= mask - 1) {
       draft.set(Field.first(mask), value.toCharArray(), 0, value.length());
     }

@@ -10,11 +10,15 @@ final class PlainCsv implements BooleanSupplier {
   private final int[] columns;
   private final char separator;
 
-  PlainCsv(PlainText text, PlainRow row, CsvLayout layout) {
+  /** A plain row's further cells are empty. */
+  private final int filled;
+
+  PlainCsv(PlainText text, PlainRow row, CsvLayout layout, InputOptions options) {
     this.text = text;
     this.row = row;
     columns = layout.fields();
     separator = layout.separator();
+    filled = new RowWidth(layout, options).surelyFilled();
   }
 
   /** Reads rows until one is not plain, and returns how many it has read. */
@@ -35,7 +39,8 @@ final class PlainCsv implements BooleanSupplier {
   public boolean getAsBoolean() {
     row.begin();
     for (int column = 0; column < columns.length; column++) {
-      if ((column > 0 && !text.skip(separator)) || !row.read(columns[column], separator)) {
+      if ((column > 0 && !text.skip(separator))
+          || (column < filled && !row.read(columns[column], separator))) {
         return false;
       }
     }

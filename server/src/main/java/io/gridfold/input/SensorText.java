@@ -5,12 +5,34 @@ import static io.gridfold.input.BadInputException.quote;
 import io.gridfold.reading.Rows;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The rules for a sensor's name. */
 final class SensorText {
   private static final String FORMULA_STARTS = "=+-@\t\r";
 
+  /** It needs a mark or a plus, since a hexadecimal id such as 4E12 has neither. */
+  private static final Pattern EXPONENT =
+      Pattern.compile("\\d(?:[.,](\\d++)[eE]\\+?|[eE]\\+)(\\d{1,3})");
+
   private SensorText() {}
+
+  /** Whether a name is a number whose exponent stands for digits, as in 3.52094E+14. */
+  static boolean mayBeRounded(byte[] name, int from, int length) {
+    return length > 3
+        && (name[from + 1] == '.' || name[from + 1] == ',' || name[from + 2] == '+')
+        && Times.isDigit((char) name[from])
+        && lacksDigits(new String(name, from, length, StandardCharsets.ISO_8859_1));
+  }
+
+  private static boolean lacksDigits(String name) {
+    if (name.indexOf('E') < 0 && name.indexOf('e') < 0) {
+      return false;
+    }
+    Matcher parts = EXPONENT.matcher(name);
+    return parts.matches() && parts.end(1) - parts.start(1) < Integer.parseInt(parts.group(2));
+  }
 
   /** Writes the name as UTF-8 and gives its length, or throws {@link BadInputException}. */
   static int encode(char[] text, int from, int until, byte[] into) {

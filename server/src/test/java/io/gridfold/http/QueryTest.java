@@ -144,6 +144,20 @@ class QueryTest {
   }
 
   @Test
+  void aRangeFromADayToTheSameDayIsRefused() {
+    for (String range :
+        List.of(
+            "from=now-1d/d&to=now-1d/d",
+            "from=now/h&to=now/h",
+            "from=2027-01-05&to=2027-01-05&tz=UTC")) {
+      for (String path : List.of("/aggregate?", "/readings?", "/grid?bbox=0,0,1,1&")) {
+        NODE.get(SPEED + path + range).refused(400, "from=now-1d/d&to=now/d");
+      }
+    }
+    assertEquals(1, windows("from=now-1d/d&to=now/d").size());
+  }
+
+  @Test
   void printsLargeAndSmallFiguresExactly() {
     var rows = new StringBuilder(TestNode.HEADER + "tiny,1799136000000,1,1,-0.000001\n");
     for (int i = 0; i < 20; i++) {

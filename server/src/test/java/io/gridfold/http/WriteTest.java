@@ -54,6 +54,24 @@ class WriteTest {
         node.write(ROW.repeat(3)).text());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void theReplyCountsTheLinesThatWerePassedOver(int rows) {
+    String body = ROW + "Speeds\n\n" + HEADER + ROW.repeat(rows);
+    JsonNode reply = node.send("POST", READINGS + "?skip=1", body, "Content-Type", "text/csv").ok();
+    assertEquals(rows, reply.get("accepted").asInt());
+    assertEquals(2, reply.get("passed_over").asInt());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\0\0a", "3.52094E+14"})
+  void storedReadingsMayHaveAnySensor(String sensor) {
+    String body = HEADER + ROW.replace("a", sensor);
+    node.send("POST", READINGS, body, "Content-Type", "text/csv").refused(400, "line 2");
+    node.send("POST", READINGS, body, "Content-Type", "text/csv; readings=stored").ok();
+    assertEquals(1, node.service.readings.get("speed").size());
+  }
+
   @Test
   void aBodyWithNoRowsChangesNothing() {
     assertEquals("{\"accepted\":0,\"expired\":0,\"cut\":1}\n", node.write("").text());

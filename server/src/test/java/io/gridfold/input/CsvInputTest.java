@@ -68,7 +68,7 @@ class CsvInputTest {
         read(
             CSV,
             "Title\n# a, b\ncar-17;" + TIME + ";13,404954;52,5200066;x;47,5;more",
-            "columns=sensor,time,lon,lat,,value"));
+            "columns=sensor,time,lon,lat,,value,"));
     assertEquals(
         List.of("#" + CLEAN.getFirst()), read(CSV, "#" + ROW, "columns=sensor,time,lat,lon,value"));
   }

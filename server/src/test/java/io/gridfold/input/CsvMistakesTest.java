@@ -88,7 +88,7 @@ class CsvMistakesTest {
         "#17," + TIME + ",M41,48.2,16.3,7\n",
         "#17," + TIME + ",,,7\n",
         "#17," + TIME + ",,,\n",
-        "# 17,yesterday,,,7\n"
+        "#17,yesterday,,,7\n"
       })
   void aBadFirstRowWhoseSensorStartsWithAHashIsNoComment(String bad) {
     assertEquals(2, Inputs.parse(CSV, Inputs.utf8(bad + bad), COLUMNS, SKIP).rejected());
@@ -100,7 +100,15 @@ class CsvMistakesTest {
       assertEquals(1, parsed.rejected());
     }
     assertRefused(1, "no header", CSV, bad + bad, SKIP);
-    assertEquals(BOTH, read(CSV, bad + HEAD + ONE + TWO), "above a plain header");
+    String headed = bad + HEAD + ONE + TWO;
+    if (bad.contains("48.2")) {
+      assertRefused(1, "above the header", CSV, headed);
+    } else {
+      assertEquals(BOTH, read(CSV, headed));
+      assertEquals(1, Inputs.parse(CSV, Inputs.utf8(headed)).passedOver());
+    }
+    assertEquals(
+        1, Inputs.parse(CSV, Inputs.utf8("# 17,yesterday,,,7\n" + ONE), COLUMNS).passedOver());
     assertEquals(BOTH, read(CSV, "# Saved," + TIME + ",,,\n" + ONE + TWO, COLUMNS));
   }
 
@@ -193,7 +201,9 @@ class CsvMistakesTest {
     String numbered = ("31," + TIME + ",48.2,16.3,7.5\n").repeat(2).replace("\n", "");
     assertRefused(1, "--data-binary", CSV, numbered, COLUMNS, SKIP);
     assertRefused(1, "--data-binary", CSV, (ONE + TWO).replace("\n", "") + "\n", COLUMNS, SKIP);
-    assertEquals(BOTH, read(CSV, (ONE + TWO).replace("\n", ",more\n"), COLUMNS));
+    String wider = (ONE + TWO).replace("\n", ",more\n");
+    assertRefused(1, "add a comma", CSV, wider, COLUMNS);
+    assertEquals(BOTH, read(CSV, wider, COLUMNS + ","));
     assertEquals(BOTH.subList(0, 1), read(CSV, ONE.strip() + ",", COLUMNS));
     assertEquals(
         BOTH, read(CSV, (HEAD + ONE + TWO).replace("\n", ",2027-02-03\n")), "a dated column");

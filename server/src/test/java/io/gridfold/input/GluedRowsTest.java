@@ -20,7 +20,7 @@ class GluedRowsTest {
       value = {
         "sensor,time,lat,lon,value 17,2024-03-04T08:00:05Z,52.5,13.4,47.5",
         "sensor,time,lat,lon,value 17;2024-03-04T08:00:05Z;52.5;13.4;47",
-        "sensor,time,lat,lon,value \"car\",2024-03-04T08:00:05Z,52.5,13.4,47.5,ok,7",
+        "sensor,time,lat,lon,value,, \"car\",2024-03-04T08:00:05Z,52.5,13.4,47.5,ok,7",
         "sensor,time,lat,lon,value, car,2024-03-04T08:00:05Z,52.5,13.4,47.5,ok",
         "time,lat,lon,value,sensor 1709625660003,52.5,13.4,47.5,b",
         "time,sensor,lat,lon,value 1709625660003,b,52.5,13.4,47.5",
@@ -48,9 +48,11 @@ class GluedRowsTest {
   }
 
   @Test
-  void aSecondPlaceAndTimeInEveryRowIsPassedOver() {
+  void aSecondPlaceAndTimeInEveryRowIsPassedOverIfListed() {
     String trip = ROW + ",2024-03-04T08:20:00Z,52.6,13.5,12\n";
-    assertEquals(read(CSV, (ROW + "\n").repeat(3), COLUMNS), read(CSV, trip.repeat(3), COLUMNS));
+    assertEquals(
+        read(CSV, (ROW + "\n").repeat(3), COLUMNS), read(CSV, trip.repeat(3), COLUMNS + ",,,,"));
+    assertRefused(1, "add a comma", CSV, trip.repeat(3), COLUMNS);
   }
 
   @ParameterizedTest
@@ -66,12 +68,14 @@ class GluedRowsTest {
     String ragged = row + "\n" + row + ",1.5,2.5,3.5,4.5\n";
     assertEquals(
         read(CSV, (row + "\n").repeat(2), "columns=" + columns),
-        read(CSV, ragged, "columns=" + columns));
+        read(CSV, ragged, "columns=" + columns + ",..."));
+    assertRefused(2, ",...", CSV, ragged, "columns=" + columns);
   }
 
   @Test
   void soAreOtherCellsInSomeRows() {
     String ragged = ROW + "\n" + ROW + ",1.5,2.5,3.5,4.5\n" + ROW + "\n" + ROW + ",08:00,a,b,c\n";
-    assertEquals(read(CSV, (ROW + "\n").repeat(4), COLUMNS), read(CSV, ragged, COLUMNS));
+    assertEquals(read(CSV, (ROW + "\n").repeat(4), COLUMNS), read(CSV, ragged, COLUMNS + ",..."));
+    assertRefused(2, ",...", CSV, ragged, COLUMNS);
   }
 }

@@ -19,7 +19,10 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
-/** Takes the CPU time of reading and writing. Run its main with the module's test class path. */
+/**
+ * Takes the CPU time of reading and writing. Run its main with the module's test class path, and
+ * perhaps the rows in a request.
+ */
 final class InputBenchmark {
   private static final int BODIES = 64;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -66,6 +69,24 @@ final class InputBenchmark {
               "{'features':[%s]}",
               POINT.replace("'%s", "'\\/%s")),
           new Feed(
+              "csv, columns=",
+              InputFormat.CSV,
+              "columns=sensor,time,lat,lon,value",
+              "%s",
+              "%s,%6$s,%3$s,%4$s,%5$s"),
+          new Feed(
+              "csv, unread cells",
+              InputFormat.CSV,
+              "value=v",
+              "sensor,time,lat,lon,v,state,heading,\n%s",
+              "%s,%s,%s,%s,%s,ok,W,"),
+          new Feed(
+              "csv, not ASCII",
+              InputFormat.CSV,
+              "value=v",
+              "sensor,time,lat,lon,v,state\n%s",
+              "é%s,%s,%s,%s,%s,ok"),
+          new Feed(
               "csv, position=",
               InputFormat.CSV,
               "position=at",
@@ -85,7 +106,8 @@ final class InputBenchmark {
   private InputBenchmark() {}
 
   public static void main(String[] args) throws Exception {
-    for (int size : new int[] {1000, 16, 1}) {
+    for (String count : args.length == 0 ? new String[] {"1000", "16", "1"} : args) {
+      int size = Integer.parseInt(count);
       var random = new Random(size);
       Rows[] rows = new Rows[BODIES];
       Arrays.setAll(rows, _ -> cars(random, size));

@@ -43,6 +43,7 @@ final class Inputs {
         batches.stream().flatMap(batch -> show(batch.rows()).stream()).toList());
     assertEquals(whole.errors(), batches.stream().flatMap(b -> b.errors().stream()).toList());
     assertEquals(whole.rejected(), batches.stream().mapToLong(Parsed::rejected).sum());
+    assertEquals(whole.passedOver(), batches.stream().mapToLong(Parsed::passedOver).sum());
     return whole;
   }
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Input that could be taken for something else is read as meant, or refused with its cause. */
 class MisreadsTest {
   private static final String HEADER = "sensor,time,lat,lon,value\n";
+  private static final String WITH_OFFSET = "time_format=yyyy-MM-dd HH:mmXXX";
   private static final String TIME = "1799136000000";
 
   private static List<Long> values(InputFormat format, String body, String... options) {
@@ -132,7 +133,7 @@ class MisreadsTest {
   }
 
   @Test
-  void anExactTimeWithAnExponentLoads() {
+  void anExactTimeWithAnExponentLoadsIfSaidToBe() {
     for (String time :
         List.of(
             "1.70962566e+12",
@@ -143,15 +144,17 @@ class MisreadsTest {
             "1.709630000000e+12",
             "1.799136e+12")) {
       assertEquals(
-          List.of((long) Double.parseDouble(time)), times(NDJSON, object(time, "52.5", "1")));
+          List.of((long) Double.parseDouble(time)),
+          times(NDJSON, object(time, "52.5", "1"), "exponents=exact"));
     }
-    // Writers of the shortest spelling drop a time's zeros, and other rows show that.
+    assertEquals(List.of(1_709_630_000_000L), times(CSV, timed("a/1.709630000000e+12")));
     List<Long> meant = List.of(1_709_630_000_000L, 1_709_630_001_000L);
     for (String fine : List.of("1.709630001e+12", "1709630001000")) {
       String coarse = "a,1.70963e+12,52.5,13.4,1\n";
       String other = "a," + fine + ",52.5,13.4,1\n";
-      assertEquals(meant, times(CSV, HEADER + coarse + other));
-      assertEquals(meant.reversed(), times(CSV, HEADER + other + coarse));
+      assertRefused(2, "exponents=exact", CSV, HEADER + coarse + other);
+      assertEquals(meant, times(CSV, HEADER + coarse + other, "exponents=exact"));
+      assertEquals(meant.reversed(), times(CSV, HEADER + other + coarse, "exponents=exact"));
     }
   }
 
@@ -201,7 +204,7 @@ class MisreadsTest {
   }
 
   @Test
-  void exactTimesOfEightDigitsLoad() {
+  void exactTimesOfEightDigitsLoadIfSaidToBe() {
     for (List<String> rows :
         List.of(
             List.of("a/1.7096257e+12"),
@@ -212,7 +215,7 @@ class MisreadsTest {
             List.of("a/1709625700000", "a/1709625800000"))) {
       assertEquals(
           rows.stream().map(row -> (long) Double.parseDouble(row.substring(2))).toList(),
-          times(CSV, timed(rows.toArray(String[]::new))));
+          times(CSV, timed(rows.toArray(String[]::new)), "exponents=exact"));
     }
   }
 
@@ -233,7 +236,7 @@ class MisreadsTest {
   }
 
   @Test
-  void anOffsetShowsThoughEverySensorHasOneTimeOrThereAreHundreds() {
+  void onlyAnOptionShowsAnOffsetHoweverManyRowsHaveIt() {
     Instant midnight = Instant.parse("2024-07-05T00:00:00-05:00");
     for (int[] shape : new int[][] {{18 * 60, 300, 1}, {0, 20, 700}}) {
       var rows = new ArrayList<String>();
@@ -246,8 +249,9 @@ class MisreadsTest {
         }
       }
       String body = timed(rows.toArray(String[]::new));
-      assertEquals(expected, times(CSV, body));
-      assertEquals(expected, times(CSV, body, "tz=UTC"));
+      assertRefused(2, WITH_OFFSET, CSV, body);
+      assertEquals(expected, times(CSV, body, "tz=America/Chicago"));
+      assertEquals(expected, times(CSV, body, "tz=UTC", WITH_OFFSET));
     }
     assertEquals(
         midnight.toEpochMilli() + 3 * 3_600_000, Times.parse("2024-07-05 03:00-05:00", null));
@@ -265,7 +269,7 @@ class MisreadsTest {
   }
 
   @Test
-  void timesThatShareAnOffsetAreNoIntervals() {
+  void timesThatShareAnOffsetNeedAnOptionToo() {
     for (List<String> clocks :
         List.of(
             List.of("08:00"),
@@ -279,7 +283,8 @@ class MisreadsTest {
           clocks.stream()
               .map(clock -> Instant.parse("2024-03-05T" + clock + ":00-06:00").toEpochMilli())
               .toList(),
-          times(CSV, timed(rows)));
+          times(CSV, timed(rows), WITH_OFFSET));
+      assertRefused(2, WITH_OFFSET, CSV, timed(rows));
     }
     String shifts = timed("a/2024-03-05 22:00-06:00", "a/2024-03-06 06:00-14:00");
     assertEquals(2, parse(CSV, utf8(shifts), "on_error=skip").rejected());
@@ -355,15 +360,19 @@ class MisreadsTest {
   }
 
   @Test
-  void aCommentWhoseCellsDoNotSuitTheColumnsIsNoRow() {
+  void aCommentWithCellsNeedsABlankOrSkip() {
     String columns = "columns=sensor,time,lat,lon,value";
     String row = "a," + TIME + ",52.5,13.4,1\n";
     String logger = "#logger,4711,2024-03-05 08:00:00\n";
     for (String comment : List.of(logger, "#generated,2024-03-05T08:00:00Z,rows,2\n")) {
-      assertEquals(1, read(CSV, comment + row, columns).size());
-      assertEquals(1, read(CSV, "#" + HEADER + comment + row).size());
+      assertRefused(1, "skip=1", CSV, comment + row, columns);
+      assertRefused(2, "above the header", CSV, "#" + HEADER + comment + row);
+      assertEquals(1, read(CSV, comment + row, columns, "skip=1").size());
+      assertEquals(1, read(CSV, comment + "#" + HEADER + row).size());
+      assertEquals(1, read(CSV, "#" + HEADER + comment.replace("#", "# ") + row).size());
     }
-    for (String comment : List.of(logger, "# exported,2024-03-05T08:00:00Z,2\n")) {
+    for (String comment :
+        List.of(logger.replace("#", "# "), "# exported,2024-03-05T08:00:00Z,2\n")) {
       assertEquals(List.of(), read(CSV, comment + comment, columns));
       assertEquals(List.of(), read(CSV, comment, columns));
       assertEquals(List.of(), read(CSV, comment));
@@ -376,11 +385,13 @@ class MisreadsTest {
     String cut = "#17," + TIME + ",52.5";
     assertRefused(1, "3 cells", CSV, cut, columns);
     assertRefused(1, "no header", CSV, cut + "\n" + cut);
-    assertRefused(1, "too few cells", CSV, "#17," + TIME, columns, "on_error=skip");
+    assertRefused(1, "2 cells", CSV, "#17," + TIME, columns);
+    assertEquals(1, parse(CSV, utf8("#17," + TIME), columns, "on_error=skip").rejected());
     String row = "a," + TIME + ",52.5,13.4,1\n";
     Parsed parsed = parse(CSV, utf8(cut + "\n" + row), columns, "on_error=skip");
     assertEquals(List.of(1L, 1L), List.of((long) parsed.rows().size(), parsed.rejected()));
-    assertEquals(1, read(CSV, "#saved,2027-01-05\n" + row, columns).size());
+    assertRefused(1, "skip=1", CSV, "#saved,2027-01-05\n" + row, columns);
+    assertEquals(1, read(CSV, "# saved,2027-01-05\n" + row, columns).size());
   }
 
   @Test
@@ -419,7 +430,9 @@ class MisreadsTest {
   void aStrayQuoteInTheHeaderHidesNoRow() {
     String row = "a," + TIME + ",52.5,13.4,47,";
     String body = "sensor,time,lat,lon,value,\"note\n" + row + "x\n" + row + "5\"\n" + row + "y\n";
-    assertEquals(3, values(CSV, body).size());
+    assertRefused(1, "quotes=none", CSV, body);
+    assertRefused(1, "quotes=none", CSV, body.replace("5\"", "5"));
+    assertEquals(3, values(CSV, body, "quotes=none").size());
   }
 
   @Test

@@ -53,7 +53,7 @@ class PlainRowsTest {
       var csv = new PlainText(Inputs.trickle(line.repeat(9).strip(), most), 100);
       List<String> names = List.of("sensor", "time", "lat", "lon", "value");
       CsvLayout layout = CsvLayout.of(',', names, InputOptions.DEFAULTS);
-      assertEquals(9, new PlainCsv(csv, row(csv, batches), layout).read());
+      assertEquals(9, new PlainCsv(csv, row(csv, batches), layout, InputOptions.DEFAULTS).read());
       assertFalse(csv.hasMore());
 
       String object =

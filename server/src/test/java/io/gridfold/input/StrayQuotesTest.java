@@ -14,9 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Stray quotes in any column are refused, and a note of several lines in any column loads. */
+/**
+ * Stray quotes in any column are refused, and so is a note like them until its quotes are trusted.
+ */
 class StrayQuotesTest {
   private static final String SKIP = "on_error=skip";
+  private static final String TRUST = "quotes=rfc4180";
   private static final String HEAD = "sensor,time,lat,lon,value";
   private static final String ONE = "car-1,2024-03-05T08:01:00.000Z,52.2,13.4,20";
   private static final String TWO = "car-2,2024-03-05T08:02:00.000Z,52.3,13.4,30";
@@ -27,7 +30,9 @@ class StrayQuotesTest {
     assertRefused(1, "quote", CSV, '"' + ONE + "\n" + TWO + "\n", columns);
     assertRefused(1, "quote", CSV, '"' + ONE + "\n" + TWO.replace("-2,", "-2\",") + "\n", columns);
     assertRefused(1, "above the header", CSV, '"' + ONE + "\n" + HEAD + "\n" + TWO + "\n");
-    assertEquals(read(CSV, TWO, columns), read(CSV, "\"Speeds, 5 March\n" + TWO, columns));
+    String titled = "\"Speeds, 5 March\n" + TWO;
+    assertRefused(1, "skip=1", CSV, titled, columns);
+    assertEquals(read(CSV, TWO, columns), read(CSV, titled, columns, "skip=1"));
   }
 
   @ParameterizedTest
@@ -52,8 +57,6 @@ class StrayQuotesTest {
       strings = {
         "\"box 13.0,52.3,13.7,52.6\"",
         "\"box 13.0,52.3,13.7,52.6\",,,,",
-        "\"box 13.0,52.3,13.7,52.6\";;;;",
-        "\"Speeds\" of March, in Berlin"
       })
   void aTitleInQuotesIsStillPassedOver(String title) {
     var expected = read(CSV, HEAD + "\n" + TWO);
@@ -61,10 +64,20 @@ class StrayQuotesTest {
     assertEquals(expected, read(CSV, title + "\n" + HEAD + "\n" + TWO));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"box 13.0,52.3,13.7,52.6\";;;;", "\"Speeds\" of March, in Berlin"})
+  void oneWithWrongQuotesNeedsAHeaderOrSkip(String title) {
+    var expected = read(CSV, HEAD + "\n" + TWO);
+    assertRefused(1, "skip=1", CSV, title + "\n" + TWO, "columns=" + HEAD);
+    assertEquals(expected, read(CSV, title + "\n" + TWO, "columns=" + HEAD, "skip=1"));
+    assertEquals(expected, read(CSV, title + "\n" + HEAD + "\n" + TWO));
+  }
+
   @Test
-  void soIsOneWithABoxInQuotesBesideADate() {
-    String title = "Area,\"13.0,52.3,13.8,52.7\",2024-03-05\n";
-    assertEquals(read(CSV, HEAD + "\n" + TWO), read(CSV, title + HEAD + "\n" + TWO));
+  void oneWithABoxInQuotesBesideADateNeedsSkip() {
+    String csv = "Area,\"13.0,52.3,13.8,52.7\",2024-03-05\n" + HEAD + "\n" + TWO;
+    assertRefused(1, "skip=1", CSV, csv);
+    assertEquals(read(CSV, HEAD + "\n" + TWO), read(CSV, csv, "skip=1"));
   }
 
   @Test
@@ -158,25 +171,32 @@ class StrayQuotesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void aNoteOfSeveralLinesLoads(int column) {
-    for (String note :
+    List<String> expected = read(CSV, HEAD + "\n" + ONE);
+    String csv = with(HEAD, column, "note") + with(ONE, column, "\"%s\"");
+    for (String note : List.of("late,\nsince 04:00, wet", "\n")) {
+      assertEquals(expected, read(CSV, csv.formatted(note)));
+    }
+    for (String list :
         List.of(
-            "late,\nsince 04:00, wet",
             "cold, wet, dark, slow, late, full\nand so, on, and, on, and, on",
             "delays:\nA1, 08:00, A2, 09:00, A3, 10:00",
-            "counts\n1,2,3,4,5,6",
-            "\n")) {
-      assertEquals(
-          read(CSV, HEAD + "\n" + ONE),
-          read(CSV, with(HEAD, column, "note") + with(ONE, column, '"' + note + '"')));
+            "counts\n1,2,3,4,5,6")) {
+      assertEquals(expected, read(CSV, csv.formatted(list), TRUST));
+      if (list.startsWith("cold") || column == 5) {
+        assertRefused(2, TRUST, CSV, csv.formatted(list));
+      } else {
+        assertEquals(expected, read(CSV, csv.formatted(list)));
+      }
     }
   }
 
   @Test
-  void aListBehindTheFieldsIsANote() {
+  void aListBehindTheFieldsIsANoteIfSaidToBe() {
     String note = "\"pm10, pm25, no2, o3, so2, co\n12, 8, 30, 41, 2, 0.3\"";
     String csv = HEAD + ",note,unit\n" + ONE + "," + note + ",ppm\n" + TWO + ",ok,ppm\n";
-    assertEquals(read(CSV, HEAD + "\n" + ONE + "\n" + TWO), read(CSV, csv));
-    assertEquals(2, read(CSV, csv, SKIP).size());
+    assertEquals(read(CSV, HEAD + "\n" + ONE + "\n" + TWO), read(CSV, csv, TRUST));
+    assertEquals(2, read(CSV, csv, SKIP, TRUST).size());
+    assertRefused(2, TRUST, CSV, csv, SKIP);
   }
 
   @ParameterizedTest
@@ -184,7 +204,7 @@ class StrayQuotesTest {
   void aTimeUnitMakesNoTimeOfAMeasurement(String numbers) {
     String row = "car,1709625600,52.5,13.4,47.5";
     String csv = HEAD + ",note\n" + row + ",\"Area:\n" + numbers + "\"\n";
-    assertEquals(read(CSV, HEAD + "\n" + row, "time_unit=s"), read(CSV, csv, "time_unit=s"));
+    assertEquals(read(CSV, HEAD + "\n" + row, "time_unit=s"), read(CSV, csv, "time_unit=s", TRUST));
   }
 
   @ParameterizedTest
@@ -221,9 +241,9 @@ class StrayQuotesTest {
   void aListWithNoTimeLoadsUnderAnyOptions(String cell) {
     String note = "\"counts\n1," + cell + ",3,4,5,6\"";
     String head = HEAD + ",note\n";
-    assertEquals(1, read(CSV, head + ONE + "," + note).size());
+    assertEquals(1, read(CSV, head + ONE + "," + note, TRUST).size());
     String worded = head + "car,5 Mar 2024,52.2,13.4,20," + note;
-    assertEquals(1, read(CSV, worded, "time_format=d MMM yyyy", "tz=UTC").size());
+    assertEquals(1, read(CSV, worded, "time_format=d MMM yyyy", "tz=UTC", TRUST).size());
   }
 
   @Test

@@ -22,9 +22,9 @@ class TimeReaderTest {
           2016-12-31T23:59:59.500Z | 2016-12-31T23:59:60.5Z |||
           1970-01-01T00:00:00Z | 1969-12-31T19:00:00-05:00 |||
           2027-12-02T00:00:00Z | 2027-12-02T00:00:00Z |||
-          2001-09-09T01:46:40Z | 1e12 |||
-          1973-03-03T09:46:40Z | 1e11 | ms ||
-          2027-01-05T08:00:00Z | 1.799136E+12 |||
+          2001-09-09T01:46:40Z | 1.000000000000e12 |||
+          1973-03-03T09:46:40Z | 1.000000000000e11 | ms ||
+          2027-01-05T08:00:00Z | 1.799136000000E+12 |||
           2027-06-02T09:15:00Z | 202706020915 || UTC | yyyyMMddHHmm
           2027-06-02T08:15:00Z | 2027-06-02 09:15 BST || Europe/London | yyyy-MM-dd HH:mm z
           2027-06-02T08:15:00Z | 2027-06-02 09:15 IST || Europe/Dublin | yyyy-MM-dd HH:mm z
@@ -83,7 +83,7 @@ class TimeReaderTest {
           2027-06-02T08:15:00Z | 2.6.27 9:15 GMT Daylight Time || Europe/London | d.M.yy H:mm 'GMT Daylight Time'
           2027-01-05T08:00:00Z | 08 on Jan 5 2027 || UTC | HH' on 'MMM d yyyy
           2027-01-05T15:00:00Z | 2027-01-05T07:00-08:00 || Europe/Berlin |
-          2027-01-05T19:00:00Z | 2027-01-05 14:00-05:00 |||
+          2027-01-05T19:00:00Z | 2027-01-05 14:00-05:00 || -05:00 |
           2027-01-05T09:00:00Z | 2027-01-05 04:00-05:00 || America/New_York |
           2027-01-05T15:00:00Z | 2027-01-05 07:00:00-08:00 |||
           2027-01-05T10:30:00Z | 2027-01-05T07:00-03:30 |||
@@ -111,6 +111,10 @@ class TimeReaderTest {
           time_format=yyyyMMddHHmm | 202706020915 || UTC |
           time_format=yyyyMMddHHmmss | 20270602091500 |||
           lost its last digits | 1.79914E+12 |||
+          exponents=exact | 1e12 |||
+          exponents=exact | 1e11 | ms ||
+          exponents=exact | 1.799136E+12 |||
+          interval | 2027-01-05 14:00-05:00 |||
           20yy | 2.6.99 || UTC | d.M.yy
           tz= | 2027-06-02 09:15 BST ||| yyyy-MM-dd HH:mm z
           tz= | 2027-06-02 09:15 CET ||| yyyy-MM-dd HH:mm VV
@@ -178,6 +182,7 @@ class TimeReaderTest {
   }
 
   private static long read(String text, String unit, String tz, String pattern) {
-    return new TimeReader(unit, tz, pattern).read(text.toCharArray(), 0, text.length(), Inputs.NOW);
+    return new TimeReader(unit, tz, pattern, false)
+        .read(text.toCharArray(), 0, text.length(), Inputs.NOW);
   }
 }

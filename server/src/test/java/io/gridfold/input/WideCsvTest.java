@@ -31,7 +31,8 @@ class WideCsvTest {
   @Test
   void aWiderRowIsJudgedLikeAnyOther() {
     String wide = ROW + ",a".repeat(20_000) + "\n";
-    assertEquals(2, read(CSV, wide + wide, "columns=" + HEAD).size());
+    assertEquals(2, read(CSV, wide + wide, "columns=" + HEAD + ",...").size());
+    assertRefused(1, "20005 cells", CSV, wide + wide, "columns=" + HEAD);
     assertRefused(2, "20005 cells", CSV, HEAD + "\n" + wide);
     assertEquals(1, read(CSV, HEAD + "\n" + wide + ROW, "on_error=skip").size());
   }

@@ -35,7 +35,7 @@ final class ExportText {
     void forEachPage(PageSink sink) throws IOException {
       Input.stream(
           format,
-          InputOptions.DEFAULTS,
+          InputOptions.DEFAULTS.forStoredReadings(),
           in,
           () -> StoredReadings.CLOCK_MILLIS,
           PAGE_ROWS,

@@ -135,10 +135,12 @@ public final class ImportCommand implements Callable<Integer> {
       var reader = new ImportReader(in, Sources.isPipe(file), settings);
       var good = new AtomicLong();
       var bad = new AtomicLong();
+      var passedOver = new AtomicLong();
       Consumer<Parsed> onBatch =
           batch -> {
             good.addAndGet(batch.rows().size());
             bad.addAndGet(batch.rejected());
+            passedOver.addAndGet(batch.passedOver());
             for (Parsed.BadRow row : batch.errors()) {
               Progress.say(
                   name
@@ -150,6 +152,9 @@ public final class ImportCommand implements Callable<Integer> {
           };
       reader.read(onBatch, rows -> sink.accept(rows, reader.stored));
       skipped.addAndGet(bad.get());
+      if (passedOver.get() > 0) {
+        Progress.say(name + ": " + ReadOptions.passedOver(passedOver.get()));
+      }
       if (good.get() == 0) {
         faultsOfFiles.add((bad.get() > 0 ? "every row is bad in " : "there is no row in ") + name);
       }

@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one input of an import. If that is a sealed export, its readings may have any time, and it
- * must be whole. One thread uses it.
+ * Reads one input of an import. If that is a sealed export, its readings may have any time and
+ * sensor, and it must be whole. One thread uses it.
  */
 final class ImportReader {
   /** Holds an export's opening rows in any format, however their sensors are escaped. */
@@ -69,7 +69,7 @@ final class ImportReader {
     try {
       Input.stream(
           format,
-          settings.options,
+          settings.options.forStoredReadings(),
           new ByteArrayInputStream(Sources.peek(in, OPENING_BYTES)),
           () -> StoredReadings.CLOCK_MILLIS,
           ExportSeal.OPENING_ROWS,
@@ -90,7 +90,7 @@ final class ImportReader {
     var check = new ExportSeal.Check();
     Input.stream(
         format,
-        settings.options,
+        sealed ? settings.options.forStoredReadings() : settings.options,
         whole,
         stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
         Uploader.BATCH_ROWS,

@@ -40,14 +40,39 @@ public final class ReadOptions {
   @Option(names = "--position", paramLabel = "NAME", description = "One that holds lat,lon.")
   private @Nullable String position;
 
+  @Option(
+      names = "--position-order",
+      paramLabel = "ORDER",
+      description = "lat,lon or lon,lat: the order in --position.")
+  private @Nullable String positionOrder;
+
+  @Option(
+      names = "--hemispheres",
+      paramLabel = "NAMES",
+      description = "The two that hold N or S and E or W, as in ns,ew; or none.")
+  private @Nullable String hemispheres;
+
   @Option(names = "--constant", paramLabel = "N", description = "The value, if the input has none.")
   private @Nullable String constant;
 
   @Option(
       names = "--columns",
       paramLabel = "LIST",
-      description = "The columns of CSV with no header, as in sensor,time,lon,lat,,value.")
+      description =
+          "The columns of CSV with no header, as in sensor,time,lon,lat,,value. A last ... allows more.")
   private @Nullable String columns;
+
+  @Option(
+      names = "--skip",
+      paramLabel = "N",
+      description = "Pass over the first N lines of each CSV.")
+  private @Nullable String skip;
+
+  @Option(
+      names = "--quotes",
+      paramLabel = "RULE",
+      description = "rfc4180 trusts the quotes of CSV; none makes them plain text.")
+  private @Nullable String quotes;
 
   @Option(
       names = "--rows",
@@ -80,6 +105,12 @@ public final class ReadOptions {
       description = "point or comma: settles values such as 1,234.")
   private @Nullable String decimal;
 
+  @Option(
+      names = "--exponents",
+      paramLabel = "RULE",
+      description = "exact takes times and sensors such as 1.7E+12; check (the default) does not.")
+  private @Nullable String exponents;
+
   public InputOptions toInputOptions(String dataset, String onError) {
     var parameters = new HashMap<String, String>();
     parameters.put("on_error", onError);
@@ -99,6 +130,10 @@ public final class ReadOptions {
   /** Spells the parameters that a message suggests as this command takes them. */
   public static String withFlags(String message) {
     return PARAMETER.matcher(message).replaceAll(found -> flag(found.group(1)) + "=");
+  }
+
+  public static String passedOver(long lines) {
+    return "passed over " + Progress.count(lines, "line") + " of titles or comments";
   }
 
   private static String flag(String parameter) {

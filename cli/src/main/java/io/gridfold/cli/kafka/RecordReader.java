@@ -48,7 +48,7 @@ record RecordReader(InputOptions options) {
     } catch (BadInputException e) {
       // A fault with no line is about all rows, as a foreign coordinate system is.
       Rows above = e.line() == 0 ? Rows.NONE : rowsAboveFault(format, value, nowMillis);
-      return new Parsed(above, 1, List.of(new Parsed.BadRow(e.line(), e.reason())));
+      return new Parsed(above, 1, List.of(new Parsed.BadRow(e.line(), e.reason())), 0);
     }
   }
 

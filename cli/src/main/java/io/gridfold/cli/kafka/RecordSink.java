@@ -30,6 +30,7 @@ final class RecordSink {
   private long batchBytes;
   private long stored;
   private long expired;
+  private long passedOver;
   private long records;
   private long badRecords;
   private long recordsAtReport;
@@ -52,6 +53,7 @@ final class RecordSink {
       if (record.value() != null) {
         Parsed parsed = reader.read(record.value(), nowMillis);
         writer.add(parsed.rows());
+        passedOver += parsed.passedOver();
         read.add(new Read(record, parsed));
       }
     }
@@ -150,6 +152,7 @@ final class RecordSink {
         + Progress.count(records, "record")
         + "; "
         + Progress.count(badRecords, "bad record")
-        + Uploader.expiredNote(expired);
+        + Uploader.expiredNote(expired)
+        + (passedOver == 0 ? "" : "; " + ReadOptions.passedOver(passedOver));
   }
 }

@@ -21,10 +21,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +63,71 @@ class CutExportTest {
         assertRefused(whole.substring(0, length), false);
       }
     }
+  }
+
+  /** The manual's limit: such a part has the bytes of a smaller file that somebody typed. */
+  @Test
+  void aPartOfTheOpeningRowsLoadsUnlessItIsGzipped(@TempDir Path dir) throws IOException {
+    String whole = export(ExportFormat.CSV, 0, 30);
+    assertEquals(5, load(firstLines(whole, 6), false, false));
+    assertNoPartLoads(dir, gzip(whole), 30, new byte[0]);
+  }
+
+  /** The manual's limit: an export with corrected rows may have the same bytes. */
+  @Test
+  void aPartHidesBeforeAnExportWithNoHeaderUnlessItIsGzipped(@TempDir Path dir) throws IOException {
+    String first = export(ExportFormat.NDJSON, 0, 30);
+    String second = export(ExportFormat.NDJSON, 100, 30);
+    assertEquals(50, load(firstLines(first, 20) + second, true, false));
+    assertRefused(firstLines(first, 20), false);
+    assertNoPartLoads(dir, gzip(first), 60, gzip(second));
+  }
+
+  private static void assertNoPartLoads(Path dir, byte[] gzip, int rows, byte[] behind)
+      throws IOException {
+    assertEquals(rows, loadJoined(dir, gzip, behind));
+    for (int length = 1; length < gzip.length; length++) {
+      byte[] part = Arrays.copyOf(gzip, length);
+      var refusal =
+          assertThrows(Exception.class, () -> loadJoined(dir, part, behind), length + " bytes");
+      assertTrue(
+          refusal instanceof IOException || refusal instanceof BadInputException,
+          refusal.toString());
+    }
+  }
+
+  private static int loadJoined(Path dir, byte[] first, byte[] second) throws IOException {
+    Path file = Files.write(dir.resolve("export.gz"), first);
+    Files.write(file, second, StandardOpenOption.APPEND);
+    var settings = new ImportReader.Settings(null, InputOptions.DEFAULTS, false, false);
+    List<Rows> batches = new ArrayList<>();
+    try (var in = new Sources(List.of(file)).open(file)) {
+      new ImportReader(in, false, settings).read(_ -> {}, batches::add);
+    }
+    return Rows.join(batches).size();
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Release 0.4.1 put no quotes around these. */
+  @ParameterizedTest
+  @EnumSource
+  void aSealedExportMayHaveAnySensor(ExportFormat format) throws IOException {
+    var rows = new RowsBuilder(ROWS);
+    for (int n = 0; n < ROWS; n++) {
+      rows.add(n % 2 == 0 ? "\0a" : "3.52094E+14", Samples.START_MILLIS + n, n, n, VALUE_E6);
+    }
+    var stream = new CsvStream();
+    String csv = new String(stream.page(rows.build()), UTF_8) + new String(stream.end(), UTF_8);
+    var out = new ByteArrayOutputStream();
+    ExportText.write(format, new ByteArrayInputStream(csv.replace("\"", "").getBytes(UTF_8)), out);
+    assertEquals(ROWS, load(out.toString(UTF_8), false, false));
   }
 
   @Test

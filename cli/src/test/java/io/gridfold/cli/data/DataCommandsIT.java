@@ -64,6 +64,34 @@ class DataCommandsIT {
   }
 
   @Test
+  void theOptionsHoldForAWholeFileThoughItTakesSeveralRequests() throws Exception {
+    var csv = new StringBuilder("logger,4711\n# saved today\n");
+    for (int row = 0; row < 25_000; row++) {
+      csv.append("3.52094E+14;1.6%06dE12;(70.5,33.5);S;W;1;\"\n".formatted(row));
+    }
+    String url = "--url=" + cluster.urls();
+    var load =
+        Gridfold.run(
+            "import",
+            url,
+            "--dataset=options",
+            "--skip=1",
+            "--quotes=none",
+            "--exponents=exact",
+            "--columns=sensor,time,at,ns,ew,value,...",
+            "--position=at",
+            "--position-order=lon,lat",
+            "--hemispheres=ns,ew",
+            Files.writeString(dir.resolve("options.csv"), csv));
+    assertTrue(load.succeeded().contains("25,000 readings"));
+    assertTrue(load.err().contains("options.csv: passed over 2 lines"), load.err());
+    assertEquals(
+        "from,to,count,sum,avg,min,max\n1970-01-01T00:00:00.000Z,,25000,25000,1.0,1,1\n",
+        Gridfold.run("query", url, "--dataset=options", "--bbox=-71,-34,-70,-33", "--format=csv")
+            .succeeded());
+  }
+
+  @Test
   void whatIsImportedFromAPipeComesOutOfQueryAndExport() throws Exception {
     String url = "--url=" + cluster.urls();
     var load =

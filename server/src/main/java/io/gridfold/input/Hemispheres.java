@@ -1,0 +1,61 @@
+package io.gridfold.input;
+
+import java.util.List;
+
+/**
+ * Finds the letters that a GPS receiver writes beside a position with no signs. A set of them is a
+ * mask. One alone says nothing, since it is as likely a heading.
+ */
+final class Hemispheres {
+  static final int NORTH = 1;
+  static final int SOUTH = 2;
+  static final int EAST = 4;
+  static final int WEST = 8;
+
+  /** The longest text that names one, with its blanks. */
+  static final int MOST_CHARS = 8;
+
+  static final String FAULT =
+      "the position has no minus, but the row holds S or W, which may be its hemisphere; name the two"
+          + " columns or keys, as in hemispheres=ns,ew, or give hemispheres=none";
+
+  private static final List<String> WORDS = List.of("north", "south", "east", "west");
+
+  private Hemispheres() {}
+
+  /** The one that a letter or a word names, in any letter case, or 0. */
+  static int of(char[] text, int start, int end) {
+    if (end - start > MOST_CHARS) {
+      return 0;
+    }
+    int from = RowDraft.skipBlanks(text, start, end);
+    int length = RowDraft.dropBlanks(text, from, end) - from;
+    int index = length == 0 ? -1 : "nsew".indexOf(text[from] | ' ');
+    boolean named =
+        index >= 0
+            && (length == 1 || WORDS.get(index).equalsIgnoreCase(new String(text, from, length)));
+    return named ? 1 << index : 0;
+  }
+
+  /** Whether the unread cells of a row name a pair that would put its position elsewhere. */
+  static boolean mayMove(int named, long latE7, long lonE7) {
+    return (named & (SOUTH | WEST)) != 0
+        && (named & (NORTH | SOUTH)) != 0
+        && (named & (EAST | WEST)) != 0
+        && latE7 >= 0
+        && lonE7 >= 0;
+  }
+
+  /** Reads a cell that {@code hemispheres=} names as 1 or -1. */
+  static int sign(Field field, char[] text, int from, int until) {
+    boolean ofLat = field == Field.NORTH_SOUTH;
+    int named = of(text, from, until) & (ofLat ? NORTH | SOUTH : EAST | WEST);
+    if (named == 0) {
+      throw new BadInputException(
+          "hemisphere "
+              + BadInputException.quote(text, from, until)
+              + (ofLat ? " is not N or S" : " is not E or W"));
+    }
+    return (named & (SOUTH | WEST)) == 0 ? 1 : -1;
+  }
+}
