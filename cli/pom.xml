@@ -48,6 +48,12 @@
       <artifactId>kafka-clients</artifactId>
       <version>4.4.0</version>
     </dependency>
+    <!-- Parquet. Its codecs come with Kafka's client. -->
+    <dependency>
+      <groupId>dev.hardwood</groupId>
+      <artifactId>hardwood-core</artifactId>
+      <version>1.1.0.Final</version>
+    </dependency>
     <!-- Kafka's client needs these two for OAuth, and does not bring them. -->
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

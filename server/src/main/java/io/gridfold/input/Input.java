@@ -127,6 +127,10 @@ public final class Input {
       LongSupplier clock,
       Batches batches)
       throws IOException {
+    if (format == InputFormat.PARQUET) {
+      throw new BadInputException(
+          "only `gridfold import` reads Parquet, and only from a named file");
+    }
     if (format == InputFormat.CSV) {
       new CsvInput(options, clock, batches).read(in);
       return;

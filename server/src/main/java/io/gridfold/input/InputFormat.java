@@ -15,7 +15,9 @@ public enum InputFormat {
   /** Collections of points, or single ones. */
   GEOJSON,
   /** InfluxDB's line protocol. */
-  LINE;
+  LINE,
+  /** Is read from its end, and so only from a file, through a {@link TypedTable}. */
+  PARQUET;
 
   /** As much of an input as {@link #ofContent} looks at. */
   public static final int HEAD_BYTES = 1024;
@@ -86,6 +88,11 @@ public enum InputFormat {
 
   /** Where a row is, in words. */
   public String place(long line) {
-    return (this == JSON ? "element " : this == GEOJSON ? "feature " : "line ") + line;
+    return switch (this) {
+      case JSON -> "element " + line;
+      case GEOJSON -> "feature " + line;
+      case PARQUET -> "row " + line;
+      case CSV, NDJSON, LINE -> "line " + line;
+    };
   }
 }

@@ -21,7 +21,8 @@ final class OtherFormats {
     new Mark(0, "7z\274\257", "a 7z archive" + UNPACK),
     new Mark(257, "ustar\0", "a tar archive" + UNPACK),
     new Mark(257, "ustar  \0", "a tar archive" + UNPACK),
-    new Mark(0, "PAR1\025", "a Parquet file" + CONVERT),
+    new Mark(
+        0, "PAR1\025", "a Parquet file; give its name to `gridfold import`, with no pipe or gzip"),
     new Mark(0, "ARROW1\0", "an Arrow file" + CONVERT),
     new Mark(0, "Obj\001", "an Avro file" + CONVERT),
     new Mark(0, "\320\317\021\340", "an Excel workbook" + CONVERT),

@@ -82,6 +82,7 @@ class FeedFuzzTest {
     String value = decimal(valueE6, 6);
     String other = pick("null", "true", "-1.5", "[]", "{}", "[[1],{\"id\":false}]", json(noise()));
     return switch (format) {
+      case PARQUET -> throw new AssertionError("it is no text");
       case LINE ->
           "m,"
               + shuffled("id=" + sensor.replaceAll("[ ,=]", "\\\\$0"), "host=h")

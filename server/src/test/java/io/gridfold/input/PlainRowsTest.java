@@ -122,6 +122,7 @@ class PlainRowsTest {
     }
     return switch (format) {
           case CSV -> String.join(separator, header) + end + String.join(end, lines);
+          case PARQUET -> throw new AssertionError("it is no text");
           case GEOJSON, LINE -> throw new AssertionError("see FeedFuzzTest");
           case NDJSON -> String.join(end, lines);
           case JSON -> "[" + String.join("," + end, lines) + "]";

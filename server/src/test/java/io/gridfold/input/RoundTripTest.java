@@ -117,6 +117,7 @@ class RoundTripTest {
     byte[] body =
         Inputs.utf8(
             switch (format) {
+              case PARQUET -> throw new AssertionError("it is no text");
               case CSV ->
                   "# t\nsensor,time,lat,lon,value\n"
                       + "\"é\",2027-01-05T08:00:00.2+01,5.5,1e2,4.125\n".repeat(3);

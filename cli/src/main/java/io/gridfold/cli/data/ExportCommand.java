@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.cli.parquet.ParquetInput;
 import io.gridfold.client.Download;
 import io.gridfold.client.Gridfold;
 import io.gridfold.input.ExportSeal;
@@ -25,7 +26,8 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--format",
-      description = "csv, json, ndjson or table. Default: what the file's name says, or csv.")
+      description =
+          "csv, json, ndjson, parquet or table. Default: what the file's name says, or csv.")
   private @Nullable ExportFormat askedFormat;
 
   @Option(
@@ -51,7 +53,7 @@ public final class ExportCommand implements Callable<Integer> {
         () -> doubtful || (!overwrite && !Files.getLastModifiedTime(output).equals(checked));
     Gridfold client = cluster.connect();
     Saver.Copy copy =
-        Saver.isStream(output) && format != ExportFormat.TABLE
+        Saver.isStream(output) && format.needsBreakMark()
             ? (in, out) -> stream(format, in, out)
             : (in, out) -> copy(format, in, out);
     Saver.save(() -> client.export(selection.query()), output, copy, keepsOld);
@@ -69,6 +71,9 @@ public final class ExportCommand implements Callable<Integer> {
    * 0.4.1, which a nightly job must still replace, but nothing shows that it is unchanged.
    */
   private boolean mayHoldEdits() throws IOException {
+    if (ParquetInput.isExportIn(output)) {
+      return false;
+    }
     var seal = new ExportSeal.Check();
     if (!ExportText.isExport(output, seal::add)) {
       throw new IOException(
@@ -95,6 +100,10 @@ public final class ExportCommand implements Callable<Integer> {
 
   private void copy(ExportFormat format, Download in, OutputStream out) throws IOException {
     cut = in.cut();
-    ExportText.write(format, in, out);
+    if (format == ExportFormat.PARQUET) {
+      ExportText.writeParquet(in, cut, out);
+    } else {
+      ExportText.write(format, in, out);
+    }
   }
 }

@@ -10,10 +10,11 @@ enum ExportFormat {
   CSV,
   JSON,
   NDJSON,
+  PARQUET,
   TABLE;
 
   private static final Map<String, ExportFormat> BY_SUFFIX =
-      Map.of("csv", CSV, "json", JSON, "ndjson", NDJSON, "jsonl", NDJSON);
+      Map.of("csv", CSV, "json", JSON, "ndjson", NDJSON, "jsonl", NDJSON, "parquet", PARQUET);
 
   /** The format that the file's name and the option agree on. */
   static ExportFormat choose(Path file, @Nullable ExportFormat asked) {
@@ -24,16 +25,24 @@ enum ExportFormat {
           "the name %s says %s, but --format says %s. Change one of them"
               .formatted(file, named.option(), asked.option()));
     }
+    if (type.gzip() && (named == PARQUET || asked == PARQUET)) {
+      throw new IllegalArgumentException("Parquet is compressed already. Leave .gz out of " + file);
+    }
     if (named != null) {
       return named;
     }
     boolean saysNothing = type.suffix().isEmpty() || type.suffix().equals("txt");
     if (type.isWellKnown() || (asked == null && !saysNothing)) {
       throw new IllegalArgumentException(
-          "export writes no .%s files. End the name in .csv, .json or .ndjson%s"
+          "export writes no .%s files. End the name in .csv, .json, .ndjson or .parquet%s"
               .formatted(type.suffix(), type.isWellKnown() ? "" : ", or give --format"));
     }
     return asked == null ? CSV : asked;
+  }
+
+  /** Whether a part of it might be imported as whole, unless its end is marked as broken. */
+  boolean needsBreakMark() {
+    return this != TABLE && this != PARQUET;
   }
 
   private String option() {

@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.cli.parquet.ParquetOutput;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.CsvExport;
 import io.gridfold.input.Decimals;
@@ -61,6 +62,14 @@ final class ExportText {
     }
   }
 
+  /** Converts a node's export of that cut. */
+  static void writeParquet(InputStream csv, long cut, OutputStream out) throws IOException {
+    try (var parquet = new ParquetOutput(out, cut)) {
+      new Source(InputFormat.CSV, csv, _ -> {}).forEachPage(parquet::write);
+      parquet.finish();
+    }
+  }
+
   /** Whether a file is just what an export of its readings would be, and so holds nothing else. */
   static boolean isExport(Path file) throws IOException {
     return isExport(file, _ -> {});
@@ -99,6 +108,7 @@ final class ExportText {
         out.write(CsvExport.header());
         source.forEachPage(rows -> out.write(CsvExport.page(rows)));
       }
+      case PARQUET -> throw new IllegalArgumentException("Parquet is no text");
       case TABLE -> table(source, out);
       case JSON, NDJSON -> json(source, out, format == ExportFormat.JSON);
     }

@@ -1,5 +1,6 @@
 package io.gridfold.cli.data;
 
+import io.gridfold.cli.parquet.ParquetInput;
 import io.gridfold.client.GridfoldException;
 import io.gridfold.input.BadInputException;
 import io.gridfold.input.InputFormat;
@@ -9,6 +10,7 @@ import io.gridfold.input.StoredReadings;
 import io.gridfold.reading.Rows;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,13 +29,36 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     sortOptions = false,
-    description = "Load CSV, JSON, GeoJSON or line protocol, plain or gzipped. Safe to run twice.")
+    description =
+        "Load Parquet, or CSV, JSON, GeoJSON or line protocol, plain or gzipped. Safe to run twice.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields
 public final class ImportCommand implements Callable<Integer> {
   private static final int FILES_AT_ONCE = 4;
 
   private interface Sink {
     void accept(Rows rows, boolean stored);
+  }
+
+  /** Counts one file's rows, and reports the bad ones. */
+  private static final class Tally {
+    private final String name;
+    long good;
+    long bad;
+    long passedOver;
+
+    Tally(String name) {
+      this.name = name;
+    }
+
+    void add(InputFormat format, Parsed batch) {
+      good += batch.rows().size();
+      bad += batch.rejected();
+      passedOver += batch.passedOver();
+      for (Parsed.BadRow row : batch.errors()) {
+        Progress.say(
+            name + ": " + format.place(row.line()) + ": " + ReadOptions.withFlags(row.message()));
+      }
+    }
   }
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "A file, or - for standard input.")
@@ -45,7 +69,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--format",
-      description = "csv, json, ndjson, geojson or line. Default: by the content.")
+      description = "csv, json, ndjson, geojson, line or parquet. Default: by the content.")
   private @Nullable InputFormat format;
 
   @Mixin private ReadOptions reading;
@@ -130,33 +154,20 @@ public final class ImportCommand implements Callable<Integer> {
 
   private void read(Sources sources, Path file, InputOptions options, Sink sink) {
     String name = Sources.name(file);
-    try (var in = sources.open(file)) {
-      var settings = new ImportReader.Settings(format, options, future, partial);
-      var reader = new ImportReader(in, Sources.isPipe(file), settings);
-      var good = new AtomicLong();
-      var bad = new AtomicLong();
-      var passedOver = new AtomicLong();
-      Consumer<Parsed> onBatch =
-          batch -> {
-            good.addAndGet(batch.rows().size());
-            bad.addAndGet(batch.rejected());
-            passedOver.addAndGet(batch.passedOver());
-            for (Parsed.BadRow row : batch.errors()) {
-              Progress.say(
-                  name
-                      + ": "
-                      + reader.format.place(row.line())
-                      + ": "
-                      + ReadOptions.withFlags(row.message()));
-            }
-          };
-      reader.read(onBatch, rows -> sink.accept(rows, reader.stored));
-      skipped.addAndGet(bad.get());
-      if (passedOver.get() > 0) {
-        Progress.say(name + ": " + ReadOptions.passedOver(passedOver.get()));
+    try {
+      var tally = new Tally(name);
+      if (!Sources.isPipe(file)
+          && (format == null ? ParquetInput.isIn(file) : format == InputFormat.PARQUET)) {
+        readParquet(sources, file, options, tally, sink);
+      } else {
+        readText(sources, file, options, tally, sink);
       }
-      if (good.get() == 0) {
-        faultsOfFiles.add((bad.get() > 0 ? "every row is bad in " : "there is no row in ") + name);
+      skipped.addAndGet(tally.bad);
+      if (tally.passedOver > 0) {
+        Progress.say(name + ": " + ReadOptions.passedOver(tally.passedOver));
+      }
+      if (tally.good == 0) {
+        faultsOfFiles.add((tally.bad > 0 ? "every row is bad in " : "there is no row in ") + name);
       }
     } catch (EOFException e) {
       throw new BadInputException(name + ": the gzip data ends early, so the file is incomplete");
@@ -167,6 +178,33 @@ public final class ImportCommand implements Callable<Integer> {
               + ": "
               + cause
               + (cause.contains("ahead of the clock") ? ". If it is meant, give --future" : ""));
+    }
+  }
+
+  private void readText(Sources sources, Path file, InputOptions options, Tally tally, Sink sink)
+      throws IOException {
+    try (var in = sources.open(file)) {
+      var settings = new ImportReader.Settings(format, options, future, partial);
+      var reader = new ImportReader(in, Sources.isPipe(file), settings);
+      reader.read(
+          batch -> tally.add(reader.format, batch), rows -> sink.accept(rows, reader.stored));
+    }
+  }
+
+  private void readParquet(Sources sources, Path file, InputOptions options, Tally tally, Sink sink)
+      throws IOException {
+    try (var table = new ParquetInput(file)) {
+      boolean stored = future || table.isExport();
+      double rowBytes = (double) Files.size(file) / Math.max(1, table.rows());
+      table.read(
+          options,
+          stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
+          Uploader.BATCH_ROWS,
+          batch -> {
+            tally.add(InputFormat.PARQUET, batch);
+            sources.countAsRead(Math.round(rowBytes * (batch.rows().size() + batch.rejected())));
+            sink.accept(batch.rows(), stored);
+          });
     }
   }
 

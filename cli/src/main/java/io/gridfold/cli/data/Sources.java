@@ -43,6 +43,11 @@ final class Sources {
     return readBytes.doubleValue() / totalBytes;
   }
 
+  /** For a file that is not read through {@link #open}. */
+  void countAsRead(long bytes) {
+    readBytes.addAndGet(bytes);
+  }
+
   /** The file's content, decompressed. */
   BufferedInputStream open(Path file) throws IOException {
     InputStream raw = file.equals(STANDARD) ? System.in : new FileInputStream(file.toFile());

@@ -1,0 +1,114 @@
+package io.gridfold.cli.parquet;
+
+import static dev.hardwood.metadata.RepetitionType.REQUIRED;
+
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.Compression;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.WriterConfig;
+import io.gridfold.reading.Rows;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
+
+/**
+ * Writes the readings of one cut as Parquet. Only {@link #finish} writes the footer, so no program
+ * takes a part for the whole. One thread uses it.
+ */
+public final class ParquetOutput implements AutoCloseable {
+  static final String CUT_KEY = "gridfold.cut";
+
+  private static final FileSchema SCHEMA =
+      FileSchema.builder("readings")
+          .primitive("sensor", LogicalType.string(), REQUIRED)
+          .primitive("time", LogicalType.timestamp(true, LogicalType.TimeUnit.MILLIS), REQUIRED)
+          .primitive("lat", PhysicalType.DOUBLE, REQUIRED)
+          .primitive("lon", PhysicalType.DOUBLE, REQUIRED)
+          .primitive("value", LogicalType.decimal(18, 6), REQUIRED)
+          .build();
+
+  private final ParquetFileWriter file;
+  private boolean finished;
+
+  /** The stream stays open. */
+  public ParquetOutput(OutputStream out, long cut) throws IOException {
+    var config = WriterConfig.builder().compression(Compression.zstd()).build();
+    file = ParquetFileWriter.create(new StreamFile(out), SCHEMA, config);
+    file.keyValueMetadata(CUT_KEY, Long.toString(cut));
+  }
+
+  public void write(Rows rows) throws IOException {
+    int size = rows.size();
+    int[] offsets = rows.sensorOffsets();
+    var sensors = new byte[size][];
+    Arrays.setAll(
+        sensors, row -> Arrays.copyOfRange(rows.sensorBytes(), offsets[row], offsets[row + 1]));
+    file.columnWriter()
+        .writeBatch(batch ->
+            batch
+                .bytes("sensor", sensors)
+                .longs("time", Arrays.copyOf(rows.timeMillis(), size))
+                .doubles("lat", degrees(rows.latE7(), size))
+                .doubles("lon", degrees(rows.lonE7(), size))
+                .longs("value", Arrays.copyOf(rows.valueE6(), size)));
+  }
+
+  /** Dividing gives the nearest double, whose shortest form is the stored decimal. */
+  private static double[] degrees(int[] e7, int size) {
+    return Arrays.stream(e7, 0, size).mapToDouble(one -> one / 1e7).toArray();
+  }
+
+  public void finish() throws IOException {
+    finished = true;
+    file.close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!finished) {
+      file.abort();
+    }
+  }
+
+  /** Whoever owns the stream also closes or discards it. */
+  private static final class StreamFile implements OutputFile {
+    private final WritableByteChannel out;
+    private long writtenBytes;
+
+    StreamFile(OutputStream out) {
+      this.out = Channels.newChannel(out);
+    }
+
+    @Override
+    public void write(ByteBuffer data) throws IOException {
+      while (data.hasRemaining()) {
+        writtenBytes += out.write(data);
+      }
+    }
+
+    @Override
+    public long position() {
+      return writtenBytes;
+    }
+
+    @Override
+    public long length() {
+      return writtenBytes;
+    }
+
+    @Override
+    public void create() {}
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void discard() {}
+  }
+}

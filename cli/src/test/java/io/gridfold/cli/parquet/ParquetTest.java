@@ -1,0 +1,204 @@
+package io.gridfold.cli.parquet;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.input.BadInputException;
+import io.gridfold.input.InputOptions;
+import io.gridfold.input.Parsed;
+import io.gridfold.input.StoredReadings;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The files come from pyarrow and DuckDB, through the script beside them. */
+class ParquetTest {
+  private static final String FIRST = " 1709625600250 525200066 134000000 1234000";
+  private static final String SECOND = " 1709625700000 -1 -1800000000 -47000000";
+
+  private final List<String> readings = new ArrayList<>();
+  private final List<Parsed.BadRow> badRows = new ArrayList<>();
+  @TempDir private Path dir;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          types  | ''
+          duckdb | ''
+          gzip   | ''
+          zstd   | ''
+          lz4    | ''
+          int96  | tz=UTC
+          types  | tz=Asia/Tokyo
+          types  | decimal=comma
+          types  | time=nanos
+          types  | time=local tz=Europe/Berlin
+          types  | time=day,clock tz=Europe/Berlin
+          types  | time=micros time_unit=us
+          types  | time=double_time
+          types  | time=text_time
+          types  | value=float
+          types  | value=decimal
+          types  | value=text
+          types  | value=nested.speed
+          """)
+  void everyTypeGivesTheSameReadings(String file, String options) throws IOException {
+    read(sample(file), options);
+    assertEquals(List.of("'Zürich, \"1\"" + FIRST, " b" + SECOND), readings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unsigned, 4294967295, 7",
+    "uuid, 00000000-0000-0000-0000-000000000001, 80000000-0000-0000-0000-000000000000"
+  })
+  void aSensorIsSpeltAsInACsvCopy(String column, String first, String second) throws IOException {
+    read(sample("types"), "sensor=" + column);
+    assertEquals(List.of(first + FIRST, second + SECOND), readings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          types  | time=local      | row 1: time "2024-03-05T09:00:00.250" has no zone
+          int96  | ''              | has no zone
+          types  | time=float_time | may have lost its last digits
+          types  | time=micros     | time_unit
+          types  | sensor=latin    | row 2: sensor is not UTF-8
+          types  | value=list      | no column is named "list"
+          types  | value=flag      | has the type BOOLEAN
+          types  | constant=1      | leave constant= out
+          types  | skip=1          | does not apply
+          south  | ''              | hemisphere
+          brotli | ''              | compressed with BROTLI
+          """)
+  void aDoubtfulTableIsRefusedWithItsCause(String file, String options, String cause) {
+    String message =
+        assertThrows(BadInputException.class, () -> read(sample(file), options)).getMessage();
+    assertTrue(message.contains(cause), message);
+    assertEquals(List.of(), readings);
+  }
+
+  @Test
+  void nullAndNanAreBadRows() throws IOException {
+    read(sample("types"), "value=holes on_error=skip");
+    assertEquals(List.of(), readings);
+    assertEquals(new Parsed.BadRow(1, "value is null"), badRows.getFirst());
+    assertEquals(2, badRows.getLast().line());
+    assertTrue(badRows.getLast().message().contains("NaN"), badRows::toString);
+  }
+
+  @Test
+  void aCutOrEncryptedFileGivesNoRow() throws IOException {
+    assertThrows(IOException.class, () -> read(sample("encrypted"), ""));
+    byte[] whole = Files.readAllBytes(sample("duckdb"));
+    for (int length = 8; length < whole.length; length++) {
+      Path part = Files.write(dir.resolve(length + ".parquet"), Arrays.copyOf(whole, length));
+      assertThrows(IOException.class, () -> read(part, ""));
+    }
+    assertEquals(List.of(), readings);
+  }
+
+  @Test
+  void textThatStartsWithTheSameLettersIsNoParquet() throws IOException {
+    for (String start : List.of("PAR1\t1709625600250", "PARENT,sensor", "PAR1\r\n", "")) {
+      Path text = Files.writeString(dir.resolve("text"), start);
+      assertFalse(ParquetInput.isIn(text) || ParquetInput.isExportIn(text), start);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 50_000})
+  void anExportGivesBackEveryDigit(int count) throws IOException {
+    Rows rows = anyRows(count);
+    Path file = dir.resolve("export");
+    try (var out = Files.newOutputStream(file);
+        var export = new ParquetOutput(out, 7)) {
+      export.write(rows);
+      export.write(Rows.NONE);
+      export.finish();
+    }
+    assertTrue(ParquetInput.isExportIn(file));
+    read(file, "");
+    assertEquals(spelt(rows), readings);
+  }
+
+  @Test
+  void anExportThatBreaksOffHasNoFooter() throws IOException {
+    Path file = dir.resolve("export");
+    try (var out = Files.newOutputStream(file);
+        var export = new ParquetOutput(out, 7)) {
+      export.write(anyRows(100));
+    }
+    assertThrows(IOException.class, () -> new ParquetInput(file).close());
+  }
+
+  private static Rows anyRows(int count) {
+    var random = new SplittableRandom(count);
+    var rows = new RowsBuilder(count);
+    for (int n = 0; n < count; n++) {
+      int shift = random.nextInt(31);
+      rows.add(
+          "=\"é\n" + n,
+          random.nextLong(StoredReadings.CLOCK_MILLIS),
+          random.nextInt(-900_000_000, 900_000_001) >> shift,
+          random.nextInt(-1_800_000_000, 1_800_000_000) >> shift,
+          random.nextLong(-999_999_999_999_999_999L, 999_999_999_999_999_999L) >> (2 * shift));
+    }
+    return rows.build();
+  }
+
+  private static Path sample(String name) {
+    return Path.of("src/test/resources/parquet", name + ".parquet");
+  }
+
+  private void read(Path file, String options) throws IOException {
+    var parameters = new HashMap<String, String>();
+    for (String option : options.isEmpty() ? new String[0] : options.split(" ", -1)) {
+      parameters.put(option.split("=", 2)[0], option.split("=", 2)[1]);
+    }
+    assertTrue(ParquetInput.isIn(file));
+    try (var table = new ParquetInput(file)) {
+      table.read(
+          InputOptions.of(parameters),
+          () -> StoredReadings.CLOCK_MILLIS,
+          1_000,
+          batch -> {
+            readings.addAll(spelt(batch.rows()));
+            badRows.addAll(batch.errors());
+          });
+    }
+  }
+
+  private static List<String> spelt(Rows rows) {
+    return IntStream.range(0, rows.size())
+        .mapToObj(at ->
+            "%s %d %d %d %d"
+                .formatted(
+                    rows.sensor(at),
+                    rows.timeMillis()[at],
+                    rows.latE7()[at],
+                    rows.lonE7()[at],
+                    rows.valueE6()[at]))
+        .toList();
+  }
+}

@@ -1,0 +1,97 @@
+package io.gridfold.input;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Makes readings of a Parquet table, whose cells the caller spells out one by one. They are judged
+ * by the same rules as a CSV's, so a table and its copy as text give the same readings. One thread
+ * uses it.
+ */
+public final class TypedTable {
+  private final int[] fields;
+  private final boolean joinsTime;
+  private final Batches batches;
+  private final Consumer<Parsed> sink;
+  private final boolean checksHemispheres;
+  private final RowDraft draft;
+  private char[] chars = new char[64];
+  private long row;
+
+  /** Throws {@link BadInputException} unless the options find each field in one of the columns. */
+  public TypedTable(
+      List<String> columns,
+      InputOptions options,
+      LongSupplier clockMillis,
+      int batchRows,
+      Consumer<Parsed> sink) {
+    options.requireSuit(InputFormat.PARQUET);
+    CsvLayout layout = CsvLayout.of(',', columns, options);
+    if (layout.missing() != 0) {
+      throw new BadInputException(options.names.missing(Field.first(layout.missing()), "column"));
+    }
+    if (layout.repeated() != 0) {
+      throw new BadInputException(ColumnNames.repeated(Field.first(layout.repeated()), "column"));
+    }
+    if (options.constantE6 != null && layout.column(Field.VALUE) >= 0) {
+      throw new BadInputException(InputOptions.CONSTANT_AND_VALUE);
+    }
+    this.sink = sink;
+    checksHemispheres = options.checksHemispheres;
+    fields = layout.fields();
+    joinsTime = layout.column(Field.DATE) >= 0;
+    batches = new Batches(InputFormat.PARQUET, options, batchRows, batchRows, sink);
+    draft = new RowDraft(options, '.', clockMillis, batches);
+  }
+
+  /** Whether each row needs a call of {@link #set} or {@link #fail} for this column. */
+  public boolean needs(int column, boolean holdsText) {
+    return fields[column] != 0 || (holdsText && checksHemispheres);
+  }
+
+  /**
+   * Sets a cell.
+   *
+   * @param isNumber whether its type is a number's, so that a point in it never groups thousands
+   */
+  public void set(int column, StringBuilder text, boolean isNumber) {
+    if (chars.length < text.length()) {
+      chars = new char[text.length()];
+    }
+    text.getChars(0, text.length(), chars, 0);
+    if (fields[column] == 0) {
+      draft.passUnread(chars, 0, text.length());
+    }
+    for (int mask = fields[column]; mask != 0; mask &= mask - 1) {
+      if (isNumber) {
+        draft.setNumber(Field.first(mask), chars, 0, text.length());
+      } else {
+        draft.set(Field.first(mask), chars, 0, text.length());
+      }
+    }
+  }
+
+  /** Makes the row bad, for a fault such as "is null". */
+  public void fail(int column, String fault) {
+    if (fields[column] != 0) {
+      Field field = Field.first(fields[column]);
+      draft.fail(field, field.key + " " + fault);
+    }
+  }
+
+  /** Throws {@link BadInputException} for a bad row, unless those are skipped. */
+  public void endRow() {
+    if (joinsTime) {
+      draft.joinTime();
+    }
+    draft.end(++row);
+    batches.handOnIfFull();
+  }
+
+  /** Hands on the last rows. */
+  public void end() {
+    batches.doubts.end();
+    sink.accept(batches.current());
+  }
+}
