@@ -23,6 +23,11 @@ final class Hemispheres {
 
   private Hemispheres() {}
 
+  static boolean mayStartWith(byte first) {
+    int letter = first | ' ';
+    return letter == 'n' || letter == 's' || letter == 'e' || letter == 'w' || first == ' ';
+  }
+
   /** The one that a letter or a word names, in any letter case, or 0. */
   static int of(char[] text, int start, int end) {
     if (end - start > MOST_CHARS) {
