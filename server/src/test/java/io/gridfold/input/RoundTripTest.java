@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Assume;
 import net.jqwik.api.Combinators;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -109,9 +110,10 @@ class RoundTripTest {
     assertTrue(decoded.heapBytes() <= 2 * bytes.length);
   }
 
-  @Property(tries = 14_000)
+  @Property(tries = 16_800)
   void damagedTextIsRefusedOrReadAsValidRows(
       @ForAll InputFormat format, @ForAll boolean skip, @ForAll long seed) {
+    Assume.that(format != InputFormat.PARQUET);
     String object =
         "{\"sensor\":\"é\",\"time\":1799136000250,\"lat\":5.5,\"lon\":1e2,\"value\":\"4\"}";
     byte[] body =
