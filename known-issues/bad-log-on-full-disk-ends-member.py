@@ -1,9 +1,9 @@
-"""A running member must not exit over a bad sector in `ledger/log`, nor over a full disk. With both, it does.
+"""A running member must not exit over a bad sector in `ledger/log`, nor over a full disk, nor over both.
 
 Another program keeps c's disk full, and the present file `ledger/log` gives EIO to every read, through a preloaded library.
 A new file of that name is sound.
 The control leaves the bad sector out, and --room the full disk.
-With --inodes the disk also has no inode left, and the node is then started three times.
+With --inodes the disk also has no inode left.
 Needs root and cc.
 """
 import os

@@ -42,6 +42,8 @@ def copy_folder(node: Node) -> Path:
 
 
 def put_back(node: Node, copy: Path) -> None:
+    """As after a reboot, so that no voucher gives an older copy away."""
+    node.erase_voucher()
     shutil.rmtree(node.dir)
     copy.rename(node.dir)
 

@@ -76,21 +76,24 @@ public interface Consensus {
   /** The last {@link #setSeeds}, or none. */
   List<NodeId> seeds();
 
-  /** Goes on as after a restart: this member does not count until all the others have answered. */
+  /** Goes on as after a restart, under the start's number that the voucher now has. */
   void startOver();
 
-  /** Drops a peer's answer to this start, since another process has taken that peer's place. */
+  /**
+   * Drops a peer's answer to this start, its vote and its copy, since another process has taken
+   * that peer's place.
+   */
   void forget(NodeId peer);
 
   /**
-   * Whether this node has a log that counts. After a start on an empty disk it has none until every
-   * other member has answered it, and until then the group cannot bear the loss of another disk.
+   * Whether this node has a log that counts. After a start on an empty disk it has none until it
+   * has caught up, and until then the group cannot bear the loss of another disk.
    */
   boolean hasLog();
 
   /**
-   * Whether this node's member is awake and has heard from all the others, so that its vote and its
-   * copy count. A full disk puts it to sleep, and it then asks them again.
+   * Whether this node's member is awake and is past its roll call, so that its vote and its copy
+   * count. A full disk puts it to sleep.
    */
   boolean isSettled();
 

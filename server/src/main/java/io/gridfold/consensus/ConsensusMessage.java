@@ -22,8 +22,10 @@ public sealed interface ConsensusMessage extends Message {
    *
    * @param latest the members at the end of its log, committed or not
    * @param blank it started with no log, and has not caught up since
+   * @param proven it has caught up after a roll call, and has lost nothing since
    */
-  record BootAnswer(long boot, int term, Position last, Group known, Group latest, boolean blank)
+  record BootAnswer(
+      long boot, int term, Position last, Group known, Group latest, boolean blank, boolean proven)
       implements ConsensusMessage {}
 
   /**

@@ -72,6 +72,13 @@ final class Followers {
     return true;
   }
 
+  /** Stops counting a peer's copy, since another process has taken its place. */
+  void forget(NodeId node) {
+    if (follower(node) instanceof FollowerState replaced) {
+      replaced.matchIndex(0);
+    }
+  }
+
   void onAccept(NodeId from, RaftAccept accept) {
     FollowerState follower = replying(from, accept.term(), accept.ticket());
     if (follower == null) {

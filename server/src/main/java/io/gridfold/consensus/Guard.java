@@ -7,22 +7,25 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one start safe on an old or empty disk. Owned by the consensus loop.
  *
- * <p>The member may have forgotten votes and entries, but each of them is also known to the
- * candidate or to another holder of the entry. So it asks all the other electors where they stand.
- * Until they have answered it is unsettled: it learns what is committed, but it casts no vote and
- * its copy does not count. Once settled, it takes their highest term, and votes neither in that
- * term nor for a log behind the best of theirs.
+ * <p>Unless its voucher proves its log, the member may have forgotten votes and entries. Each of
+ * them that has counted is also known to the rest of some majority, so it asks the other electors
+ * where they stand. Until enough have answered it is unsettled: it learns what is committed, but it
+ * casts no vote and its copy does not count. Once settled, it takes their highest term, and votes
+ * neither in that term nor for a log behind the best of theirs.
  */
 final class Guard {
   private final Options options;
   private final long boot;
+  private final boolean proven;
   private final Map<NodeId, BootAnswer> answers = new HashMap<>();
 
   /** Where the logs of the other voters ended, once settled. */
@@ -40,11 +43,13 @@ final class Guard {
   private boolean settled;
   private int floorTerm;
 
-  Guard(Options options, long boot, Group known, boolean blank) {
+  Guard(Options options, long boot, RaftLogFile.Standing standing, boolean proven) {
     this.options = options;
     this.boot = boot;
-    this.known = known;
-    this.blank = blank;
+    this.proven = proven;
+    known = standing.known();
+    blank = standing.blank();
+    floorTerm = standing.term();
   }
 
   long boot() {
@@ -118,11 +123,12 @@ final class Guard {
    * @param waited any newer members have had time to speak up
    */
   void review(Position last, Group latest, boolean waited) {
+    settled |= proven && known.has(options.self());
     if (!settled
         && known.has(options.self())
         && isFounded()
         && (seeds != null || !known.isAlone(options.self()))
-        && awaited(latest).isEmpty()
+        && (awaited(latest).isEmpty() || groups(latest).allMatch(this::sparesTheRest))
         && blankMajority(last).isEmpty()
         && (waited || !lacksWitness())) {
       settled = true;
@@ -139,6 +145,11 @@ final class Guard {
     if (settled && reachesFloor(last)) {
       blank = false;
     }
+  }
+
+  /** Whether a log that ends there has all that the member may have forgotten. */
+  boolean hasCaughtUp(Position last) {
+    return settled && reachesFloor(last);
   }
 
   /** Whether this member may back a candidate, itself included, whose log ends there. */
@@ -160,27 +171,48 @@ final class Guard {
     return floors.values().stream().noneMatch(last::behind);
   }
 
-  /**
-   * The committed electors or a sole voter's seeds, and those of any change that one of them has
-   * begun.
-   */
+  /** The committed electors, and a sole voter's seeds. */
+  private Stream<NodeId> firstAsked() {
+    return Stream.concat(
+        known.electors().stream(),
+        seeds != null && known.isAlone(options.self()) ? seeds.stream() : Stream.empty());
+  }
+
+  /** The committed group, and any later one that this member or one of those has begun. */
+  private Stream<Group> groups(Group latest) {
+    Stream<Group> shown =
+        firstAsked().map(answers::get).filter(Objects::nonNull).map(BootAnswer::latest);
+    return Stream.concat(
+        Stream.of(known),
+        Stream.concat(Stream.of(latest), shown).filter(group -> group.index() > known.index()));
+  }
+
+  /** All the others that are asked. */
   Set<NodeId> electors(Group latest) {
-    var asked = new TreeSet<>(known.electors());
-    if (seeds != null && known.isAlone(options.self())) {
-      asked.addAll(seeds);
-    }
-    var electors = new TreeSet<>(asked);
-    if (latest.index() > known.index()) {
-      electors.addAll(latest.electors());
-    }
-    for (NodeId elector : asked) {
-      BootAnswer answer = answers.get(elector);
-      if (answer != null && answer.latest().index() > known.index()) {
-        electors.addAll(answer.latest().electors());
-      }
-    }
+    var electors = new TreeSet<>(firstAsked().toList());
+    groups(latest).forEach(group -> electors.addAll(group.electors()));
     electors.remove(options.self());
     return electors;
+  }
+
+  /** Whether a group can do without the missing answers. One or two voters have none to spare. */
+  private boolean sparesTheRest(Group group) {
+    Group joint =
+        group.step() instanceof Group.Step step && !group.isJoint()
+            ? group.promoting(step.newcomers())
+            : group;
+    return group.voters().size() > 2 && joint.sides().allMatch(this::isMajorityLeft);
+  }
+
+  /**
+   * Strikes out the blank answers or, if there are none, one that is unproven, as this member is.
+   */
+  private boolean isMajorityLeft(List<NodeId> side) {
+    List<BootAnswer> others = side.stream().map(answers::get).filter(Objects::nonNull).toList();
+    int own = side.contains(options.self()) ? 1 : 0;
+    int unproven = others.stream().allMatch(BootAnswer::proven) ? own : 1;
+    long struck = Math.max(unproven, side.stream().filter(this::isBlank).count());
+    return others.size() + own - struck > side.size() / 2;
   }
 
   /** The electors that have yet to answer. */

@@ -7,15 +7,22 @@ import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Voucher;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member's durable state, and a copy of it in memory from which the file can be written afresh.
  * Changes reach the disk at {@link #sync}. Owned by the consensus loop.
  */
 final class Log {
+  private static final Logger LOG = LoggerFactory.getLogger(Log.class);
+  private static final String OUTDATED =
+      "ledger/log is older than the one that this node last wrote";
+
   /** Bounds the file even while terms pass and no command leads to a snapshot. */
   private static final long MAX_APPENDED_BYTES = 64 << 20;
 
@@ -23,6 +30,7 @@ final class Log {
 
   private final RaftLogFile file;
   private final List<RaftEntry> entries = new ArrayList<>();
+  private final LogVoucher voucher;
   private Standing standing;
   private @Nullable Snapshot snapshot;
   private boolean alone;
@@ -32,8 +40,13 @@ final class Log {
   /** True at first, since what was read may never have been synced, and may have a torn tail. */
   private boolean replaceFile = true;
 
-  /** Reads the disk. The founders count only if it names none. */
+  /** Reads a disk that no member will run on. */
   Log(Disk disk, List<NodeId> founders) {
+    this(disk, Voucher.onHeap(), founders);
+  }
+
+  /** Reads the disk. The founders count only if it names none. */
+  Log(Disk disk, Voucher left, List<NodeId> founders) {
     file = new RaftLogFile(disk);
     standing = new Standing(founders, 0, null, Group.founding(founders), true);
     for (Frame frame : file.read()) {
@@ -51,6 +64,7 @@ final class Log {
           new Standing(
               founders, standing.term(), standing.votedFor(), standing.known(), standing.blank());
     }
+    voucher = new LogVoucher(left, mark());
   }
 
   /**
@@ -66,9 +80,14 @@ final class Log {
   void accountOutside(NodeId self, DamageReports reports) {
     alone = standing.known().voters().equals(List.of(self));
     DamagedFileException damage = file.damage();
+    boolean trusted = lastIndex() > 0 && file.isTrusted();
+    boolean outdated = voucher.isBehind() && !standing.blank() && !trusted;
+    know(standing.known(), (standing.blank() && !trusted) || outdated);
     if (!alone) {
       if (damage != null) {
         reports.report(damage, "the rest will come from the ledger's members");
+      } else if (outdated) {
+        LOG.warn("{}, so it counts as empty until it has caught up.", OUTDATED);
       }
       return;
     }
@@ -81,6 +100,32 @@ final class Log {
           "ledger/log is damaged or missing: it had %d entries and now has %d, and the ledger has no other member"
               .formatted(reach, lastIndex()));
     }
+    if (outdated) {
+      throw new DataLossException(
+          OUTDATED + ", and the ledger has no other member",
+          "Put the newer folder back. To go on from this one without the newer readings, create the empty file ledger/trusted in it");
+    }
+  }
+
+  /** Whether the member has caught up after a roll call, and its log has lost nothing since. */
+  boolean isProven() {
+    return voucher.isProven();
+  }
+
+  /** Lets the next start on this log do without a roll call. */
+  void prove() {
+    sync();
+    voucher.prove();
+  }
+
+  private LogVoucher.Mark mark() {
+    int lastTerm =
+        !entries.isEmpty() ? entries.getLast().term() : snapshot == null ? 0 : snapshot.at().term();
+    return new LogVoucher.Mark(
+        standing.term(),
+        standing.known().index(),
+        new Position(lastTerm, lastIndex()),
+        standing.blank());
   }
 
   Standing standing() {
@@ -134,18 +179,21 @@ final class Log {
 
   /** Makes every change durable. It costs nothing if there is none. */
   void sync() {
+    if (!replaceFile && !standingChanged && changedFromIndex == CLEAN) {
+      return;
+    }
+    voucher.beforeSync(mark());
     if (replaceFile || file.appendedBytes() > MAX_APPENDED_BYTES) {
       file.replace(new Frame(standing, snapshot, firstIndex(), entries));
-    } else if (standingChanged || changedFromIndex != CLEAN) {
+    } else {
       file.append(
           new Frame(
               standingChanged ? standing : null,
               null,
               changedFromIndex,
               tailFrom(changedFromIndex)));
-    } else {
-      return;
     }
+    voucher.afterSync(mark());
     if (alone && standing.known().members().size() == 1) {
       file.reach(lastIndex());
     }

@@ -102,7 +102,7 @@ final class Member implements RaftLoop.Listener, Transport {
                 .build();
     state = raft.state();
     ballots = new Ballots(state);
-    guard = new Guard(options, random.nextLong(), log.standing().known(), log.standing().blank());
+    guard = new Guard(options, random.nextLong(), log.standing(), log.isProven());
     rollCall = new RollCall(self, guard, log, raft, this::send);
     followers = new Followers(raft, loop);
     phantoms = new Phantoms(self, raft, loop, this::mayStand);
@@ -191,7 +191,14 @@ final class Member implements RaftLoop.Listener, Transport {
   }
 
   void forget(NodeId peer) {
-    guard.forget(peer);
+    loop.execute(() -> {
+      guard.forget(peer);
+      followers.forget(peer);
+      // MicroRaft cannot take one vote back.
+      if (state.role() == RaftRole.CANDIDATE) {
+        raft.toFollower(state.term());
+      }
+    });
   }
 
   void remember(Group committed) {

@@ -44,7 +44,7 @@ final class Participant implements Consensus {
   private @Nullable DataLossException loss;
 
   private boolean founding;
-  private boolean waitingForRoom;
+  private boolean waitingForDisk;
   private long failedWakes;
   private volatile boolean hasLog;
   private volatile boolean scrubDue;
@@ -73,6 +73,9 @@ final class Participant implements Consensus {
     } catch (DataLossException found) {
       loss = found;
       stopUnlessSeedsMayHelp();
+      return;
+    }
+    if (log == null) {
       return;
     }
     founders = log.standing().founders();
@@ -106,22 +109,37 @@ final class Participant implements Consensus {
 
   /** Whether nothing on the disk shows that the group was ever founded. */
   private static boolean isUnbegun(Log log) {
-    return log.standing().blank() && log.standing().known().index() == 0;
+    return log.standing().blank() && log.standing().known().index() == 0 && log.lastIndex() == 0;
   }
 
-  /** Damage to the file since it was last open does not undo what this run knows of the members. */
-  private Log readLog() {
-    var log = new Log(env.disk(), founders);
+  /**
+   * Damage to the file since it was last open does not undo what this run knows of the members. It
+   * gives null if the log must be read again later.
+   */
+  private @Nullable Log readLog() {
+    var log = new Log(env.disk(), env.voucher(), founders);
     if (known.index() > log.standing().known().index()) {
       log.know(known, log.standing().blank());
     }
-    if (file != null && known.index() > 0 && !known.has(options.self())) {
-      log.accountOutside(options.self(), reports);
-    } else {
-      log.account(options.self(), reports);
-    }
+    boolean first = file == null;
     file = log.file();
-    return log;
+    try {
+      if (!first && known.index() > 0 && !known.has(options.self())) {
+        log.accountOutside(options.self(), reports);
+      } else {
+        log.account(options.self(), reports);
+      }
+      return log;
+    } catch (DiskFullException _) {
+      onDiskFull();
+    } catch (DamagedFileException unreadable) {
+      if (first) {
+        throw unreadable;
+      }
+      reports.report(unreadable, "it will be read once more");
+      startLater();
+    }
+    return null;
   }
 
   void send(NodeId to, ConsensusMessage message) {
@@ -135,7 +153,7 @@ final class Participant implements Consensus {
           founding = true;
           if (member != null) {
             member.found();
-          } else if (!waitingForRoom) {
+          } else if (!waitingForDisk) {
             start();
           }
         });
@@ -223,7 +241,7 @@ final class Participant implements Consensus {
     RaftLogFile scrubbed = file;
     try {
       // After a write that found no room, the file may end in part of it.
-      if (scrubbed != null && !waitingForRoom) {
+      if (scrubbed != null && !waitingForDisk) {
         scrubbed.scrub();
       }
     } catch (DamagedFileException damage) {
@@ -239,6 +257,9 @@ final class Participant implements Consensus {
   /** Says whether there was room. If not, it is asked again. */
   private boolean storeAsleep(Group committed) {
     Log log = readLog();
+    if (log == null) {
+      return false;
+    }
     try {
       log.know(committed, log.standing().blank());
       log.sync();
@@ -260,7 +281,7 @@ final class Participant implements Consensus {
     if (message instanceof BootAsk ask) {
       healIfGrown(ask.known());
     }
-    if (member == null && !waitingForRoom && !(message instanceof BootWho)) {
+    if (member == null && !waitingForDisk && !(message instanceof BootWho)) {
       if (founders.isEmpty() && message instanceof BootAsk ask) {
         founders = ask.founders();
       }
@@ -310,7 +331,10 @@ final class Participant implements Consensus {
         });
   }
 
-  private void wake(Log log) {
+  private void wake(@Nullable Log log) {
+    if (log == null) {
+      return;
+    }
     member = new Member(env, options, log, applier, random, this);
     if (founding) {
       member.found();
@@ -326,19 +350,26 @@ final class Participant implements Consensus {
     member = null;
   }
 
-  /** Stays silent for a while, then starts again from what the disk holds. */
   void onDiskFull() {
     member = null;
-    waitingForRoom = true;
     if (failedWakes++ % 60 == 0) {
       LOG.error(
           "The disk is full, so {} takes no part in the ledger until room is made", options.self());
     }
+    startLater();
+  }
+
+  /** Stays silent for a while, then starts again from what the disk holds. */
+  private void startLater() {
+    if (waitingForDisk) {
+      return;
+    }
+    waitingForDisk = true;
     env.consensusLoop()
         .schedule(
             3 * options.electionTimeoutNanos(),
             () -> {
-              waitingForRoom = false;
+              waitingForDisk = false;
               start();
             });
   }

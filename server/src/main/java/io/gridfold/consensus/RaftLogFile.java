@@ -30,6 +30,9 @@ final class RaftLogFile {
   /** An empty file, which says that a start could not read the log. */
   private static final String UNREADABLE = "unreadable";
 
+  /** A file by which an operator says, for one start, that an old log is the wanted one. */
+  private static final String TRUSTED = "trusted";
+
   /**
    * What a member remembers besides its log.
    *
@@ -99,8 +102,16 @@ final class RaftLogFile {
 
   private void forgetReadErrors() {
     readError = null;
-    if (disk.list(FOLDER).contains(UNREADABLE)) {
-      disk.delete(FOLDER + "/" + UNREADABLE);
+    delete(UNREADABLE);
+  }
+
+  boolean isTrusted() {
+    return disk.list(FOLDER).contains(TRUSTED);
+  }
+
+  private void delete(String mark) {
+    if (disk.list(FOLDER).contains(mark)) {
+      disk.delete(FOLDER + "/" + mark);
       disk.syncFolder(FOLDER);
     }
   }
@@ -119,6 +130,7 @@ final class RaftLogFile {
     reaching = false;
     log.replace(StoredBody.of(whole));
     firstFrameBytes = log.size();
+    delete(TRUSTED);
     if (readError != null) {
       forgetReadErrors();
     }

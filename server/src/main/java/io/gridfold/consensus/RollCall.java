@@ -57,7 +57,13 @@ final class RollCall {
     send.accept(
         peer,
         new BootAnswer(
-            ask.boot(), raft.state().term(), last(), guard.known(), latest(), guard.blank()));
+            ask.boot(),
+            raft.state().term(),
+            last(),
+            guard.known(),
+            latest(),
+            guard.blank(),
+            log.isProven()));
   }
 
   void hear(NodeId peer, BootAnswer answer) {
@@ -121,6 +127,9 @@ final class RollCall {
         guard.awaited(latest()).forEach(this::ask);
       }
     }
+    if (!log.isProven() && guard.hasCaughtUp(last())) {
+      log.prove();
+    }
   }
 
   Position last() {
@@ -135,9 +144,9 @@ final class RollCall {
     List<NodeId> lost = guard.blankMajority(last());
     if (!lost.isEmpty()) {
       LOG.error(
-          "Ledger members {}, a majority, have lost their logs, so committed entries may be gone."
+          "Ledger members {}, a majority, have lost their logs or have older ones, so committed entries may be gone."
               + " {} will not vote. Put their folders back, or stop the cluster and salvage its"
-              + " data with `gridfold recover`.",
+              + " data with `gridfold recover`. If you have put back older folders of all nodes on purpose, stop them and create the empty file ledger/trusted in each.",
           lost,
           self);
     } else if (guard.isFounded()) {

@@ -31,6 +31,7 @@ public sealed interface ControlMessage extends Message {
    * @param groupIndex the entry that set the newest members that it has stored
    * @param complete it has read its folder
    * @param inTouch one of its fresh-cut rounds has ended lately
+   * @param vouched its voucher shows that it has only paused since it last served
    * @param history that of its folder
    */
   record TellSeen(
@@ -39,6 +40,7 @@ public sealed interface ControlMessage extends Message {
       long groupIndex,
       boolean complete,
       boolean inTouch,
+      boolean vouched,
       History history,
       long clockMillis)
       implements ControlMessage {}

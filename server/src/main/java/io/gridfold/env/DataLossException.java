@@ -5,7 +5,20 @@ package io.gridfold.env;
  * would pass the rest off as the whole.
  */
 public final class DataLossException extends RuntimeException {
+  private final String advice;
+
   public DataLossException(String evidence) {
+    this(
+        evidence,
+        "Put back what is missing, or restore a backup, or stop the cluster and save what is left with `gridfold recover`");
+  }
+
+  public DataLossException(String evidence, String advice) {
     super(evidence);
+    this.advice = advice;
+  }
+
+  public String advice() {
+    return advice;
   }
 }

@@ -12,14 +12,16 @@ import java.util.concurrent.ConcurrentHashMap;
 public interface Voucher {
   int MAX_NUMBERS = 15;
 
-  /** What is kept. Each part has one writer. New ones go last. */
+  /** What is kept. New parts go last. */
   enum Part {
+    /** The id of the cluster of which the log and the registration speak. */
     CLUSTER,
+    /** How far the ledger's log has got. */
     LOG,
-    READ_ERROR,
+    /** The process's rank among those of its name, which begins with its start's number. */
     START,
-    REGISTRATION,
-    CLOCK
+    /** The last registration that has counted in rounds. */
+    REGISTRATION
   }
 
   /** The numbers that were last written, or none. */

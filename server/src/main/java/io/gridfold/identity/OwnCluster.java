@@ -2,7 +2,10 @@ package io.gridfold.identity;
 
 import io.gridfold.env.NodeId;
 import io.gridfold.env.UnusableFolderException;
+import io.gridfold.env.Voucher;
+import io.gridfold.env.Voucher.Part;
 import io.gridfold.ledger.Context;
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,13 @@ final class OwnCluster {
     this.notices = notices;
     id = folderId;
     joined = folderId == 0 ? null : show(folderId);
+    Voucher voucher = context.env().voucher();
+    if (!Arrays.equals(voucher.read(Part.CLUSTER), new long[] {folderId})) {
+      // An empty folder, or another cluster's, is no older copy of the one that was here.
+      voucher.erase(Part.LOG);
+      voucher.erase(Part.REGISTRATION);
+      voucher.write(Part.CLUSTER, folderId);
+    }
   }
 
   static String show(long clusterId) {
@@ -75,6 +85,7 @@ final class OwnCluster {
     id = id == 0 ? ledgers : id;
     if (joined == null && context.view().isRegistered()) {
       joined = show(id);
+      context.env().voucher().write(Part.CLUSTER, id);
     }
   }
 }

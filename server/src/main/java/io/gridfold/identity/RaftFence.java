@@ -6,6 +6,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.IdentityMessage.Greeting;
 import io.gridfold.ledger.Context;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,10 +21,10 @@ import java.util.function.Function;
  * share a log.
  *
  * <p>Two processes exchange Raft's messages only while each has stored the other's {@link Start} as
- * the newest of its name. A member that starts must hear from all the others before it counts, so
- * by then they have all shut out its predecessor. They pass that on, since one of them may lose its
- * disk. A process that learns of a newer start of its own name picks a higher number, and asks them
- * all again.
+ * the newest of its name, and a sender waits until the receiver has stored every start that it has.
+ * A start with a new number counts only after a roll call, so by then each majority that has its
+ * name has shut out its predecessor, and so has whoever hears from them. A process that learns of a
+ * newer start of its own name picks a higher number, and holds a roll call.
  *
  * <p>Owned by the main loop, but Raft sends from its own.
  */
@@ -33,10 +34,19 @@ final class RaftFence {
   /** After this long another process may be at the peer's address, which a greeting then finds. */
   private static final long SILENT_NANOS = Tuning.SECONDS;
 
+  /** Raft repeats what is lost. */
+  private static final int MAX_HELD = 16;
+
   /** A peer that Raft may talk to. */
   private static final class Open {
     final long process;
     volatile long heardNanos;
+
+    /** It has stored every start that this node has. */
+    volatile boolean informed;
+
+    /** What Raft has sent it while it was not. */
+    final List<ConsensusMessage> held = new ArrayList<>();
 
     Open(long process, long nowNanos) {
       this.process = process;
@@ -49,11 +59,12 @@ final class RaftFence {
   private final Context context;
   private final OwnCluster cluster;
   private final OwnName name;
+  private final StartVoucher voucher;
   private final Map<NodeId, Start> newest = new LinkedHashMap<>();
   private final Map<NodeId, Open> open = new ConcurrentHashMap<>();
 
-  /** The peers' starts that have said that they have stored this one. */
-  private final Map<NodeId, Start> accepting = new LinkedHashMap<>();
+  /** The peers' last greetings that have said that they have stored this start. */
+  private final Map<NodeId, Greeting> accepting = new LinkedHashMap<>();
 
   /** The processes to greet once all is stored. */
   private final Map<NodeId, Long> owed = new LinkedHashMap<>();
@@ -75,18 +86,39 @@ final class RaftFence {
     this.name = name;
     stored = found;
     found.forEach(start -> newest.put(start.node(), start));
-    // The clock only makes it likely that the first number is high enough.
-    own = new Start(context.self(), context.env().wallClock().millis(), context.view().bootNonce());
+    voucher = new StartVoucher(context.env().voucher());
+    own =
+        voucher.next(
+            context.self(), context.view().bootNonce(), found, context.env().wallClock().millis());
+    voucher.keep(own, stored, stored);
     consensus = starter.apply(this::send);
   }
 
   private void send(NodeId to, ConsensusMessage message) {
     Open peer = open.get(to);
-    if (peer != null) {
+    if (peer != null && peer.informed) {
       context.env().network().send(to, peer.process, message);
+    } else if (peer != null) {
+      context.loop().execute(() -> hold(to, peer, message));
     }
     if (peer == null || context.nowNanos() - peer.heardNanos > SILENT_NANOS) {
       context.loop().execute(() -> greet(to));
+    }
+  }
+
+  private void hold(NodeId to, Open peer, ConsensusMessage message) {
+    if (peer.held.size() < MAX_HELD) {
+      peer.held.add(message);
+    }
+    release(to, peer);
+  }
+
+  private void release(NodeId to, Open peer) {
+    if (peer.informed) {
+      peer.held.forEach(message -> context.env().network().send(to, peer.process, message));
+      peer.held.clear();
+    } else if (!peer.held.isEmpty()) {
+      greet(to);
     }
   }
 
@@ -126,7 +158,8 @@ final class RaftFence {
   }
 
   private Greeting greeting(NodeId to) {
-    return new Greeting(cluster.id(), own, stored, !open.containsKey(to));
+    return new Greeting(
+        cluster.id(), own, stored, !(open.get(to) instanceof Open peer && peer.informed));
   }
 
   void onGreeting(NodeId from, long process, Greeting greeting) {
@@ -145,7 +178,7 @@ final class RaftFence {
     learn(greeting.start());
     greeting.stored().forEach(this::learn);
     if (greeting.stored().contains(own) && greeting.start().equals(newest.get(from))) {
-      accepting.put(from, greeting.start());
+      accepting.put(from, greeting);
     }
     if (greeting.wantsReply() || !open.containsKey(from)) {
       owed.put(from, process);
@@ -157,9 +190,10 @@ final class RaftFence {
     NodeId node = start.node();
     if (node.equals(context.self())) {
       if (start.isAfter(own)) {
-        own = new Start(node, start.number() + 1, own.process());
+        own = Start.first(node, start.number() + 1, own.process());
         accepting.clear();
         open.clear();
+        voucher.keep(own, stored, stored);
         consensus.startOver();
       }
     } else if (!(newest.get(node) instanceof Start known) || start.isAfter(known)) {
@@ -170,16 +204,25 @@ final class RaftFence {
     }
   }
 
+  private void letIn(NodeId node, Greeting greeting) {
+    Open peer =
+        open.computeIfAbsent(node, _ -> new Open(greeting.start().process(), context.nowNanos()));
+    peer.informed =
+        stored.stream()
+            .allMatch(start -> start.node().equals(node) || greeting.stored().contains(start));
+    release(node, peer);
+  }
+
   /** Brings the disk up to date, and then lets in and answers those who waited for that. */
   private void store() {
     List<Start> starts = List.copyOf(newest.values());
     if (starts.equals(stored)) {
-      accepting.forEach((node, start) ->
-          open.computeIfAbsent(node, _ -> new Open(start.process(), context.nowNanos())));
+      accepting.forEach(this::letIn);
       owed.forEach((node, process) -> context.env().network().send(node, process, greeting(node)));
       owed.clear();
     } else if (!storing) {
       storing = true;
+      voucher.keep(own, stored, starts);
       context
           .loop()
           .offload(
@@ -189,6 +232,7 @@ final class RaftFence {
                 storing = false;
                 if (written) {
                   stored = starts;
+                  voucher.keep(own, stored, stored);
                   store();
                 }
               });

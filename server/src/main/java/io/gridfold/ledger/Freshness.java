@@ -71,7 +71,7 @@ public final class Freshness {
     this.view = view;
     this.feed = feed;
     this.relays = relays;
-    probation = new Probation(loop, peers, view, absent, this::check);
+    probation = new Probation(env, peers, view, absent, this::check);
     leaderWatch = new LeaderWatch(loop);
     starter = new Pacer(loop, this::gapNanos, this::begin);
     widener = new Pacer(loop, this::lookGapNanos, this::widen);
@@ -144,6 +144,14 @@ public final class Freshness {
   /** Whether this node, if it is a voter, counts in rounds. */
   public boolean counts() {
     return probation.isOver();
+  }
+
+  /**
+   * Whether this node has counted in rounds since its machine booted, and its folder has not gone
+   * back since.
+   */
+  public boolean isVouchedFor() {
+    return probation.isVouchedFor();
   }
 
   /** Only for a registered node: one that is not may know less than it once said. */

@@ -1,6 +1,6 @@
 package io.gridfold.ledger;
 
-import io.gridfold.env.Loop;
+import io.gridfold.env.Env;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
@@ -15,34 +15,46 @@ import java.util.Set;
 /**
  * Keeps a voter that has just registered from counting in rounds. An earlier process of its name
  * may still be running, and answering. So this one counts only once every majority that has the
- * name also has a voter that knows of the registration. Owned by the main loop.
+ * name also has a voter that knows of the registration, or its voucher shows that no such process
+ * is left. Owned by the main loop.
  */
 final class Probation {
   private final Peers peers;
   private final LedgerView view;
   private final Runnable onNews;
   private final Pacer asker;
+  private final Predecessors predecessors;
   private final List<NodeId> absent;
   private final Set<NodeId> knowing = new HashSet<>();
   private final List<List<NodeId>> groups = new ArrayList<>();
   private long incarnation;
   private long round;
+  private boolean over;
 
   /** It does not wait for the absent, whom an operator has declared lost. */
-  Probation(Loop loop, Peers peers, LedgerView view, List<NodeId> absent, Runnable onNews) {
+  Probation(Env env, Peers peers, LedgerView view, List<NodeId> absent, Runnable onNews) {
     this.peers = peers;
     this.view = view;
     this.absent = absent;
     this.onNews = onNews;
-    asker = new Pacer(loop, () -> Tuning.HEDGE_NANOS, this::ask);
+    predecessors = new Predecessors(env.voucher(), view.bootNonce());
+    asker = new Pacer(env.loop(), () -> Tuning.HEDGE_NANOS, this::ask);
   }
 
   boolean isOver() {
-    return incarnation != 0 && groups.isEmpty();
+    return over;
+  }
+
+  boolean isVouchedFor() {
+    return predecessors.areVouchedFor();
   }
 
   void onAdvance() {
+    if (view.map().node(peers.self()) instanceof NodeInfo name) {
+      predecessors.see(name.incarnation(), name.bootNonce());
+    }
     if (incarnation != view.incarnation()) {
+      over = false;
       incarnation = view.incarnation();
       round = peers.newId();
       knowing.clear();
@@ -50,7 +62,7 @@ final class Probation {
       groups.clear();
       // Any later voters take over at a cut that the earlier process cannot know and live.
       view.map().header().voters().groups().stream()
-          .filter(group -> group.contains(peers.self()))
+          .filter(group -> group.contains(peers.self()) && !isVouchedFor())
           .forEach(groups::add);
       asker.soon();
     }
@@ -70,6 +82,10 @@ final class Probation {
         !view.map().header().voters().groups().contains(group)
             || unaware(group).size() + 1 < Voters.majority(group.size())
             || unaware(group).isEmpty());
+    if (!over && incarnation != 0 && groups.isEmpty()) {
+      over = true;
+      predecessors.onPassed(incarnation);
+    }
   }
 
   private List<NodeId> unaware(List<NodeId> group) {

@@ -10,6 +10,7 @@ import io.gridfold.identity.Admission;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.LedgerMachine;
 import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Voters;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds a ledger that has stood still against what the nodes outside it have seen. Members that all
  * have old disks cannot tell by themselves, and a sole member has no fellow to ask. So their leader
- * writes no entry, and thus registers no start, until it has asked the other nodes in its map.
- * Owned by the main loop.
+ * writes no entry, and thus registers no start, until it has asked the other nodes in its map, or
+ * most members have shown vouchers. Owned by the main loop.
  */
 final class Revival {
   private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
@@ -52,8 +53,9 @@ final class Revival {
   private static final class Inquiry {
     final Set<NodeId> answered = new HashSet<>();
     final Set<NodeId> reading = new HashSet<>();
+    final Set<NodeId> vouched = new HashSet<>();
     @Nullable NodeId knowsMore;
-    boolean vouchedFor;
+    boolean anyInTouch;
     int asks;
     int patientAsks;
   }
@@ -109,6 +111,7 @@ final class Revival {
             consensus.known().index(),
             found != null,
             context.freshness().isInTouch(),
+            isVouched(),
             histories.ofFolder(),
             context.env().wallClock().millis()));
   }
@@ -140,7 +143,10 @@ final class Revival {
     if (inquiry instanceof Inquiry open) {
       (seen.complete() ? open.answered : open.reading).add(from);
       open.knowsMore = ahead ? from : open.knowsMore;
-      open.vouchedFor |= ours && seen.inTouch() && !isSole();
+      open.anyInTouch |= ours && seen.inTouch() && !isSole();
+      if (ours && seen.vouched()) {
+        open.vouched.add(from);
+      }
       review(open);
     }
   }
@@ -209,9 +215,19 @@ final class Revival {
                         && context.peers().hasAnsweredWithin(node, Tuning.SECONDS)));
   }
 
+  private boolean isVouched() {
+    return consensus.isSettled() && context.freshness().isVouchedFor();
+  }
+
+  private boolean haveMostOnlyPaused(Inquiry open) {
+    long others = voters.stream().filter(open.vouched::contains).count();
+    return !isSole() && others + (isVouched() ? 1 : 0) >= Voters.majority(voters.size());
+  }
+
   private void review(Inquiry open) {
     boolean enough =
-        open.vouchedFor
+        open.anyInTouch
+            || haveMostOnlyPaused(open)
             || context.freshness().isInTouch()
             || open.patientAsks > PATIENT_ASKS
             || outsiders().stream().allMatch(node -> open.answered.contains(node.id()));

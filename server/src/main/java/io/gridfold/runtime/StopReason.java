@@ -64,12 +64,8 @@ record StopReason(String cause, String advice, boolean needsTrace) {
   private static @Nullable StopReason understand(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
-      case DataLossException _ ->
-          new StopReason(
-              message,
-              "It has deleted nothing. Put back what is missing, or restore a backup, or stop the"
-                  + " cluster and save what is left with `gridfold recover`",
-              false);
+      case DataLossException loss ->
+          new StopReason(message, "It has deleted nothing. " + loss.advice(), false);
       case UnusableFolderException folder -> new StopReason(message, folder.advice(), false);
       case NameTakenException _ ->
           new StopReason(

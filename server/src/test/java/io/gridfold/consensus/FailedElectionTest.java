@@ -91,7 +91,7 @@ class FailedElectionTest implements Loop, Consensus.Machine {
     if (message instanceof BootAsk ask) {
       var start = new Position(0, 0);
       consensus.receive(
-          peer, new BootAnswer(ask.boot(), 0, start, ask.known(), ask.known(), false));
+          peer, new BootAnswer(ask.boot(), 0, start, ask.known(), ask.known(), false, false));
     } else if (message instanceof RaftPreVoteAsk ask) {
       consensus.receive(peer, new RaftPreVote(ask.term(), true));
     }

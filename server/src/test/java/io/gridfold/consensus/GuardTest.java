@@ -14,10 +14,11 @@ class GuardTest {
   private static final NodeId C = new NodeId("c");
   private static final Group GROUP = Group.founding(List.of(A, B, C));
   private static final long BOOT = 77;
+  private static final Position OWN = new Position(1, 3);
   private static final Position FAR = new Position(99, 99);
 
-  private final Guard guard =
-      new Guard(new Consensus.Options(A, GROUP.voters(), 1, 1, List.of()), BOOT, GROUP, false);
+  private Group group = GROUP;
+  private Guard guard = start(false, false);
 
   @Test
   void notUntilAllTheOthersHaveAnsweredThisVeryStart() {
@@ -49,8 +50,39 @@ class GuardTest {
     assertTrue(guard.mayVote(4, new Position(3, 6)));
   }
 
+  @Test
+  void atOnceIfItsVoucherProvesItsLogButNotInTheTermThatItStartsIn() {
+    guard = start(false, true);
+    guard.review(OWN, group, false);
+    assertFalse(guard.mayVote(1, FAR));
+    assertTrue(guard.mayVote(2, OWN));
+  }
+
+  @Test
+  void amongFiveOnlyOnceThreeAnswersAreNotBlank() {
+    var d = new NodeId("d");
+    var e = new NodeId("e");
+    group = Group.founding(List.of(A, B, C, d, e));
+    guard = start(true, false);
+    guard.hear(
+        B, new ConsensusMessage.BootAnswer(BOOT, 0, new Position(0, 0), group, group, true, false));
+    hear(C, BOOT, 1, OWN);
+    hear(d, BOOT, 1, OWN);
+    assertFalse(guard.mayVote(100, FAR));
+    hear(e, BOOT, 1, OWN);
+    assertTrue(guard.mayVote(100, FAR));
+  }
+
+  private Guard start(boolean blank, boolean proven) {
+    return new Guard(
+        new Consensus.Options(A, group.voters(), 1, 1, List.of()),
+        BOOT,
+        new RaftLogFile.Standing(group.voters(), 1, null, group, blank),
+        proven);
+  }
+
   private void hear(NodeId from, long boot, int term, Position last) {
-    guard.hear(from, new ConsensusMessage.BootAnswer(boot, term, last, GROUP, GROUP, false));
-    guard.review(new Position(1, 3), GROUP, false);
+    guard.hear(from, new ConsensusMessage.BootAnswer(boot, term, last, group, group, false, true));
+    guard.review(OWN, group, false);
   }
 }

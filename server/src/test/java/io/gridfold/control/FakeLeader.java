@@ -4,6 +4,7 @@ import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
+import io.gridfold.env.Voucher;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Entry;
 import io.gridfold.ledger.EntryFeed;
@@ -38,7 +39,20 @@ final class FakeLeader implements Loop {
     var meters = new PrometheusMeters();
     var env =
         new Env(
-            this, null, null, null, null, null, null, null, null, null, random, null, meters, null);
+            this,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            Voucher.onHeap(),
+            random,
+            null,
+            meters,
+            null);
     Tuning tuning = Tuning.standard(1 << 30);
     var view = new LedgerView(SELF, 1, tuning);
     var peers = new Peers(SELF, env);

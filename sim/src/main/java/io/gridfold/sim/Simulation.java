@@ -110,7 +110,10 @@ public final class Simulation {
       checkCopies(workload);
     } else {
       rig.health().awaitPair(lostAtNanos);
-      Blow blow = world.pick(List.of(Blow.RESTARTED, Blow.ROLLED_BACK, Blow.DESTROYED));
+      Blow blow =
+          world.pick(
+              List.of(
+                  Blow.RESTARTED, Blow.CRASHED, Blow.ROLLED_BACK, Blow.PUT_BACK, Blow.DESTROYED));
       striker.strike(blow, cluster.on(world.pick(cluster.machines())));
       checkServes(workload);
     }

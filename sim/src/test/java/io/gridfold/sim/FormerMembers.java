@@ -41,7 +41,8 @@ final class FormerMembers {
     drained.forEach(this::stop);
   }
 
-  void rollBack(List<Member> some) {
+  void rollBack(List<Member> some, boolean reboots) {
+    some.forEach(node -> node.host().stop(reboots));
     some.forEach(node -> node.host().disk().rollBack(oldDisks.get(drained.indexOf(node))));
   }
 

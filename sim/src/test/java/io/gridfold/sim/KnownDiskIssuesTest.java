@@ -17,36 +17,6 @@ final class KnownDiskIssuesTest {
 
   private Scene scene;
 
-  /** With successors that the old disks name, see {@link RevivalTest}. */
-  @Test
-  @ExpectedToFail(STALE)
-  void twoOldDisksReviveNoFormerLedger() {
-    scene = new Scene(1, Scene.oneTile().with("giveUpNanos", 10 * SECONDS), 3);
-    var founders = new FormerMembers(scene);
-    for (int i = 3; i < 6; i++) {
-      scene.rig.cluster().join("m" + i, founders.nodes.stream().map(n -> n.host().id()).toList());
-    }
-    founders.replace();
-    founders.rollBack(founders.drained);
-    founders.startAlone();
-    assertShowsNoFewerThan(12, founders.away);
-  }
-
-  @Test
-  @ExpectedToFail(STALE)
-  void aLoneNodeOnAnOldFolderDoesNotShowLess() {
-    scene = new Scene(1, Scene.oneTile(), 1);
-    Member node = scene.nodes().getFirst();
-    scene.write(node, scene.newReadings(5));
-    SimDisk.Image old = node.host().disk().snapshot();
-    scene.write(node, scene.newReadings(5));
-
-    node.host().disk().allowStops(_ -> {});
-    node.host().crash();
-    node.host().disk().rollBack(old);
-    assertShowsNoFewerThan(12, node);
-  }
-
   /** Once that node is back, see {@link RevivalTest}. */
   @Test
   @ExpectedToFail(STALE)
@@ -109,14 +79,15 @@ final class KnownDiskIssuesTest {
     scene.rig.history().check();
   }
 
-  /** A refusal passes. Each batch has a marker beside its readings. */
+  /** A refusal passes, and so does a stop. Each batch has a marker beside its readings. */
   private void assertShowsNoFewerThan(long readings, Member node) {
     scene.world.runFor(30 * SECONDS);
     node.service()
         .ifPresent(service -> {
           var answer = service.aggregate(scene.dataset.name(), List.of(Buckets.of(Box.ALL)));
-          assertTrue(scene.world.runUntil(answer::isDone, 5 * SECONDS));
-          if (!answer.isCompletedExceptionally()) {
+          assertTrue(
+              scene.world.runUntil(() -> answer.isDone() || !node.host().isUp(), 5 * SECONDS));
+          if (answer.isDone() && !answer.isCompletedExceptionally()) {
             assertEquals(readings, answer.join().totals().getFirst().count(0), STALE);
           }
         });

@@ -13,6 +13,8 @@ import io.gridfold.sim.cluster.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs that leave requests unserved while two nodes of three run. The README lists each. */
 final class KnownOutagesTest {
@@ -25,7 +27,6 @@ final class KnownOutagesTest {
   private final Member third = health.inLedger("member").getLast();
 
   @Test
-  @ExpectedToFail(UNSERVED)
   void aMemberMayRestartWhileAnotherIsAway() {
     scene.write(leader, scene.newReadings(20));
     stop(third);
@@ -35,15 +36,16 @@ final class KnownOutagesTest {
   }
 
   /** The leader and the restarted member have the same disks and messages as in the test above. */
-  @Test
-  void butNotIfItsDiskMayLackWhatItWroteWithTheAbsentOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfItsDiskMayLackWhatItWroteWithTheAbsentOne(boolean reboots) {
     scene.write(leader, scene.newReadings(20));
     scene.world.runFor(100 * MILLIS);
     var old = other.host().disk().snapshot();
     scene.world.network().isolate(List.of(leader.host()));
     scene.write(other, scene.newReadings(5));
     stop(third);
-    other.host().crash();
+    other.host().stop(reboots);
     other.host().disk().rollBack(old);
     scene.world.network().heal();
     scene.world.runFor(60 * SECONDS);
@@ -55,7 +57,6 @@ final class KnownOutagesTest {
   }
 
   @Test
-  @ExpectedToFail(UNSERVED)
   void aMemberMayDieJustAfterAnotherHasRestarted() {
     scene.write(leader, scene.newReadings(20));
     other.host().crash();
@@ -66,7 +67,6 @@ final class KnownOutagesTest {
   }
 
   @Test
-  @ExpectedToFail(UNSERVED)
   void aMemberMayRestartWhileAnothersDiskIsFull() {
     scene.write(leader, scene.newReadings(20));
     third.host().disk().fill(0);

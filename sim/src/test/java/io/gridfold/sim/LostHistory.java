@@ -29,7 +29,7 @@ final class LostHistory {
   /** Starts the founder on its folder from between the writes, and the early node with it. */
   void goOnWithoutTheLateNode(int cuts) {
     scene.nodes().forEach(scene.rig.cluster()::unwatch);
-    founder.host().crash();
+    founder.host().reboot();
     founder.host().disk().rollBack(old);
     scene.rig.cluster().release(early);
     scene.world.runFor(5 * SECONDS);
@@ -53,6 +53,6 @@ final class LostHistory {
 
   private void stop(Member node) {
     scene.rig.cluster().holdDown(node);
-    node.host().crash();
+    node.host().reboot();
   }
 }

@@ -102,7 +102,7 @@ class OldLedgerTest {
 
   private void stop(Member node) {
     rig.cluster().holdDown(node);
-    node.host().crash();
+    node.host().reboot();
   }
 
   private void write() {

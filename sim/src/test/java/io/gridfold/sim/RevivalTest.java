@@ -24,7 +24,7 @@ final class RevivalTest {
   @Test
   void twoOldDisksReviveNoFormerLedgerWhoseSuccessorsAreOutOfReach() {
     FormerMembers founders = replaceTheFounders();
-    founders.rollBack(founders.drained);
+    founders.rollBack(founders.drained, true);
     founders.startAlone();
     assertRefuse(founders.nodes);
     assertTrue(someoneSays(founders.nodes, "wait to hear from one of [n3, n4, n5]"));
@@ -33,7 +33,7 @@ final class RevivalTest {
   @Test
   void norOneThatReachesOnlyANodeThatKnowsBetter() {
     FormerMembers founders = replaceTheFounders();
-    founders.rollBack(founders.drained);
+    founders.rollBack(founders.drained, true);
     scene.nodes().subList(3, 5).forEach(this::stop);
     scene.nodes().getLast().host().crash();
     founders.nodes.forEach(scene.rig.cluster()::release);
@@ -48,7 +48,7 @@ final class RevivalTest {
     FormerMembers founders = replaceTheFounders();
     Member deleted = founders.drained.getLast();
     deleted.host().disk().wipe();
-    founders.rollBack(founders.drained.subList(0, 1));
+    founders.rollBack(founders.drained.subList(0, 1), true);
     if (!startedAgain) {
       scene.rig.cluster().remove(deleted);
     }
@@ -66,17 +66,34 @@ final class RevivalTest {
     scene.finish();
   }
 
-  /** They see just what the former members in the first test see, who must not serve. */
-  @Test
-  @ExpectedToFail("the members wait")
-  void restartedMembersServeWhileAllOtherNodesAreAway() {
-    scene = new Scene(1, Scene.oneTile(), 5);
-    scene.nodes().subList(3, 5).forEach(this::stop);
-    List<Member> members = scene.nodes().subList(0, 3);
-    members.forEach(node -> node.host().losePower());
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restartedMembersServeWhileAllOtherNodesAreAway(int rebooted) {
+    List<Member> members = restartWithoutTheOthers(rebooted);
     assertTrue(
         scene.world.runUntil(() -> members.stream().allMatch(Member::isReady), 60 * SECONDS),
         "the members wait");
+  }
+
+  /** They see just what the former members in the first test see, who must not serve. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void butWaitForOneOfThoseIfMostHaveRebooted(int rebooted) {
+    List<Member> members = restartWithoutTheOthers(rebooted);
+    assertRefuse(members);
+    members.forEach(node -> node.host().crash());
+    assertRefuse(members);
+    scene.rig.cluster().release(scene.nodes().getLast());
+    scene.export(members.getFirst());
+  }
+
+  private List<Member> restartWithoutTheOthers(int rebooted) {
+    scene = new Scene(1, Scene.oneTile(), 5);
+    scene.nodes().subList(3, 5).forEach(this::stop);
+    for (int i = 0; i < 3; i++) {
+      scene.nodes().get(i).host().stop(i < rebooted);
+    }
+    return scene.nodes().subList(0, 3);
   }
 
   @ParameterizedTest
@@ -114,7 +131,7 @@ final class RevivalTest {
     scene.write(founder, scene.newReadings(5));
     scene.awaitTrim();
     scene.nodes().forEach(node -> node.host().disk().allowStops(stops::add));
-    (allRestart ? scene.nodes() : List.of(founder)).forEach(node -> node.host().crash());
+    (allRestart ? scene.nodes() : List.of(founder)).forEach(node -> node.host().reboot());
     scene.rig.cluster().unwatch(founder);
     founder.host().disk().rollBack(old);
     assertRefuse(List.of(founder));
@@ -159,7 +176,7 @@ final class RevivalTest {
         .setWrapper((_, message) ->
             message instanceof TellSeen seen
                 ? new TellSeen(
-                    seen.clusterId(), 0, 0, false, false, seen.history(), seen.clockMillis())
+                    seen.clusterId(), 0, 0, false, false, false, seen.history(), seen.clockMillis())
                 : message);
     founder.host().crash();
     assertRefuse(List.of(founder));
@@ -174,7 +191,7 @@ final class RevivalTest {
     scene.write(founder, scene.newReadings(5));
     founder.host().disk().allowStops(stops::add);
     scene.rig.cluster().unwatch(founder);
-    founder.host().crash();
+    founder.host().reboot();
     founder.host().disk().rollBack(old);
     assertTrue(scene.world.runUntil(() -> !stops.isEmpty(), 3 * SECONDS));
     assertRefuse(List.of(founder));

@@ -371,6 +371,7 @@ final class TwoHistoriesTest {
     SimDisk disk = node.host().disk();
     SimDisk.Image own = disk.snapshot();
     var all = new TreeSet<>(disk.paths());
+    node.host().reboot();
     disk.rollBack(folder);
     all.addAll(disk.paths());
     all.stream().filter(path -> !path.matches(paths)).forEach(path -> disk.rollBack(path, own));
@@ -385,7 +386,7 @@ final class TwoHistoriesTest {
   }
 
   private void restartOn(SimDisk.Image folder) {
-    founder.host().crash();
+    founder.host().reboot();
     founder.host().disk().rollBack(folder);
   }
 

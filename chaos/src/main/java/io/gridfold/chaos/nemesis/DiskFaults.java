@@ -64,7 +64,7 @@ final class DiskFaults {
     remember(stage, victim);
     stage.waitSeconds(1, 8);
     stage.note("kill and roll back " + victim);
-    victim.kill();
+    ProcessFaults.killOrReboot(stage, victim);
     victim.folder.rollBack();
   }
 
@@ -90,7 +90,7 @@ final class DiskFaults {
     stage.waitSeconds(2, 4);
     stage.note("kill " + leader + "; " + (emptied ? "empty " : "roll back ") + third);
     leader.kill();
-    third.kill();
+    ProcessFaults.killOrReboot(stage, third);
     third.folder.rollBack();
     if (emptied) {
       third.folder.empty();

@@ -29,6 +29,18 @@ record Folder(Path disk, Path copy) {
     Shell.run("umount", disk);
   }
 
+  /** Does to a stopped node's voucher what a reboot does, in the way that the manual gives. */
+  void eraseVoucher() throws IOException {
+    Shell.run(
+        "sh",
+        "-c",
+        """
+        memory=${RUNTIME_DIRECTORY-/dev/shm}
+        rm -f "${memory%%:*}/gridfold-$(id -u)/$(printf %s "$0" | sha256sum | cut -c-64)"
+        """,
+        data().toAbsolutePath().normalize());
+  }
+
   void empty() throws IOException {
     Shell.run("find", data(), "-mindepth", "1", "-delete");
   }

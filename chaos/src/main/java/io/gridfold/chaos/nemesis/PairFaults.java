@@ -36,19 +36,16 @@ final class PairFaults {
             GONE_AT_MOST, () -> stage.operator.status(second.target).warns("only two members"));
     stage.waitSeconds(0, 2);
     restart(stage, second);
-    var _ =
-        Pause.until(
-            SERVE_AGAIN,
-            () -> pair.stream().allMatch(node -> stage.operator.api().isReady(node.target)));
-    stage.note(pair + " must serve again");
-    stage.oweService(pair);
-    stage.waitSeconds(7, 9);
+    holdToServing(stage, pair);
     if (runsOn) {
       stage.reconnect();
     }
   }
 
-  /** The restart comes at once, so nobody may answer, however long the first stays away. */
+  /**
+   * The restart comes at once. Unless its voucher proves its disk, nobody may answer, however long
+   * the first stays away.
+   */
   static void earlyRestart(Stage stage) throws IOException {
     NodeProcess absent = stage.victim();
     NodeProcess second = stage.anyOf(stage.allBut(absent));
@@ -58,15 +55,29 @@ final class PairFaults {
     stage.oweService(List.of());
     stage.note("kill " + absent);
     absent.kill();
-    restart(stage, second);
+    if (restart(stage, second)) {
+      holdToServing(stage, stage.allBut(absent));
+      return;
+    }
     stage.owe(Owed.REFUSE_ALL, stage.allBut(absent));
     stage.waitSeconds(LocalCluster.GIVE_UP_SECONDS + 5, LocalCluster.GIVE_UP_SECONDS + 8);
     stage.owe(Owed.REFUSE_ALL, List.of());
   }
 
-  private static void restart(Stage stage, NodeProcess node) throws IOException {
+  private static void holdToServing(Stage stage, List<NodeProcess> pair) {
+    var _ =
+        Pause.until(
+            SERVE_AGAIN,
+            () -> pair.stream().allMatch(node -> stage.operator.api().isReady(node.target)));
+    stage.note(pair + " must serve again");
+    stage.oweService(pair);
+    stage.waitSeconds(7, 9);
+  }
+
+  /** Says whether it has kept both its disk and its voucher. */
+  private static boolean restart(Stage stage, NodeProcess node) throws IOException {
     stage.oweService(List.of());
-    node.kill();
+    boolean rebooted = ProcessFaults.killOrReboot(stage, node);
     int disk = stage.random.nextInt(3);
     if (disk == 1) {
       node.folder.rollBack();
@@ -80,5 +91,6 @@ final class PairFaults {
             + List.of("its own", "an old", "an empty").get(disk)
             + " disk");
     node.start();
+    return disk == 0 && !rebooted;
   }
 }

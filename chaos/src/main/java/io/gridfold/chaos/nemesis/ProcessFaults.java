@@ -7,15 +7,26 @@ import java.util.List;
 final class ProcessFaults {
   private ProcessFaults() {}
 
-  static NodeProcess killOne(Stage stage) {
+  static NodeProcess killOne(Stage stage) throws IOException {
     NodeProcess victim = stage.victim();
     stage.oweService(stage.allBut(victim));
     stage.note("kill " + victim);
-    victim.kill();
+    killOrReboot(stage, victim);
     return victim;
   }
 
-  static void kill(Stage stage, double leastSeconds, double mostSeconds) {
+  /** Kills the node, and half of the time erases its voucher. Says whether it did. */
+  static boolean killOrReboot(Stage stage, NodeProcess node) throws IOException {
+    node.kill();
+    boolean reboots = stage.random.nextBoolean();
+    if (reboots) {
+      stage.note("reboot " + node);
+      node.folder.eraseVoucher();
+    }
+    return reboots;
+  }
+
+  static void kill(Stage stage, double leastSeconds, double mostSeconds) throws IOException {
     killOne(stage);
     stage.waitSeconds(leastSeconds, mostSeconds);
   }
@@ -47,12 +58,13 @@ final class ProcessFaults {
     stage.note("kill all");
     stage.cluster.members.parallelStream().forEach(NodeProcess::kill);
     for (NodeProcess node : stage.cluster.members) {
+      killOrReboot(stage, node);
       stage.waitSeconds(0, 1.5);
       node.start();
     }
   }
 
-  static void killTwo(Stage stage) {
+  static void killTwo(Stage stage) throws IOException {
     NodeProcess first = killOne(stage);
     stage.waitSeconds(0, 3);
     NodeProcess second = stage.anyOf(stage.allBut(first));
@@ -88,7 +100,7 @@ final class ProcessFaults {
       }
       default -> {
         stage.note("kill " + node);
-        node.kill();
+        killOrReboot(stage, node);
         stage.waitSeconds(0, 3);
         node.start();
       }

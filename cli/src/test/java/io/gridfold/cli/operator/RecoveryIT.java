@@ -43,7 +43,7 @@ class RecoveryIT {
           "the readings to be sealed",
           () -> cluster.json(0, "/v1/status").at("/nodes/0/sealed_rows").asInt() == 5000);
       for (int node = 2; node >= 0; node--) {
-        cluster.kill(node);
+        cluster.reboot(node);
       }
       cluster.launch(0);
       cluster.launch(1);

@@ -52,7 +52,7 @@ public enum Invariant {
   COPIES_NEVER_THIN,
   /**
    * Once the ledger has dropped an absent voter, the other two serve within 30 s of a restart.
-   * Before that, they wait.
+   * Before that, they wait unless a voucher proves the restarted one's disk.
    */
   A_PAIR_BEARS_A_RESTART,
   /** Without faults, all nodes get ready, tiles get three replicas and the buffer is trimmed. */

@@ -129,7 +129,7 @@ final class DiskLoss {
     SimDisk disk = member.host().disk();
     SimDisk.Image backup = backups.get(member);
     if (how <= 2) {
-      member.host().crash();
+      member.host().stop(world.chance(0.5));
       if (how == 0 || backup == null) {
         disk.wipe();
       } else {
@@ -162,7 +162,7 @@ final class DiskLoss {
 
   private void restart(Member member) {
     if (toRestart.remove(member)) {
-      member.host().crash();
+      member.host().stop(world.chance(0.5));
     }
   }
 }

@@ -179,9 +179,9 @@ final class PairTrial {
       comeBack();
       world.runFor(MUST_WAIT_NANOS / 3);
       striker.reconnect(third);
-    } else if (struckAPair) {
+    } else if (struckAPair || blow == Blow.CRASHED) {
       checkThePairServes();
-    } else if (struckThree && blow.endsTheProcess()) {
+    } else if (struckThree && blow.leavesItUnproven()) {
       checkAllWait();
     } else {
       world.runFor(MUST_WAIT_NANOS / 3);

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Deals blows, and ends each after {@link Blow#AWAY_NANOS}. The world owns it. */
 public final class Striker {
@@ -20,7 +19,7 @@ public final class Striker {
     this.cluster = cluster;
   }
 
-  /** Takes the disks to which victims are rolled back. */
+  /** Takes the disks to which victims are rolled back. One that joins later had an empty one. */
   public void rememberDisks() {
     cluster.members().forEach(node -> oldDisks.put(node, node.host().disk().snapshot()));
   }
@@ -33,6 +32,7 @@ public final class Striker {
             victim.host().disk().wipe();
           });
       case RESTARTED -> victims.forEach(victim -> victim.host().losePower());
+      case CRASHED -> victims.forEach(victim -> victim.host().crash());
       case DESTROYED ->
           victims.forEach(victim -> {
             destroy(victim);
@@ -43,10 +43,10 @@ public final class Striker {
             victim.host().pause();
             later(victim.host()::resume);
           });
-      case ROLLED_BACK ->
+      case ROLLED_BACK, PUT_BACK ->
           victims.forEach(victim -> {
-            victim.host().crash();
-            victim.host().disk().rollBack(Objects.requireNonNull(oldDisks.get(victim)));
+            victim.host().stop(blow == Blow.ROLLED_BACK);
+            victim.host().disk().rollBack(oldDisks.getOrDefault(victim, new SimDisk.Image()));
           });
       case CUT_OFF -> {
         cutOff(victims);

@@ -36,6 +36,7 @@ final class Trial {
   private final Steps steps;
   private final Spread spread;
   private final Probes probes;
+  private final Striker striker;
   private final List<Step> taken = new ArrayList<>();
   private final List<Member> victims = new ArrayList<>();
 
@@ -49,7 +50,15 @@ final class Trial {
   private boolean mayStopDrained = true;
 
   static Stream<Scenario> scenarios() {
-    var blows = List.of(Blow.LOST_FOR_GOOD, Blow.RESTARTED, Blow.DESTROYED, Blow.PAUSED);
+    var blows =
+        List.of(
+            Blow.LOST_FOR_GOOD,
+            Blow.RESTARTED,
+            Blow.CRASHED,
+            Blow.DESTROYED,
+            Blow.PAUSED,
+            Blow.ROLLED_BACK,
+            Blow.PUT_BACK);
     return Stream.of(Layout.values())
         .flatMap(layout ->
             Stream.of(Task.values())
@@ -69,6 +78,7 @@ final class Trial {
     Settings settings = Settings.tiny().with("tileRowsPerSecond", 8).with("tileMaxRows", 10_000L);
     rig = Rig.start(world, settings, layout.nodes, layout.machines, layout::zone);
     cluster = rig.cluster();
+    striker = new Striker(cluster);
     spread = new Spread(world, this::isAtFault);
     steps = Steps.watch(cluster, this::onStep, spread);
     rig.health().await();
@@ -76,6 +86,7 @@ final class Trial {
   }
 
   private Result run() {
+    striker.rememberDisks();
     world.runFor(3 * SECONDS);
     rig.health().await();
     recording = true;
@@ -183,7 +194,7 @@ final class Trial {
     } else if (task.isRepair()) {
       cluster.remove(lost);
     }
-    new Striker(cluster).strike(due.blow(), victims);
+    striker.strike(due.blow(), victims);
   }
 
   private boolean isVoter(Member member) {

@@ -132,6 +132,15 @@ public final class Host {
     voucher = Voucher.onHeap();
   }
 
+  /** Crashes or reboots. */
+  public void stop(boolean reboots) {
+    if (reboots) {
+      reboot();
+    } else {
+      crash();
+    }
+  }
+
   /** Reboots, and loses or tears what was not synced. */
   public void losePower() {
     reboot();

@@ -8,8 +8,10 @@ import io.gridfold.consensus.Consensus;
 import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.consensus.ConsensusMessage.RaftAccept;
 import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.env.Env;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
+import io.gridfold.identity.FencedRaft;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimNetwork;
 import io.gridfold.sim.world.World;
@@ -30,6 +32,10 @@ final class Cluster {
   int snapshotEvery = 20;
   int snapshotBytes = 64;
   int commandBytes = Long.BYTES;
+
+  /** Whether starts are numbered and passed on, without which five voters are not safe. */
+  boolean fenced;
+
   List<NodeId> absent = List.of();
   List<NodeId> seeds = List.of();
   SimNetwork.Filter filter = (_, _, _) -> true;
@@ -78,14 +84,19 @@ final class Cluster {
     List<NodeId> given = founders.contains(host.id()) ? founders : List.of();
     var options = new Consensus.Options(host.id(), given, ELECTION_NANOS, snapshotEvery, absent);
     host.start(env -> {
-      tape.consensus = Consensus.start(env, options, tape, env.network()::send);
+      tape.consensus =
+          fenced ? FencedRaft.start(env, options, tape) : startBare(env, options, tape);
       tape.consensus.setSeeds(founders.contains(host.id()) ? seeds : List.of());
       if (history.size() == 0) {
         tape.consensus.found();
       }
-      env.network()
-          .listen((from, _, message) -> tape.consensus.receive(from, (ConsensusMessage) message));
     });
+  }
+
+  private static Consensus startBare(Env env, Consensus.Options options, Tape tape) {
+    Consensus consensus = Consensus.start(env, options, tape, env.network()::send);
+    env.network().listen((from, _, message) -> consensus.receive(from, (ConsensusMessage) message));
+    return consensus;
   }
 
   List<Host> leaders() {

@@ -36,8 +36,8 @@ final class ComingBackTest {
     SimDisk.Image old = third.disk().snapshot();
     world.network().isolate(List.of(laggard));
     cluster.commit(10);
-    leader.crash();
-    third.crash();
+    leader.reboot();
+    third.reboot();
     world.runFor(10 * MILLIS);
     if (empty) {
       third.disk().wipe();
@@ -69,7 +69,8 @@ final class ComingBackTest {
         (from, to, message) -> {
           if (to.equals(leader) && message instanceof BootAsk ask) {
             var lie =
-                new BootAnswer(ask.boot(), 0, new Position(0, 0), ask.known(), ask.known(), false);
+                new BootAnswer(
+                    ask.boot(), 0, new Position(0, 0), ask.known(), ask.known(), false, true);
             cluster.tape(from).consensus.receive(leader.id(), lie);
           }
           return true;
@@ -83,12 +84,12 @@ final class ComingBackTest {
     cluster.commit(50);
     Host leader = cluster.leader();
     Host emptied = cluster.others(leader).getFirst();
-    emptied.crash();
+    emptied.reboot();
     emptied.disk().wipe();
     cluster.start(emptied);
     Tape tape = cluster.tape(emptied);
     assertTrue(world.runUntil(() -> tape.count == 50 && tape.counted, 100 * MILLIS));
-    cluster.others(leader).getLast().crash();
+    cluster.others(leader).getLast().reboot();
     cluster.commit(5);
     assertEquals(1, cluster.history.terms());
   }
@@ -111,7 +112,7 @@ final class ComingBackTest {
     CompletableFuture<Boolean> result = cluster.propose(leader);
     world.runFor(10 * MILLIS);
     RaftAccept stale = held.getLast();
-    follower.crash();
+    follower.reboot();
     follower.disk().rollBack(old);
     cluster.start(follower);
     world.runFor(10 * MILLIS);
@@ -127,7 +128,7 @@ final class ComingBackTest {
     Host leader = cluster.leader();
     Host restarted = cluster.others(leader).getFirst();
     world.network().block(List.of(restarted), List.of(cluster.others(leader).getLast()));
-    restarted.crash();
+    restarted.reboot();
     cluster.start(restarted);
     cluster.commit(50);
     world.runFor(10 * MILLIS);
@@ -143,7 +144,7 @@ final class ComingBackTest {
     Host restarted = cluster.others(leader).getFirst();
     Host third = cluster.others(leader).getLast();
     world.network().block(List.of(restarted), List.of(third));
-    restarted.crash();
+    restarted.reboot();
     cluster.start(restarted);
     cluster.commit(5);
 
@@ -177,7 +178,7 @@ final class ComingBackTest {
     List<Host> survivors = cluster.hosts.subList(0, 2);
     survivors.forEach(cluster::start);
     assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 20 * SECONDS));
-    survivors.forEach(Host::crash);
+    survivors.forEach(Host::reboot);
     cluster.absent = List.of(cluster.hosts.getLast().id());
     survivors.forEach(cluster::start);
     cluster.commit(1);
@@ -188,13 +189,13 @@ final class ComingBackTest {
   void twoEmptyDisksAreNotTakenForAFirstStart() {
     cluster.commit(5);
     for (Host host : cluster.others(cluster.leader())) {
-      host.crash();
+      host.reboot();
       host.disk().wipe();
     }
     world.runFor(SECONDS);
     cluster.startAll();
     assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 10 * SECONDS));
-    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::reboot);
     cluster.startAll();
     assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 10 * SECONDS));
   }
@@ -208,7 +209,7 @@ final class ComingBackTest {
     cluster.offer();
     world.runFor(SECONDS);
     Host emptied = cluster.hosts.getFirst();
-    emptied.crash();
+    emptied.reboot();
     emptied.disk().wipe();
     cluster.start(emptied);
     world.runFor(SECONDS);

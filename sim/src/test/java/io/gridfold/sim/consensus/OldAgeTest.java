@@ -28,7 +28,7 @@ final class OldAgeTest {
     var young = member.disk().snapshot();
     age();
     cluster.commit(2);
-    member.crash();
+    member.reboot();
     if (empty) {
       member.disk().wipe();
     } else {

@@ -70,7 +70,12 @@ final class Storm {
   /** As {@link #aimedAtSwaps}, mostly among five voters, and to and from fewer. */
   Storm aimedAtFive() {
     usualVoters = 5;
-    return aimedAtSwaps();
+    return aimedAtSwaps().fenced();
+  }
+
+  Storm fenced() {
+    cluster.fenced = true;
+    return this;
   }
 
   /**
@@ -216,7 +221,7 @@ final class Storm {
       case 0 -> host.crash();
       case 1 -> host.losePower();
       case 2 -> host.crashAtStep(world.random().nextInt(1, 20), world.chance(0.7));
-      case 3 -> host.crashAtDiskCall(world.random().nextInt(1, 12), true);
+      case 3 -> host.crashAtDiskCall(world.random().nextInt(1, 12), world.chance(0.7));
       case 4 -> undoLater(host::pause, host::resume);
       case 5 -> undoLater(() -> world.network().isolate(List.of(host)), world.network()::heal);
       case 6 -> undoLater(() -> world.network().block(List.of(host), other), world.network()::heal);
@@ -251,7 +256,11 @@ final class Storm {
     // Two more, since the commands that are in flight may have been committed on its word.
     victimMustApply = cluster.history.size() + 3;
     damages++;
-    host.losePower();
+    if (world.chance(0.5)) {
+      host.losePower();
+    } else {
+      host.crash();
+    }
     List<SimDisk.Image> old = images.get(host);
     switch (world.random().nextInt(5)) {
       case 0 -> host.disk().wipe();

@@ -44,6 +44,11 @@ final class StormTest {
     runAll(n -> new Storm(n, 3, 2 + (int) (n % 3)).aimedAtFive());
   }
 
+  @Test
+  void norWhileStartsAreNumberedAndPassedOn() {
+    runAll(n -> new Storm(n).fenced());
+  }
+
   private static void runAll(LongFunction<Storm> storms) {
     long first = Long.getLong("consensus.first", 0);
     long count = Long.getLong("consensus.seeds", 300);

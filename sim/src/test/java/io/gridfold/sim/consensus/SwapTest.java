@@ -218,7 +218,7 @@ final class SwapTest {
     stage.beginUntilSent(Group::isJoint);
     stage.world.runFor(5 * MILLIS);
     stage.newcomer.pause();
-    stage.leader.crash();
+    stage.leader.reboot();
     stage.leader.disk().rollBack(old);
     // The leaver answers the leader's question, but helps in no election.
     stage.cluster.filter =

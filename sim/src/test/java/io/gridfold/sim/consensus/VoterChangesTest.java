@@ -26,7 +26,7 @@ final class VoterChangesTest {
 
   @Test
   void aDormantNodeSetsNoTimerAndWritesNothing() {
-    founders.forEach(Host::crash);
+    founders.forEach(Host::reboot);
     world.runFor(SECONDS);
     long events = world.eventCount();
     world.runFor(60 * SECONDS);
@@ -37,7 +37,7 @@ final class VoterChangesTest {
   @Test
   void aDeadVoterIsReplacedAndIsNotAwaitedByALaterColdStart() {
     cluster.commit(30);
-    founders.getFirst().crash();
+    founders.getFirst().reboot();
     List<Host> voters = List.of(founders.get(1), founders.get(2), spares.getFirst());
     cluster.changeVoters(voters);
     voters.forEach(Host::losePower);
@@ -52,7 +52,7 @@ final class VoterChangesTest {
     Host leader = cluster.leader();
     Host kept = cluster.others(leader).getFirst();
     for (Host dead : spares.subList(0, 2)) {
-      dead.crash();
+      dead.reboot();
       cluster.tape(leader).consensus.changeVoters(Cluster.ids(List.of(leader, kept, dead)));
       world.runFor(2 * SECONDS);
       assertEquals(cluster.founders, cluster.tape(leader).voters);
@@ -83,7 +83,7 @@ final class VoterChangesTest {
     int terms = cluster.history.terms();
     for (int i = 0; i < 3; i++) {
       Host founder = founders.get(i);
-      founder.crash();
+      founder.reboot();
       if (empty) {
         founder.disk().wipe();
       } else {
@@ -117,7 +117,7 @@ final class VoterChangesTest {
     cluster.await("the promotion", () -> cluster.tape(leader).voters.size() == 3);
     cluster.commit(3);
     newcomer.pause();
-    leader.crash();
+    leader.reboot();
     leader.disk().rollBack(old);
     cluster.start(leader);
     assertFalse(world.runUntil(() -> !cluster.leaders().isEmpty(), 10 * SECONDS));
@@ -134,15 +134,15 @@ final class VoterChangesTest {
     cluster.commit(1);
     cluster.changeVoters(List.of(kept, former));
     SimDisk.Image old = kept.disk().snapshot();
-    founders.subList(1, 3).forEach(Host::crash);
+    founders.subList(1, 3).forEach(Host::reboot);
     List<Host> voters = List.of(kept, spares.getLast());
     cluster.changeVoters(voters);
     cluster.commit(5);
     world.runFor(5 * SECONDS);
-    former.crash();
+    former.reboot();
     former.disk().wipe();
     cluster.start(former);
-    kept.crash();
+    kept.reboot();
     kept.disk().rollBack(old);
     spares.getLast().pause();
     cluster.start(kept);
@@ -162,7 +162,7 @@ final class VoterChangesTest {
     SimDisk.Image old = pair.getFirst().disk().snapshot();
     cluster.changeVoters(founders);
     world.runFor(5 * SECONDS);
-    pair.forEach(Host::crash);
+    pair.forEach(Host::reboot);
     pair.getFirst().disk().rollBack(old);
     pair.getLast().disk().wipe();
     pair.forEach(cluster::start);

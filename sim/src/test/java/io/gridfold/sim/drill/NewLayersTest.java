@@ -156,10 +156,10 @@ class NewLayersTest {
     Fleet fleet = feed(rig, 80_000, 100, 0);
     world.runFor(8 * SECONDS);
     long before = fleet.acknowledgedRows();
-    world.runFor(3 * SECONDS);
+    world.runFor(6 * SECONDS);
 
-    long rate = (fleet.acknowledgedRows() - before) / 3;
-    assertTrue(rate > 75_000, () -> rate + " rows a second");
+    long rate = (fleet.acknowledgedRows() - before) / 6;
+    assertTrue(rate > 80_000, () -> rate + " rows a second");
   }
 
   /** The few pulls that remain are those of tiles that are being moved. */

@@ -74,7 +74,7 @@ final class Scene {
 
   void stop(Member node) {
     rig.cluster().holdDown(node);
-    node.host().crash();
+    node.host().reboot();
   }
 
   void write(Member via) {

@@ -1,0 +1,91 @@
+package io.gridfold.consensus;
+
+import io.gridfold.env.Voucher;
+import io.gridfold.env.Voucher.Part;
+import java.nio.LongBuffer;
+
+/**
+ * Keeps in the {@link Voucher} how far a log has got, and holds the log against that when it is
+ * next read. While a sync is under way either state may be on the disk, and nothing rests on the
+ * newer. Owned by the consensus loop.
+ */
+final class LogVoucher {
+  private static final long NOT_CAUGHT_UP = Long.MIN_VALUE;
+
+  /** A log's state. It needs no vote, since a member casts none in the term that it starts in. */
+  record Mark(int term, long knownIndex, Position last, boolean blank) {
+    private static final int NUMBERS = 5;
+
+    private static Mark read(LongBuffer in) {
+      return new Mark(
+          (int) in.get(), in.get(), new Position((int) in.get(), in.get()), in.get() != 0);
+    }
+
+    private void write(LongBuffer out) {
+      out.put(term).put(knownIndex).put(last.term()).put(last.index()).put(blank ? 1 : 0);
+    }
+
+    private boolean behind(Mark other) {
+      return term < other.term || knownIndex < other.knownIndex || last.behind(other.last);
+    }
+  }
+
+  private final Voucher voucher;
+
+  /** A start that has had to take a new number must ask the others again. */
+  private final long startNumber;
+
+  private final boolean behind;
+  private boolean proven;
+  private Mark synced;
+
+  LogVoucher(Voucher voucher, Mark found) {
+    this.voucher = voucher;
+    long[] start = voucher.read(Part.START);
+    startNumber = start.length == 0 ? 0 : start[0];
+    synced = found;
+    var left = LongBuffer.wrap(voucher.read(Part.LOG));
+    if (left.hasRemaining()) {
+      boolean caughtUp = left.get() == startNumber;
+      Mark before = Mark.read(left);
+      boolean same = found.equals(before) || found.equals(Mark.read(left));
+      proven = same && caughtUp;
+      synced = !same && found.behind(before) ? before : found;
+      if (!same) {
+        voucher.erase(Part.REGISTRATION);
+      }
+    }
+    behind = found.behind(synced);
+  }
+
+  /** Whether the log has lost something since this machine booted. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  /** Whether the member has caught up after a roll call, and has lost nothing since. */
+  boolean isProven() {
+    return proven;
+  }
+
+  void prove() {
+    proven = true;
+    write(synced);
+  }
+
+  void beforeSync(Mark next) {
+    write(next);
+  }
+
+  void afterSync(Mark now) {
+    synced = now;
+    write(now);
+  }
+
+  private void write(Mark next) {
+    var out = LongBuffer.allocate(1 + 2 * Mark.NUMBERS).put(proven ? startNumber : NOT_CAUGHT_UP);
+    synced.write(out);
+    next.write(out);
+    voucher.write(Part.LOG, out.array());
+  }
+}
