@@ -63,6 +63,17 @@ class KafkaRecordsIT extends KafkaFixture {
   }
 
   @Test
+  void theLinesThatEachRecordPassesOverAreCounted() throws Exception {
+    createTopic("titled");
+    sendText(
+        "titled", "1,2,3,4,5\n" + Samples.csv(0, 2), "1,2,3,4,5\nSpeeds\n" + Samples.csv(2, 4));
+    assertEquals(
+        "Ingested 4 readings from 2 records; 0 bad records; passed over 3 lines of titles or comments.\n",
+        toEnd(live, "titled", "--skip=1").succeeded());
+    Samples.assertHolds(4, live, 0, "titled");
+  }
+
+  @Test
   void callsMayTimeOutSoonerThanRequests() throws Exception {
     createTopic("hasty");
     send("hasty", 0, 4);
