@@ -73,4 +73,4 @@ where it looked at `Feature` and `Point` for nothing. It now leaves GeoJSON alon
 ## Other checks
 
 A real day of Austin's buses gives its known count and sum. Of 69 variants of a CSV file as people save it, 55 gave the clean result, and of 28 of JSON, 20.
-Three had no rows. The other 19 hold a bad value or line, and were refused with its place. A row of units, a total and a Markdown fence still get only a symptom, such as "time is empty".
+Three had no rows. The other 19 hold a bad value or line, and were refused with its place. A row of units, a total and a Markdown fence got only a symptom, such as "time is empty". A line with no digit in its time now names those causes, and `on_error=skip`.

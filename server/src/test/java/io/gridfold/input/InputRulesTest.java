@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule of the manual, on inputs that a guess from their looks would get wrong. */
 class InputRulesTest {
@@ -88,6 +89,13 @@ class InputRulesTest {
   void aRowAboveTheHeaderIsNoComment() {
     assertRefused(
         1, "skip=1", CSV, ROW.replace("car", "#17") + "\n" + HEAD + "\n" + ROW, "on_error=skip");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",UTC,deg,deg,km/h", "Total,,52.5,13.4,1", "```"})
+  void aLineWithNoTimeIsToldItsRemedy(String line) {
+    assertRefused(3, "units, a total or a note", CSV, HEAD + "\n" + ROW + "\n" + line);
+    assertRefused(1, "skip=1", CSV, "id,at,y,x,speed\n" + line + "\n" + ROW, COLUMNS);
   }
 
   @Test
