@@ -60,9 +60,15 @@ public interface Service extends Changes {
 
   /**
    * This node's clock, or the cluster's if this one is far from that. Throws a {@link Refusal}
-   * until the node has heard the cluster's.
+   * until the node has heard the cluster's, and while no majority of clocks agree.
    */
   Instant now();
+
+  /**
+   * As {@link #now}, but while the clocks disagree it is the latest of them, so that no current
+   * reading is taken for one in the future.
+   */
+  Instant latestNow();
 
   /** The last cut that ran an admin command, as far as this node knows. */
   long adminCut();

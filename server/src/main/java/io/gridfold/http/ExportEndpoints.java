@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * Serves {@code readings} and {@code backup}. One page is fetched while the one before is printed
  * and sent, so a stream holds two however slowly it is read.
  */
-record ExportEndpoints(Service service, InstantSource clock) {
+record ExportEndpoints(Service service) {
   static final List<String> PARAMETERS = Scope.withRegions(List.of("bbox", "from", "to", "tz"));
 
   /** A stream's share is taken at its start, since a refusal in the middle would break it. */
@@ -34,7 +34,7 @@ record ExportEndpoints(Service service, InstantSource clock) {
   void readings(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     Scope scope = Scope.parse(parameters);
-    List<Box> boxes = scope.area().boxes(TimeRange.parse(parameters, clock.millis()));
+    List<Box> boxes = scope.area().boxes(TimeRange.parse(parameters, parameters.nowMillis(service)));
     exchange.permit.claim(scope, 1);
     scope.lease(exchange.lease);
     var csv = new CsvStream();

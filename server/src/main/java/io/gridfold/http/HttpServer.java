@@ -39,10 +39,10 @@ public final class HttpServer implements AutoCloseable {
   /** Binds, and serves until closed. */
   public static HttpServer start(HttpSettings settings, Service service) throws IOException {
     return new HttpServer(
-        settings, service, HttpLimits.forMemory(settings.memoryBytes()), service::now);
+        settings, service, HttpLimits.forMemory(settings.memoryBytes()));
   }
 
-  HttpServer(HttpSettings settings, Service service, HttpLimits limits, InstantSource clock)
+  HttpServer(HttpSettings settings, Service service, HttpLimits limits)
       throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings, settings.meters(), limits, service);
@@ -50,7 +50,7 @@ public final class HttpServer implements AutoCloseable {
     authenticator = new Authenticator(settings.tokens(), settings.origins(), address, shared.audit);
     this.service = service;
     service.onTokens(settings.tokens().digest());
-    var router = new Router(authenticator, Routes.of(settings, service, shared, clock));
+    var router = new Router(authenticator, Routes.of(settings, service, shared));
     boolean inTurn = settings.tls() != null && limits.hasFilesForLines();
     ChannelFuture bound =
         new ServerBootstrap()

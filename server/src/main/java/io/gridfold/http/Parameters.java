@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Service;
 import static io.gridfold.input.BadInputException.quote;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -55,6 +56,15 @@ record Parameters(String name, Map<String, String> values) {
 
   @Nullable String get(String key) {
     return values.get(key);
+  }
+
+  boolean isRelativeToNow() {
+    return QueryTimes.isRelative(values.getOrDefault("from", "")) || QueryTimes.isRelative(values.getOrDefault("to", ""));
+  }
+
+  /** The time by which to read {@code from} and {@code to}. Absolute ones need no agreed time. */
+  long nowMillis(Service service) {
+    return (isRelativeToNow() ? service.now() : service.latestNow()).toEpochMilli();
   }
 
   String require(String key) {

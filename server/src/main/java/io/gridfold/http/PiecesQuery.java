@@ -43,14 +43,14 @@ record PiecesQuery(
   private static final int PACKED_BYTES_A_CELL = 32;
   private static final int JSON_BYTES_A_CELL = 110;
 
-  static PiecesQuery parse(Parameters parameters, long nowMillis) {
+  static PiecesQuery parse(Parameters parameters, Service service) {
     String dataset = parameters.dataset();
     List<Piece> pieces = pieces(level(parameters.require("level")), parameters.require("pieces"));
     Selection values = Scope.parse(parameters).selection();
     boolean packed = parameters.oneOf("format", "json", "packed").equals("packed");
     if (!(parameters.get("window") instanceof String window)) {
-      boolean moving = isRelative(parameters, "from") || isRelative(parameters, "to");
-      TimeRange range = TimeRange.parse(parameters, nowMillis);
+      boolean moving = parameters.isRelativeToNow();
+      TimeRange range = TimeRange.parse(parameters, parameters.nowMillis(service));
       return new PiecesQuery(dataset, pieces, values, range, moving ? 0 : 1, packed);
     }
     if (parameters.get("from") != null || parameters.get("to") != null) {
@@ -60,16 +60,13 @@ record PiecesQuery(
         Math.ceilDiv(
             QueryTimes.span("window", window, QueryTimes.zone(parameters)).millis(), STEPS);
     long phase = step * (pieces.getFirst().level() % PHASES) / PHASES;
+    long nowMillis = service.now().toEpochMilli();
     long until = nowMillis - Math.floorMod(nowMillis - phase, step) + step;
     long from = until - (STEPS + 1) * step;
     if (from < 0) {
       throw HttpError.badRequest("window reaches back before 1970; leave it out for all time");
     }
     return new PiecesQuery(dataset, pieces, values, new TimeRange(from, until), STEPS + 1, packed);
-  }
-
-  private static boolean isRelative(Parameters parameters, String name) {
-    return parameters.get(name) instanceof String time && QueryTimes.isRelative(time);
   }
 
   private static int level(String text) {

@@ -23,32 +23,32 @@ final class Routes {
   private Routes() {}
 
   static List<Route> of(
-      HttpSettings settings, Service service, Shared shared, InstantSource clock) {
-    var writes = new WriteEndpoint(service, shared.meters, clock);
-    var watches = new WatchEndpoint(service, shared, clock);
-    var exports = new ExportEndpoints(service, clock);
+      HttpSettings settings, Service service, Shared shared) {
+    var writes = new WriteEndpoint(service, shared.meters, service::latestNow);
+    var watches = new WatchEndpoint(service, shared);
+    var exports = new ExportEndpoints(service);
     var status = new StatusEndpoints(service, shared, settings.metricsText());
     var files = new StaticFiles(settings.baseMapUrl());
     var admin = new AdminEndpoints(service);
     Route.Endpoint aggregate =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.aggregateNanos);
-          AggregateQuery.parse(parameters, clock.millis()).serve(exchange, service);
+          AggregateQuery.parse(parameters, parameters.nowMillis(service)).serve(exchange, service);
         };
     Route.Endpoint regions =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.aggregateNanos);
-          AggregateQuery.parse(parameters, clock.millis()).serveBody(exchange, service);
+          AggregateQuery.parse(parameters, parameters.nowMillis(service)).serveBody(exchange, service);
         };
     Route.Endpoint grid =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.gridNanos);
-          GridQuery.parse(parameters, clock.millis()).serve(exchange, service);
+          GridQuery.parse(parameters, parameters.nowMillis(service)).serve(exchange, service);
         };
     Route.Endpoint pieces =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.piecesNanos);
-          PiecesQuery.parse(parameters, clock.millis()).serve(exchange, service);
+          PiecesQuery.parse(parameters, service).serve(exchange, service);
         };
     Route.Endpoint write = (e, p) -> writes.serve(e, WriteRequest.of(e, p));
     return List.of(

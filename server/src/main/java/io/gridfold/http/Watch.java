@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -35,7 +36,6 @@ final class Watch {
 
   private final Key key;
   private final Service service;
-  private final InstantSource clock;
   private final Shared shared;
 
   /** One such event alone fills a stream, which then misses ticks until its client has read it. */
@@ -46,12 +46,11 @@ final class Watch {
   private final @Nullable ScheduledFuture<?> keepAlives;
   private @Nullable CompletableFuture<Service.Answer> asked;
 
-  Watch(Key key, Service service, InstantSource clock, Shared shared) {
+  Watch(Key key, Service service, Shared shared, long eventBytes) {
     this.key = key;
     this.service = service;
-    this.clock = clock;
     this.shared = shared;
-    hasLargeEvents = key.queryAt(clock.millis()).textBytes() > HttpLimits.UNSENT_BYTES;
+    hasLargeEvents = eventBytes > HttpLimits.UNSENT_BYTES;
     long step = key.sliding().stepMillis();
     // An early first tick, at random, keeps watches that were opened together from asking together.
     long delay = ThreadLocalRandom.current().nextLong(step / 2, step + 1);
@@ -95,7 +94,13 @@ final class Watch {
     }
     // One that joins later may have seen a newer cut than this query gets.
     List<Exchange> audience = List.copyOf(streams);
-    AggregateQuery query = key.queryAt(clock.millis());
+    AggregateQuery query;
+    try {
+      query = key.queryAt(service.now().toEpochMilli());
+    } catch (Refusal noTime) {
+      send(audience, errorEvent(noTime));
+      return;
+    }
     Permit permit = audience.getFirst().permit;
     try {
       permit.repeat();
@@ -117,7 +122,7 @@ final class Watch {
                     audience,
                     failure == null
                         ? event
-                        : event("event: error\ndata: ", HttpError.of(failure).toJson()));
+                        : errorEvent(failure));
               }
             },
             key.loop());
@@ -132,6 +137,10 @@ final class Watch {
         ClientPipeline.drop(stream.channel);
       }
     }
+  }
+
+  private static byte[] errorEvent(Throwable failure) {
+    return event("event: error\ndata: ", HttpError.of(failure).toJson());
   }
 
   /** The JSON is one line with its line end, and an empty line ends the event. */

@@ -19,13 +19,11 @@ final class WatchEndpoint {
 
   private final Service service;
   private final Shared shared;
-  private final InstantSource clock;
   private final Map<Watch.Key, Watch> watches = new ConcurrentHashMap<>();
 
-  WatchEndpoint(Service service, Shared shared, InstantSource clock) {
+  WatchEndpoint(Service service, Shared shared) {
     this.service = service;
     this.shared = shared;
-    this.clock = clock;
   }
 
   void serve(Exchange exchange, Parameters parameters) {
@@ -56,7 +54,7 @@ final class WatchEndpoint {
 
   private void start(Exchange exchange, Watch.Key key) {
     exchange.onEnd(() -> leave(key, exchange));
-    AggregateQuery query = key.queryAt(clock.millis());
+    AggregateQuery query = key.queryAt(service.now().toEpochMilli());
     query.claim(exchange);
     exchange.leaseHead();
     shared.watches.admit(exchange);
@@ -77,7 +75,7 @@ final class WatchEndpoint {
                 exchange.endless = true;
                 exchange.startStream("text/event-stream");
                 watches
-                    .computeIfAbsent(key, _ -> new Watch(key, service, clock, shared))
+                    .computeIfAbsent(key, _ -> new Watch(key, service, shared, query.textBytes()))
                     .join(exchange, first);
               });
         });

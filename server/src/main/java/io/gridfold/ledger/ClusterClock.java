@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import io.gridfold.api.Refusal;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskClock;
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The time for clients' requests: this node's clock, unless that is far from the one on which most
  * voters agree. Voters ask each other, and any other node asks its parent. A time is kept as its
- * distance from this node's monotonic clock, so a jump of the node's own changes no answer. Owned
- * by the main loop, but any thread may read the time.
+ * distance from this node's monotonic clock, so a jump of the node's own changes no answer. Where
+ * the voters' clocks have no majority, and they have kept no time or different ones, it knows only
+ * bounds. Owned by the main loop, but any thread may read the time.
  */
-public final class ClusterClock implements InstantSource {
+public final class ClusterClock {
   /** Well above what a reply's delay can add. */
   private static final long OFF_MILLIS = 2_000;
 
@@ -34,13 +36,24 @@ public final class ClusterClock implements InstantSource {
   private final Relays relays;
   private final ClockCorrection correction;
 
-  /** The other voters' offsets. A silent one's is still good. */
-  private final Map<NodeId, Long> heard = new HashMap<>();
+  /** The offsets of a voter's clock, and of the time that it has kept. */
+  private record Heard(long own, @Nullable Long agreed) {}
+
+  /** The earliest and the latest of the voters' clocks, as times or as offsets. */
+  public record Dispute(long earliest, long latest) {
+    Dispute plus(long millis) {
+      return new Dispute(earliest + millis, latest + millis);
+    }
+  }
+
+  /** From the other voters. A silent one's is still good. */
+  private final Map<NodeId, Heard> heard = new HashMap<>();
 
   private long askedAtNanos;
   private long ownOffsetWhenAsked;
   private int asksInTouch;
   private volatile @Nullable Long agreedOffset;
+  private volatile @Nullable Dispute dispute;
   private volatile boolean known;
 
   public ClusterClock(Context context, Relays relays) {
@@ -58,21 +71,33 @@ public final class ClusterClock implements InstantSource {
     correction.load(() -> context.loop().every(TICK_NANOS, this::tick));
   }
 
-  /**
-   * Whether it has heard enough since its start to tell the time. Where the clocks disagree, or the
-   * voters run a release that does not tell theirs, that is once it has asked them in vain.
-   */
+  /** Whether it has heard the time since its start, or has asked for it in vain. */
   public boolean isKnown() {
     return known;
   }
 
-  @Override
-  public Instant instant() {
+  /** Throws a {@link Refusal} while the voters do not agree on a time. */
+  public Instant now() {
+    if (agreedOffset == null || dispute != null) {
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE,
+          "no majority of the ledger's members have clocks that agree, so 'now' is unknown;"
+              + " set their clocks right, or ask with absolute times");
+    }
     return Instant.ofEpochMilli(millis());
   }
 
-  @Override
-  public long millis() {
+  /** The time, or in a dispute the earliest that it may be. */
+  public Instant earliest() {
+    return Instant.ofEpochMilli(dispute instanceof Dispute apart ? runningMillis() + apart.earliest : millis());
+  }
+
+  /** The time, or in a dispute the latest that it may be. */
+  public Instant latest() {
+    return Instant.ofEpochMilli(dispute instanceof Dispute apart ? runningMillis() + apart.latest : millis());
+  }
+
+  private long millis() {
     long ownMillis = context.env().wallClock().millis();
     long agreedMillis = agreedOffset instanceof Long offset ? runningMillis() + offset : ownMillis;
     return Math.abs(agreedMillis - ownMillis) > OFF_MILLIS ? agreedMillis : ownMillis;
@@ -84,7 +109,8 @@ public final class ClusterClock implements InstantSource {
         new TellClock(
             ask.askedAtNanos(),
             context.env().wallClock().millis(),
-            agreedOffset == null ? null : millis()));
+            agreedOffset == null ? null : millis(),
+ known && dispute instanceof Dispute apart ? apart.plus(runningMillis()) : null));
   }
 
   public void onTell(NodeId from, TellClock tell) {
@@ -94,10 +120,13 @@ public final class ClusterClock implements InstantSource {
     }
     Long theirs = tell.agreedMillis() instanceof Long millis ? millis - runningMillis() : null;
     if (isVoter()) {
-      heard.put(from, tell.ownMillis() - runningMillis());
+      heard.put(from, new Heard(tell.ownMillis() - runningMillis(), theirs));
       agree(theirs);
+    } else if (tell.dispute() instanceof Dispute apart) {
+      dispute = apart.plus(-runningMillis());
     } else if (theirs != null) {
       agreedOffset = theirs;
+      dispute = null;
     }
     known |= agreedOffset != null;
   }
@@ -133,7 +162,7 @@ public final class ClusterClock implements InstantSource {
   private void agree(@Nullable Long othersOffset) {
     heard.keySet().retainAll(voters());
     long[] clocks =
-        LongStream.concat(heard.values().stream().mapToLong(x -> x), LongStream.of(ownOffset()))
+        LongStream.concat(heard.values().stream().mapToLong(Heard::own), LongStream.of(ownOffset()))
             .sorted()
             .toArray();
     long middle = clocks[clocks.length / 2];
@@ -141,11 +170,18 @@ public final class ClusterClock implements InstantSource {
     before = before == null ? recalledOffset(clocks) : before;
     if (near(middle, clocks) >= Voters.majority(voters().size())) {
       agreedOffset = middle;
+      dispute = null;
     } else {
       boolean refuted =
           clocks.length == voters().size() && before != null && near(before, clocks) == 0;
       agreedOffset = refuted ? null : before;
+      dispute = agreedOffset instanceof Long kept && allKept(kept) ? null : new Dispute(clocks[0], clocks[clocks.length - 1]);
     }
+  }
+
+  /** A clock that drifts or stands still takes the time that its machine has kept with it. */
+  private boolean allKept(long offset) {
+    return heard.values().stream().allMatch(other -> other.agreed == null || isNear(other.agreed, offset));
   }
 
   /** The time on which most voters agree, once this node allows for what it knows of its clock. */

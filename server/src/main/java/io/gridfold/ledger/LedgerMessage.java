@@ -49,8 +49,13 @@ public sealed interface LedgerMessage extends Message {
   /**
    * Answers {@link AskClock}.
    *
-   * @param agreedMillis the {@link ClusterClock}, or null if too few clocks agree
+   * @param agreedMillis the {@link ClusterClock}, or null if too few clocks have agreed
+   * @param dispute null unless the voters are known to disagree now
    */
-  record TellClock(long askedAtNanos, long ownMillis, @Nullable Long agreedMillis)
+  record TellClock(
+      long askedAtNanos,
+      long ownMillis,
+      @Nullable Long agreedMillis,
+      ClusterClock.@Nullable Dispute dispute)
       implements LedgerMessage {}
 }

@@ -8,6 +8,7 @@ import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.env.Env;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
@@ -113,8 +114,17 @@ final class NodeService implements Service {
 
   @Override
   public Instant now() {
+    return clock().now();
+  }
+
+  @Override
+  public Instant latestNow() {
+    return clock().latest();
+  }
+
+  private ClusterClock clock() {
     if (running instanceof RunningNode node && node.roles.clock.isKnown()) {
-      return node.roles.clock.instant();
+      return node.roles.clock;
     }
     throw new Refusal(Refusal.Reason.UNAVAILABLE, whyUnready);
   }

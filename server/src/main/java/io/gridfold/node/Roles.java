@@ -96,7 +96,8 @@ final class Roles {
             context, Stores.of(context.env(), settings), worker, memory, reserve, this::export);
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, reads::isCrowded);
-    writes = new WriteGateway(context, commands, sampler, memory, tiles.batchGap(), clock);
+    writes =
+        new WriteGateway(context, commands, sampler, memory, tiles.batchGap(), clock::earliest);
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
     firstScrub = new FirstScrub(context, tiles);

@@ -1,5 +1,6 @@
 package io.gridfold.http;
 
+import java.time.InstantSource;
 import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.Export;
@@ -48,6 +49,8 @@ final class MemoryService implements Service {
   final AtomicInteger pages = new AtomicInteger();
   final AtomicInteger openExports = new AtomicInteger();
   volatile String clusterId = "00c0ffee00c0ffee";
+  volatile InstantSource clock = InstantSource.system();
+  volatile boolean clocksDisagree;
   volatile long adminCut;
   volatile long tokensDigest;
   volatile Refusal refusal;
@@ -301,7 +304,15 @@ final class MemoryService implements Service {
 
   @Override
   public Instant now() {
-    return Instant.now();
+    if (clocksDisagree) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "the clocks disagree");
+    }
+    return clock.instant();
+  }
+
+  @Override
+  public Instant latestNow() {
+    return clock.instant();
   }
 
   @Override

@@ -102,7 +102,7 @@ class OpenApiTest {
     var served = new TreeSet<String>();
     HttpSettings settings = TestNode.settings(null, Tokens.NONE, 1);
     var shared = new Shared(settings, settings.meters(), TestNode.LIMITS, new MemoryService());
-    for (Route route : Routes.of(settings, node.service, shared, InstantSource.system())) {
+    for (Route route : Routes.of(settings, node.service, shared)) {
       if (!PAGE_PATHS.contains(route.path())) {
         String right = route.right() == null ? "" : route.right().word();
         served.add(

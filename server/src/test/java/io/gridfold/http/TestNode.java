@@ -109,10 +109,11 @@ final class TestNode implements AutoCloseable {
 
   TestNode(
       Tokens tokens, Origins origins, HttpLimits limits, long memoryBytes, InstantSource clock) {
+    service.clock = clock;
     try {
       server =
           new HttpServer(
-              settings(loops, tokens, origins, memoryBytes, counters, log), service, limits, clock);
+              settings(loops, tokens, origins, memoryBytes, counters, log), service, limits);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

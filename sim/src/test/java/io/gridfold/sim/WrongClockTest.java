@@ -1,5 +1,6 @@
 package io.gridfold.sim;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -41,13 +42,7 @@ class WrongClockTest {
     Member wrong = scene.nodes().getFirst();
     wrong.host().skewWallClock(YEAR);
     scene.world.runFor(2 * SECONDS);
-    var urgencies = new HashSet<Flow.Urgency>();
-    scene.swallow((_, message) -> {
-      if (message instanceof Append append) {
-        urgencies.add(append.flow().urgency());
-      }
-      return false;
-    });
+    Set<Flow.Urgency> urgencies = watchUrgencies(scene);
     scene.write(wrong, scene.newReadings(1));
     assertEquals(Set.of(Flow.Urgency.LIVE), urgencies);
   }
@@ -126,17 +121,77 @@ class WrongClockTest {
   }
 
   /** The two see the same as after an hour's outage in which the other's clock stood still. */
-  @Test
-  @ExpectedToFail("is off by")
-  void evenIfItWentWrongWhileBothWereDown() {
-    Rig rig = start(Settings.tiny(), 3);
+  @ParameterizedTest
+  @CsvSource({"3600000", "-172800000"})
+  void aPairTellsNoTimeIfOneClockWentWrongWhileBothWereDown(long skewMillis) {
+    var scene = new Scene(start(Settings.tiny(), 3));
+    Rig rig = scene.rig;
     rig.cluster().remove(rig.health().inLedger("member").getFirst());
     rig.health().awaitPair(rig.world().nowNanos());
     List<Member> pair = List.copyOf(rig.cluster().members());
     pair.forEach(node -> node.host().losePower());
-    pair.getFirst().host().skewWallClock(3_600_000);
-    assertTrue(rig.world().runUntil(() -> pair.stream().allMatch(Member::isReady), 30 * SECONDS));
+    pair.getFirst().host().skewWallClock(skewMillis);
+    assertTrue(rig.world().runUntil(() -> {
+      pair.forEach(node -> isReadyAndNeverWrong(rig, node));
+      return pair.stream().allMatch(Member::isReady);
+    }, 30 * SECONDS));
+    assertServeWithoutATime(scene);
+
+    pair.getFirst().host().skewWallClock(0);
+    rig.world().runFor(2 * SECONDS);
     assertAllShow(rig, 0, 3);
+  }
+
+  @Test
+  void norDoesAnyNodeWhileTheMembersClocksHaveDriftedApart() {
+    var scene = new Scene(start(Settings.tiny(), 5));
+    List<Member> drifting = scene.rig.health().inLedger("member");
+    for (int i = 0; i < drifting.size(); i++) {
+      for (int step = 0; step < 50 * (i + 1); step++) {
+        drifting.get(i).host().pause();
+        scene.world.runFor(SECONDS / 10);
+        drifting.get(i).host().hideFromMonotonicClock(SECONDS / 10);
+        drifting.get(i).host().skewWallClock(-100L * (step + 1));
+        drifting.get(i).host().resume();
+        scene.world.runFor(SECONDS / 10);
+      }
+    }
+    scene.world.runFor(3 * SECONDS);
+    assertServeWithoutATime(scene);
+
+    drifting.getFirst().host().skewWallClock(0);
+    scene.world.runFor(3 * SECONDS);
+    assertAllShow(scene.rig, 0, 3);
+  }
+
+  private static void assertServeWithoutATime(Scene scene) {
+    Set<Flow.Urgency> urgencies = watchUrgencies(scene);
+    for (int look = 0; look < 30; look++) {
+      for (Member node : scene.nodes()) {
+        var service = node.service().orElseThrow();
+        Refusal refusal = assertThrows(Refusal.class, service::now);
+        assertEquals(Refusal.Reason.UNAVAILABLE, refusal.reason());
+        assertTrue(refusal.getMessage().contains("clocks"), refusal::getMessage);
+        assertTrue(service.latestNow().toEpochMilli() > scene.world.nowMillis() - 1_000);
+      }
+      scene.world.runFor(SECONDS / 10);
+    }
+    for (Member node : scene.nodes()) {
+      scene.write(node, scene.newReadings(1));
+      scene.ask(node);
+    }
+    assertEquals(Set.of(Flow.Urgency.LIVE), urgencies);
+  }
+
+  private static Set<Flow.Urgency> watchUrgencies(Scene scene) {
+    var urgencies = new HashSet<Flow.Urgency>();
+    scene.swallow((_, message) -> {
+      if (message instanceof Append append) {
+        urgencies.add(append.flow().urgency());
+      }
+      return false;
+    });
+    return urgencies;
   }
 
   @Test
