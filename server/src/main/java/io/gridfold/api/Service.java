@@ -125,6 +125,9 @@ public interface Service extends Changes {
   /** What this node knows of the cluster. It works without a majority too. */
   CompletableFuture<ClusterStatus> status();
 
+  /** Why the node must not be stopped just now, in sentences. None if it may be. */
+  CompletableFuture<List<String>> obstaclesToStopping(String node);
+
   /** Founds a cluster unless a founder or seed knows of one, and gives its id. */
   CompletableFuture<String> bootstrap();
 

@@ -50,11 +50,11 @@ public sealed interface ControlMessage extends Message {
    */
   record TellHistory(History history) implements ControlMessage {}
 
-  /** A node that has yet to read its files asks whether another can take the clients meanwhile. */
-  record AskReady(long call) implements ControlMessage {}
+  /** A {@link StopCheck} asks a node how it is. */
+  record AskBeat(long call) implements ControlMessage {}
 
-  /** Answers {@link AskReady}: whether the sender has been ready since its start. */
-  record TellReady(long call, boolean ready) implements ControlMessage, Reply {}
+  /** Answers {@link AskBeat}, with no loads or samples. */
+  record TellBeat(long call, Heartbeat beat) implements ControlMessage, Reply {}
 
   /** Asks the leader what it knows. */
   record AskStatus(long call) implements ControlMessage {}

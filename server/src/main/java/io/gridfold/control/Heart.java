@@ -1,10 +1,13 @@
 package io.gridfold.control;
 
+import io.gridfold.control.ControlMessage.AskBeat;
 import io.gridfold.control.ControlMessage.Heartbeats;
+import io.gridfold.control.ControlMessage.TellBeat;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.DiskReserve;
+import io.gridfold.intake.IntakeReplica;
 import io.gridfold.intake.TrafficSampler;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Feature;
@@ -119,10 +122,18 @@ public final class Heart {
     passer.soon();
   }
 
+  /** Answers once the buffer has been checked for every chunk that was committed before the ask. */
+  public void onAskBeat(NodeId from, AskBeat ask) {
+    Runnable tell =
+        () -> {
+          if (!isSilent()) {
+            context.send(from, new TellBeat(ask.call(), next(null, List.of())));
+          }
+        };
+    context.freshness().fresh(_ -> context.loop().schedule(IntakeReplica.NOTICE_NANOS, tell));
+  }
+
   private void beat() {
-    Holdings holdings = Holdings.of(context, tiles);
-    boolean whole = othersCaughtUp.getAsBoolean();
-    caughtUp = caughtUp || (holdings.caughtUp() && whole);
     Loads loads = null;
     boolean allLoads = !Objects.equals(toldLeader, context.view().leader());
     if (allLoads
@@ -132,32 +143,40 @@ public final class Heart {
       loads = tiles.reportLoads(allLoads);
       toldLeader = context.view().leader();
     }
-    var beat =
-        new Heartbeat(
-            context.self(),
-            context.view().incarnation(),
-            ++sequence,
-            context.view().cut(),
-            caughtUp,
-            whole,
-            holdings,
-            reserve.freeBytes(),
-            context.env().wallClock().millis(),
-            loads,
-            sampler.take(),
-            Feature.LEVEL,
-            warnings(),
-            tokensDigest);
+    Heartbeat beat = next(loads, sampler.take());
     // A relay would hide from the leader that the two cannot reach each other.
     boolean relayed = relays.isLeaf() && !context.missesLeader();
     NodeId to = relayed ? relays.parent() : context.view().leader();
     isolation.advance(periodNanos(context));
-    boolean silent =
-        isolation.isCutOff() || (aside && !context.self().equals(context.view().leader()));
-    if (to != null && !silent) {
+    if (to != null && !isSilent()) {
       context.send(to, new Heartbeats(List.of(beat), relayed));
     }
     beater.later();
+  }
+
+  private boolean isSilent() {
+    return isolation.isCutOff() || (aside && !context.self().equals(context.view().leader()));
+  }
+
+  private Heartbeat next(@Nullable Loads loads, List<TrafficSampler.Sample> samples) {
+    Holdings holdings = Holdings.of(context, tiles);
+    boolean whole = othersCaughtUp.getAsBoolean();
+    caughtUp = caughtUp || (holdings.caughtUp() && whole);
+    return new Heartbeat(
+        context.self(),
+        context.view().incarnation(),
+        ++sequence,
+        context.view().cut(),
+        caughtUp,
+        whole,
+        holdings,
+        reserve.freeBytes(),
+        context.env().wallClock().millis(),
+        loads,
+        samples,
+        Feature.LEVEL,
+        warnings(),
+        tokensDigest);
   }
 
   private void passOn() {

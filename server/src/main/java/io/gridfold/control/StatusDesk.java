@@ -8,6 +8,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.Peers;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +39,10 @@ public final class StatusDesk {
                     reply != null
                         ? reply.status()
                         : builder(new LastHeartbeats(context)).withoutLeader(ownWarnings)));
+  }
+
+  public void checkStop(NodeId node, CompletableFuture<List<String>> obstacles) {
+    new StopCheck(context, node, obstacles).start();
   }
 
   /** A leader that has been replaced may not know it, so the status needs a fresh cut. */

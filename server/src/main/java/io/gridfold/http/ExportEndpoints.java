@@ -6,7 +6,6 @@ import io.gridfold.input.BackupWriter;
 import io.gridfold.input.CsvExport;
 import io.gridfold.input.CsvStream;
 import io.gridfold.reading.Box;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,8 @@ record ExportEndpoints(Service service) {
   void readings(Exchange exchange, Parameters parameters) {
     String dataset = parameters.dataset();
     Scope scope = Scope.parse(parameters);
-    List<Box> boxes = scope.area().boxes(TimeRange.parse(parameters, parameters.nowMillis(service)));
+    List<Box> boxes =
+        scope.area().boxes(TimeRange.parse(parameters, parameters.nowMillis(service)));
     exchange.permit.claim(scope, 1);
     scope.lease(exchange.lease);
     var csv = new CsvStream();

@@ -14,7 +14,6 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.InstantSource;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -38,12 +37,10 @@ public final class HttpServer implements AutoCloseable {
 
   /** Binds, and serves until closed. */
   public static HttpServer start(HttpSettings settings, Service service) throws IOException {
-    return new HttpServer(
-        settings, service, HttpLimits.forMemory(settings.memoryBytes()));
+    return new HttpServer(settings, service, HttpLimits.forMemory(settings.memoryBytes()));
   }
 
-  HttpServer(HttpSettings settings, Service service, HttpLimits limits)
-      throws IOException {
+  HttpServer(HttpSettings settings, Service service, HttpLimits limits) throws IOException {
     var address = new InetSocketAddress(InetAddress.getByName(settings.host()), settings.port());
     shared = new Shared(settings, settings.meters(), limits, service);
     tls = settings.tls();

@@ -1,8 +1,8 @@
 package io.gridfold.http;
 
-import io.gridfold.api.Service;
 import static io.gridfold.input.BadInputException.quote;
 
+import io.gridfold.api.Service;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -59,7 +59,8 @@ record Parameters(String name, Map<String, String> values) {
   }
 
   boolean isRelativeToNow() {
-    return QueryTimes.isRelative(values.getOrDefault("from", "")) || QueryTimes.isRelative(values.getOrDefault("to", ""));
+    return QueryTimes.isRelative(values.getOrDefault("from", ""))
+        || QueryTimes.isRelative(values.getOrDefault("to", ""));
   }
 
   /** The time by which to read {@code from} and {@code to}. Absolute ones need no agreed time. */

@@ -12,7 +12,6 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import io.gridfold.api.Service;
 import io.gridfold.input.InputOptions;
 import io.netty.handler.codec.http.HttpMethod;
-import java.time.InstantSource;
 import java.util.List;
 
 /** The table of everything that a node serves. */
@@ -22,8 +21,7 @@ final class Routes {
 
   private Routes() {}
 
-  static List<Route> of(
-      HttpSettings settings, Service service, Shared shared) {
+  static List<Route> of(HttpSettings settings, Service service, Shared shared) {
     var writes = new WriteEndpoint(service, shared.meters, service::latestNow);
     var watches = new WatchEndpoint(service, shared);
     var exports = new ExportEndpoints(service);
@@ -38,7 +36,8 @@ final class Routes {
     Route.Endpoint regions =
         (exchange, parameters) -> {
           exchange.timeWith(shared.meters.aggregateNanos);
-          AggregateQuery.parse(parameters, parameters.nowMillis(service)).serveBody(exchange, service);
+          AggregateQuery.parse(parameters, parameters.nowMillis(service))
+              .serveBody(exchange, service);
         };
     Route.Endpoint grid =
         (exchange, parameters) -> {
@@ -66,6 +65,7 @@ final class Routes {
         new Route(GET, "/v1/token", READ, NONE, (e, _) -> TokenEndpoints.describe(e))
             .forNarrowedToo(),
         new Route(GET, "/v1/status", READ, NONE, (e, _) -> status.status(e)),
+        new Route(GET, "/v1/nodes/{name}/may-stop", READ, NONE, status::mayStop),
         new Route(PUT, DATASET, ADMIN, List.of("retention"), admin::create),
         new Route(PUT, DATASET + "/retention", ADMIN, NONE, admin::setRetention).readingBody(),
         new Route(DELETE, DATASET, ADMIN, NONE, admin::delete),

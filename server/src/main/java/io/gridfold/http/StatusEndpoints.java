@@ -50,6 +50,14 @@ record StatusEndpoints(Service service, Shared shared, Supplier<String> metricsT
         });
   }
 
+  void mayStop(Exchange exchange, Parameters parameters) {
+    record Verdict(boolean mayStop, List<String> obstacles) {}
+    exchange.await(
+        service.obstaclesToStopping(parameters.name()),
+        found ->
+            exchange.replyJson(Json.MAPPER.writeValueAsBytes(new Verdict(found.isEmpty(), found))));
+  }
+
   void datasets(Exchange exchange) {
     exchange.await(
         service.datasets(),

@@ -6,7 +6,6 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -118,11 +117,7 @@ final class Watch {
             (event, failure) -> {
               asked = null;
               if (!streams.isEmpty()) {
-                send(
-                    audience,
-                    failure == null
-                        ? event
-                        : errorEvent(failure));
+                send(audience, failure == null ? event : errorEvent(failure));
               }
             },
             key.loop());

@@ -2,7 +2,6 @@ package io.gridfold.http;
 
 import io.gridfold.api.Service;
 import io.netty.channel.ChannelOption;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -21,6 +21,10 @@ import java.util.stream.LongStream;
  */
 public final class IntakeReplica {
   private static final long CHECK_NANOS = 200 * Tuning.MILLIS;
+
+  /** {@link #isWhole} covers a chunk after two checks, and so this long after its cut. */
+  public static final long NOTICE_NANOS = CHECK_NANOS * 5 / 2;
+
   private static final int FETCH_CHUNKS = 256;
 
   /** How far one stream has been checked. */

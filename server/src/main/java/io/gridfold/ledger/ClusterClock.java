@@ -6,7 +6,6 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.LedgerMessage.AskClock;
 import io.gridfold.ledger.LedgerMessage.TellClock;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -89,12 +88,14 @@ public final class ClusterClock {
 
   /** The time, or in a dispute the earliest that it may be. */
   public Instant earliest() {
-    return Instant.ofEpochMilli(dispute instanceof Dispute apart ? runningMillis() + apart.earliest : millis());
+    return Instant.ofEpochMilli(
+        dispute instanceof Dispute apart ? runningMillis() + apart.earliest : millis());
   }
 
   /** The time, or in a dispute the latest that it may be. */
   public Instant latest() {
-    return Instant.ofEpochMilli(dispute instanceof Dispute apart ? runningMillis() + apart.latest : millis());
+    return Instant.ofEpochMilli(
+        dispute instanceof Dispute apart ? runningMillis() + apart.latest : millis());
   }
 
   private long millis() {
@@ -110,7 +111,7 @@ public final class ClusterClock {
             ask.askedAtNanos(),
             context.env().wallClock().millis(),
             agreedOffset == null ? null : millis(),
- known && dispute instanceof Dispute apart ? apart.plus(runningMillis()) : null));
+            known && dispute instanceof Dispute apart ? apart.plus(runningMillis()) : null));
   }
 
   public void onTell(NodeId from, TellClock tell) {
@@ -175,13 +176,17 @@ public final class ClusterClock {
       boolean refuted =
           clocks.length == voters().size() && before != null && near(before, clocks) == 0;
       agreedOffset = refuted ? null : before;
-      dispute = agreedOffset instanceof Long kept && allKept(kept) ? null : new Dispute(clocks[0], clocks[clocks.length - 1]);
+      dispute =
+          agreedOffset instanceof Long kept && allKept(kept)
+              ? null
+              : new Dispute(clocks[0], clocks[clocks.length - 1]);
     }
   }
 
   /** A clock that drifts or stands still takes the time that its machine has kept with it. */
   private boolean allKept(long offset) {
-    return heard.values().stream().allMatch(other -> other.agreed == null || isNear(other.agreed, offset));
+    return heard.values().stream()
+        .allMatch(other -> other.agreed == null || isNear(other.agreed, offset));
   }
 
   /** The time on which most voters agree, once this node allows for what it knows of its clock. */

@@ -67,7 +67,6 @@ record MessageRouter(
           sequencer.receive(forLeader);
         }
       }
-      case ControlMessage.AskReady ask -> roles.onAskReady(from, ask);
       case ControlMessage.AskSeen _ -> revival.onAsk(from);
       case ControlMessage.TellSeen seen -> revival.onTell(from, process, seen);
       case ControlMessage.TellHistory told -> fence.onHistory(from, process, told.history());
@@ -132,6 +131,7 @@ record MessageRouter(
       case TileMessage.Verify verify -> roles.tiles.verify(verify.tiles());
       case ControlMessage.AskReach ask -> sequencer.onAskReach(from, ask);
       case ControlMessage.TellReach tell -> sequencer.onTellReach(from, tell);
+      case ControlMessage.AskBeat ask -> roles.heart.onAskBeat(from, ask);
       case ControlMessage.AskLoads _ -> roles.heart.onAskLoads();
       case TileMessage.AskSearches ask -> roles.onAskSearches(from, ask);
       case TileMessage.AskCopy ask -> roles.copies.onAskCopy(from, ask);

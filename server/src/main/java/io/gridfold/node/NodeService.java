@@ -7,6 +7,7 @@ import io.gridfold.api.MergeStage;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.env.Env;
+import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.ClusterClock;
 import io.gridfold.ledger.LeaderMessage.AdminCommand;
@@ -39,8 +40,6 @@ final class NodeService implements Service {
   private static final int EARLY_QUERIES_A_CORE = 48;
 
   private static final String STARTING = "this node is starting";
-  private static final String CHECKING =
-      "this node serves, but is checking its files, of which there is only one other copy";
 
   /** What the process has to warn of, beside what the node itself finds. */
   volatile List<String> warnings = List.of();
@@ -95,11 +94,9 @@ final class NodeService implements Service {
                 caughtUp = true;
               }
               checkedAtNanos = env.loop().nanoTime();
-              boolean warm = serves && whileWarming == null;
-              ready = warm && started.roles.firstScrub.isOver();
+              ready = serves && whileWarming == null;
               started.roles.setReady(ready);
-              whyUnready =
-                  !level ? started.whyUnready() : warm ? CHECKING : "this node is warming up";
+              whyUnready = level ? "this node is warming up" : started.whyUnready();
               started.roles.heart.setWarnings(
                   Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);
@@ -229,6 +226,12 @@ final class NodeService implements Service {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     return onLoop((node, done) -> node.statusDesk.status(node.ownWarnings(), done::complete));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> obstaclesToStopping(String name) {
+    var leaver = new NodeId(name);
+    return onLoop((node, done) -> node.statusDesk.checkStop(leaver, done));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.gridfold.node;
 
 import io.gridfold.api.Export;
-import io.gridfold.control.ControlMessage;
 import io.gridfold.control.Heart;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.DiskReserve;
@@ -60,7 +59,6 @@ final class Roles {
   final ProgressReports progress;
   final CopyServer copies;
   final Rehearsal rehearsal;
-  final FirstScrub firstScrub;
 
   /** Whether the node has told its clients that it is ready. */
   private boolean ready;
@@ -100,7 +98,6 @@ final class Roles {
         new WriteGateway(context, commands, sampler, memory, tiles.batchGap(), clock::earliest);
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
-    firstScrub = new FirstScrub(context, tiles);
     queries = new QueryGateway(context, tiles, reads.aggregator());
     aggregates = new ShortPath(context, reads, queries);
     heart =
@@ -130,11 +127,6 @@ final class Roles {
     if (ready) {
       firstReadyAtCut = Math.min(firstReadyAtCut, context.view().cut());
     }
-  }
-
-  /** One of a pair is unready while the other restarts, and ready again as soon as that is back. */
-  void onAskReady(NodeId from, ControlMessage.AskReady ask) {
-    context.send(from, new ControlMessage.TellReady(ask.call(), firstReadyAtCut != Long.MAX_VALUE));
   }
 
   /** Nodes that start together are equally cold, so none rehearses for another. */

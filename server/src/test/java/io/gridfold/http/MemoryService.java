@@ -1,6 +1,5 @@
 package io.gridfold.http;
 
-import java.time.InstantSource;
 import io.gridfold.api.Changes;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.api.Export;
@@ -17,6 +16,7 @@ import io.gridfold.reading.Totals;
 import io.gridfold.region.Geometry;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -295,6 +295,11 @@ final class MemoryService implements Service {
     return CompletableFuture.completedFuture(
         new ClusterStatus(
             "a", true, cut, 3, 100, List.of(node), 1, List.of(tile), List.of("One copy.")));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> obstaclesToStopping(String node) {
+    return answer(() -> List.of("The ledger would have no majority of sound members."));
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
-import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +45,7 @@ class OpenApiTest {
       setRetention||{"retention":"30d"}
       datasets||
       status||
+      mayStop||
       token||
       noteRestore|cut=7&datasets=2|
       bootstrap||

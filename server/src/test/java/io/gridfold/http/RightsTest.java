@@ -32,6 +32,7 @@ class RightsTest {
       POST /v1/datasets/{name}/watch read
       GET /v1/datasets read
       GET /v1/status read
+      GET /v1/nodes/{name}/may-stop read
       GET /v1/token read
       POST /v1/restores write
       GET /v1/page-settings read

@@ -86,8 +86,7 @@ class ScopeTest {
   private final HttpSettings settings = TestNode.settings(null, Tokens.NONE, 1);
   private final Shared shared =
       new Shared(settings, settings.meters(), TestNode.LIMITS, node.service);
-  private final List<Route> routes =
-      Routes.of(settings, node.service, shared);
+  private final List<Route> routes = Routes.of(settings, node.service, shared);
 
   private static Tokens tokens(String options) {
     var lines = new ArrayList<>(List.of("admin admin" + PAD));

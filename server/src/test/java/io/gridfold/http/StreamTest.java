@@ -68,6 +68,26 @@ class StreamTest {
   }
 
   @Test
+  void whileTheClocksDisagreeOnlyWhatUsesNowIsRefused() throws IOException {
+    String pieces = "/pieces?level=24&pieces=0_0&";
+    try (RawClient client = node.connect()) {
+      client.get(WATCH).reply();
+      node.service.clocksDisagree = true;
+      awaitEvent(client, "the clocks disagree");
+      node.get(WATCH).refused(503, "clocks");
+      node.get(SPEED + pieces + "window=10m").refused(503, "clocks");
+      for (String query : List.of("/aggregate?", "/grid?", "/readings?", pieces)) {
+        node.get(SPEED + query + "from=now-10m").refused(503, "clocks");
+        node.get(SPEED + query + "from=0&to=now/d").refused(503, "clocks");
+        assertEquals(200, node.get(SPEED + query + "from=2027-01-05T07:00:00Z").status());
+      }
+      node.write("b,1799136000000,1,2,3\n").ok();
+      node.service.clocksDisagree = false;
+      awaitEvent(client, "\"count\":2");
+    }
+  }
+
+  @Test
   void aWatchThatJoinsDuringATickIsNotSentThatOlderAnswer() throws Exception {
     try (RawClient first = node.connect();
         RawClient late = node.connect()) {

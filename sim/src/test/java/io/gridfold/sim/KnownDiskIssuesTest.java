@@ -40,45 +40,6 @@ final class KnownDiskIssuesTest {
     assertShowsNoFewerThan(12, fork.founder);
   }
 
-  @Test
-  void aReadyNodeOfAPairHasASoundCopy() {
-    damageOneOfAPairAndEmptyTheOther(false);
-  }
-
-  @Test
-  @ExpectedToFail("no sound copy is left")
-  void theFirstReadyNodeOfARestartedPairHasASoundCopy() {
-    damageOneOfAPairAndEmptyTheOther(true);
-  }
-
-  private void damageOneOfAPairAndEmptyTheOther(boolean bothRestart) {
-    scene = new Scene(1, Scene.oneTile().with("copyBytesPerSecond", 1L << 12), 3);
-    Member damaged = scene.nodes().get(0);
-    Member emptied = scene.nodes().get(1);
-    for (int i = 0; i < 40; i++) {
-      scene.write(emptied, scene.newReadings(20));
-    }
-    scene.awaitTrim();
-    stop(scene.nodes().get(2));
-    scene.rig.health().awaitPair(scene.world.nowNanos());
-
-    damaged.host().crash();
-    if (bothRestart) {
-      emptied.prepareWith(node -> node.beginWarmUp(_ -> {}));
-      emptied.host().crash();
-    }
-    SimDisk disk = damaged.host().disk();
-    disk.flipBit(
-        disk.paths().stream().filter(path -> path.endsWith(".segment")).findFirst().orElseThrow());
-    assertTrue(scene.world.runUntil(damaged::isReady, 600 * SECONDS));
-    emptied.prepareWith(_ -> {});
-    emptied.host().crash();
-    emptied.host().disk().wipe();
-    assertTrue(scene.world.runUntil(emptied::isReady, 120 * SECONDS), "no sound copy is left");
-    scene.export(emptied);
-    scene.rig.history().check();
-  }
-
   /** A refusal passes, and so does a stop. Each batch has a marker beside its readings. */
   private void assertShowsNoFewerThan(long readings, Member node) {
     scene.world.runFor(30 * SECONDS);
@@ -91,10 +52,5 @@ final class KnownDiskIssuesTest {
             assertEquals(readings, answer.join().totals().getFirst().count(0), STALE);
           }
         });
-  }
-
-  private void stop(Member node) {
-    scene.rig.cluster().holdDown(node);
-    node.host().crash();
   }
 }

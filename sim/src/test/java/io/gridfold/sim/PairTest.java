@@ -114,7 +114,7 @@ final class PairTest {
 
   /** Reading the files takes minutes here. A balancer needs one node meanwhile. */
   @Test
-  void oneOfARestartedPairIsReadyAtOnceAndBothServe() {
+  void aRestartedPairIsReadyAndServesBeforeItHasCheckedItsFiles() {
     start(Scene.oneTile().with("copyBytesPerSecond", 1L << 8).with("scrubNanos", NEVER));
     for (int i = 0; i < 40; i++) {
       scene.write(leader, scene.newReadings(20));
@@ -123,20 +123,12 @@ final class PairTest {
     leave();
     health.awaitPair(scene.world.nowNanos());
     List.of(leader, other).forEach(node -> node.host().crash());
-    assertTrue(scene.world.runUntil(() -> leader.isReady() || other.isReady(), 5 * SECONDS));
-
-    Member ready = leader.isReady() ? leader : other;
-    Member checking = leader.isReady() ? other : leader;
-    scene.rig.cluster().holdDown(checking);
-    checking.host().crash();
-    scene.world.runFor(5 * SECONDS);
-    scene.rig.cluster().release(checking);
-    assertFalse(scene.world.runUntil(checking::isReady, 5 * SECONDS));
-    assertTrue(checking.service().orElseThrow().whyUnready().contains("checking its files"));
-    scene.write(checking, scene.newReadings(5));
-    scene.export(checking);
-    ready.host().crash();
-    assertTrue(scene.world.runUntil(checking::isReady, 5 * SECONDS));
+    assertTrue(scene.world.runUntil(() -> leader.isReady() && other.isReady(), 5 * SECONDS));
+    for (Member node : List.of(leader, other)) {
+      scene.write(node, scene.newReadings(5));
+      scene.export(node);
+    }
+    health.await(() -> health.warns("still checking their files"), "the status does not say so");
   }
 
   /** It is up, and stores chunks, but cannot be given its vote back. */

@@ -1,9 +1,9 @@
 package io.gridfold.sim;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.api.Refusal;
@@ -131,10 +131,14 @@ class WrongClockTest {
     List<Member> pair = List.copyOf(rig.cluster().members());
     pair.forEach(node -> node.host().losePower());
     pair.getFirst().host().skewWallClock(skewMillis);
-    assertTrue(rig.world().runUntil(() -> {
-      pair.forEach(node -> isReadyAndNeverWrong(rig, node));
-      return pair.stream().allMatch(Member::isReady);
-    }, 30 * SECONDS));
+    assertTrue(
+        rig.world()
+            .runUntil(
+                () -> {
+                  pair.forEach(node -> isReadyAndNeverWrong(rig, node));
+                  return pair.stream().allMatch(Member::isReady);
+                },
+                30 * SECONDS));
     assertServeWithoutATime(scene);
 
     pair.getFirst().host().skewWallClock(0);

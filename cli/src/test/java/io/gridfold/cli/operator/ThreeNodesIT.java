@@ -80,7 +80,12 @@ class ThreeNodesIT {
       cluster.signal(0, "TERM");
       Gridfold.await("node 0 to stop", () -> !cluster.process(0).isAlive());
       assertTrue(Files.readString(cluster.log(0)).contains("Stopped."));
+      Gridfold.await(
+          "leave to stop", () -> Gridfold.run("status", "--may-stop=node-2", url).status() == 0);
       cluster.kill(2);
+      var refused = Gridfold.run("status", "--may-stop=node-3", url);
+      assertEquals(1, refused.status());
+      assertTrue(refused.out().contains("Node node-2 does not answer."), refused.out());
       cluster.write(1, "speed", readings.next(1000));
       readings.assertAllIn(cluster.totals(3, "speed"));
 

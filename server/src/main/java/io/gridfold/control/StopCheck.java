@@ -1,0 +1,162 @@
+package io.gridfold.control;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.control.ControlMessage.AskBeat;
+import io.gridfold.control.ControlMessage.TellBeat;
+import io.gridfold.env.NodeId;
+import io.gridfold.env.Tuning;
+import io.gridfold.ledger.ClusterMap;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.ledger.Voters;
+import io.gridfold.peer.Peers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what speaks against stopping one node. Without it, every reading must have two checked
+ * copies and the ledger a majority, and no other node may be at fault. Each is asked anew, since
+ * the leader's heartbeats still show a node that has just stopped. Owned by the main loop.
+ */
+final class StopCheck {
+  private static final long ANSWER_NANOS = 2 * Tuning.SECONDS;
+  private static final int NAMED_NODES = 10;
+
+  private final Context context;
+  private final NodeId leaver;
+  private final CompletableFuture<List<String>> done;
+  private final LastHeartbeats heartbeats;
+  private int awaited;
+
+  /** {@code done} gets a sentence for each obstacle. */
+  StopCheck(Context context, NodeId leaver, CompletableFuture<List<String>> done) {
+    this.context = context;
+    this.leaver = leaver;
+    this.done = done;
+    heartbeats = new LastHeartbeats(context);
+  }
+
+  void start() {
+    context
+        .loop()
+        .schedule(
+            Tuning.REQUEST_NANOS,
+            () ->
+                refuse(
+                    Refusal.Reason.UNAVAILABLE,
+                    "this node reaches no majority of the ledger's members, so stop no node"));
+    context.freshness().fresh(_ -> askAll());
+  }
+
+  private void askAll() {
+    if (context.map().node(leaver) == null) {
+      refuse(Refusal.Reason.NOT_FOUND, "there is no node named " + leaver);
+      return;
+    }
+    var asked = others().stream().filter(NodeInfo::isUp).toList();
+    awaited = asked.size() + 1;
+    for (NodeInfo node : asked) {
+      context
+          .peers()
+          .call(
+              node.id(),
+              AskBeat::new,
+              TellBeat.class,
+              ANSWER_NANOS,
+              Peers.GiveUp.AT_TIMEOUT,
+              this::onAnswer);
+    }
+    onAnswer(null);
+  }
+
+  private void onAnswer(@Nullable TellBeat answer) {
+    if (answer != null) {
+      heartbeats.take(answer.beat());
+    }
+    if (--awaited == 0) {
+      context.freshness().fresh(_ -> done.complete(obstacles()));
+    }
+  }
+
+  private List<String> obstacles() {
+    ClusterMap map = context.map();
+    var obstacles = new ArrayList<String>();
+    Set<NodeId> onDuty = Membership.onDuty(map, List.of());
+    for (NodeInfo node : others()) {
+      if (onDuty.contains(node.id())
+          && node.health() != NodeInfo.Health.GIVEN_UP
+          && obstacles.size() < NAMED_NODES
+          && fault(node.id()) instanceof String fault) {
+        obstacles.add("Node " + node.id() + " " + fault + ".");
+      }
+    }
+    if (ledgersObstacle() instanceof String obstacle) {
+      obstacles.add(obstacle);
+    }
+    long thin =
+        map.tiles().stream()
+            .filter(tile ->
+                !hasTwoCopies(tile.replicas(), node -> heartbeats.held(node, tile))
+                    && !tile.isPlanned())
+            .count();
+    if (thin > 0) {
+      obstacles.add(
+          "%d of %d tiles would not have two checked copies."
+              .formatted(thin, map.tiles().size() - map.plannedTiles().size()));
+    }
+    if (!map.streams().stream().allMatch(stream -> hasTwoCopies(stream.replicas(), _ -> true))) {
+      obstacles.add("Some of the intake buffer would not have two copies.");
+    }
+    return obstacles;
+  }
+
+  private @Nullable String ledgersObstacle() {
+    Voters voters = context.map().header().voters();
+    if (!voters.next().isEmpty()
+        || voters.raft() == null
+        || !Set.copyOf(voters.raft().voters()).equals(Set.copyOf(voters.current()))) {
+      return "The ledger's members are changing.";
+    }
+    if (voters.current().stream().filter(this::isSound).count()
+        < Voters.majority(voters.current().size())) {
+      return "The ledger would have no majority of sound members.";
+    }
+    return context.freshness().canCommit() ? null : "The ledger has no leader.";
+  }
+
+  private boolean hasTwoCopies(List<NodeId> replicas, Predicate<NodeId> holds) {
+    var copies =
+        context.map().dependable(replicas).stream().filter(this::isSound).filter(holds).toList();
+    return copies.size() >= 2 && context.map().isSpread(copies);
+  }
+
+  /** The leaver is not asked, and so never is. */
+  private boolean isSound(NodeId node) {
+    return fault(node) == null;
+  }
+
+  private @Nullable String fault(NodeId node) {
+    if (!(heartbeats.last(node) instanceof Heartbeat beat)) {
+      return "does not answer";
+    }
+    if (heartbeats.isFull(node)) {
+      return "has a full disk";
+    }
+    if (!beat.ready() || !beat.whole()) {
+      return "is catching up";
+    }
+    return beat.holdings().unchecked() > 0 ? "is still checking its files" : null;
+  }
+
+  private List<NodeInfo> others() {
+    return context.map().nodes().stream().filter(node -> !node.id().equals(leaver)).toList();
+  }
+
+  private void refuse(Refusal.Reason reason, String why) {
+    done.completeExceptionally(new Refusal(reason, why));
+  }
+}

@@ -1,0 +1,174 @@
+package io.gridfold.sim;
+
+import static io.gridfold.env.Tuning.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.api.Refusal;
+import io.gridfold.intake.IntakeMessage;
+import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
+import io.gridfold.sim.world.SimDisk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator stops a node only when the cluster allows it, and then may even empty its disk. */
+class MayStopTest {
+  private Scene scene;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherOfAPairMayStopUntilADamagedFileIsMendedAndAThirdIsBack(boolean bothRestart) {
+    startWithSlowCopies();
+    Member damaged = scene.nodes().get(0);
+    Member emptied = scene.nodes().get(1);
+    Member third = scene.nodes().get(2);
+    stop(third);
+    scene.rig.health().awaitPair(scene.world.nowNanos());
+
+    restartDamaged(damaged);
+    if (bothRestart) {
+      emptied.host().crash();
+    }
+    assertTrue(scene.world.runUntil(damaged::isReady, 30 * SECONDS));
+    assertSays("no majority", damaged, emptied);
+    scene.rig.cluster().release(third);
+    emptyOnceAllowed(damaged, emptied, third);
+  }
+
+  @Test
+  void norOneOfThreeWhileAnotherHasYetToCheckItsFiles() {
+    startWithSlowCopies();
+    Member damaged = scene.nodes().get(0);
+    restartDamaged(damaged);
+    assertTrue(scene.world.runUntil(damaged::isReady, 30 * SECONDS));
+    assertSays("two checked copies", damaged, scene.nodes().get(1));
+    emptyOnceAllowed(damaged, scene.nodes().get(1), scene.nodes().get(2));
+  }
+
+  @Test
+  void norJustAfterAnotherHasStopped() {
+    scene = new Scene(1, Scene.oneTile(), 7);
+    List<Member> others = scene.rig.health().inLedger("none");
+    Member asked = others.getFirst();
+    scene.write(asked, scene.newReadings(20));
+    awaitLeave(asked, others.getLast());
+    Member gone = scene.rig.health().inLedger("member").getFirst();
+    stop(gone);
+    assertSays(gone.name() + " does not answer", asked, others.getLast());
+    assertEquals(List.of(), ask(asked, gone.name()).resultNow());
+    awaitLeave(asked, others.getLast());
+  }
+
+  @Test
+  void norWhileAnotherLacksAChunkThatWasJustAcknowledged() {
+    scene = new Scene(1, Scene.oneTile().with("checkpointNanos", 600 * SECONDS), 3);
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    for (Member lacking : scene.nodes()) {
+      Member leaver =
+          scene.nodes().stream().filter(node -> !node.equals(lacking)).findAny().orElseThrow();
+      awaitLeave(leaver, leaver);
+      scene.swallow((to, message) ->
+          to.equals(lacking.host())
+              && (message instanceof IntakeMessage.StoreChunk
+                  || message instanceof IntakeMessage.FetchedChunks));
+      scene.write(leaver, scene.newReadings(1));
+      assertSays("intake buffer", leaver, leaver);
+      scene.swallow((_, _) -> false);
+    }
+  }
+
+  @Test
+  void norALoneNode() {
+    scene = new Scene(1, Scene.oneTile(), 1);
+    assertSays("no majority", scene.rig.anyNode(), scene.rig.anyNode());
+  }
+
+  @Test
+  void anUnknownNameAndANodeWithoutAMajorityGetNoVerdict() {
+    scene = new Scene(1, Scene.oneTile(), 3);
+    Member asked = scene.nodes().getFirst();
+    assertEquals(
+        Refusal.Reason.NOT_FOUND, ((Refusal) ask(asked, "nobody").exceptionNow()).reason());
+    scene.nodes().subList(1, 3).forEach(this::stop);
+    assertEquals(
+        Refusal.Reason.UNAVAILABLE, ((Refusal) ask(asked, asked.name()).exceptionNow()).reason());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "2, 4", "3, 7"})
+  void everyDiskMayBeEmptiedInTurnUnderAFeed(long seed, int nodes) {
+    scene = new Scene(seed, Settings.tiny(), nodes);
+    for (int i = 0; i < nodes; i++) {
+      Member leaver = scene.nodes().get(i);
+      Member asked = scene.nodes().get((i + 1) % nodes);
+      scene.feed(asked, SECONDS / 2);
+      awaitLeave(asked, leaver);
+      empty(leaver);
+    }
+    scene.finish();
+  }
+
+  private void startWithSlowCopies() {
+    scene = new Scene(1, Scene.oneTile().with("copyBytesPerSecond", 1L << 12), 3);
+    for (int i = 0; i < 40; i++) {
+      scene.write(scene.nodes().get(1), scene.newReadings(20));
+    }
+    scene.awaitTrim();
+  }
+
+  private static void restartDamaged(Member node) {
+    node.host().crash();
+    SimDisk disk = node.host().disk();
+    disk.flipBit(segments(disk).getFirst());
+  }
+
+  private static List<String> segments(SimDisk disk) {
+    return disk.paths().stream().filter(path -> path.endsWith(".segment")).toList();
+  }
+
+  /** The third loses its segments too, so all rests on the one that was damaged. */
+  private void emptyOnceAllowed(Member damaged, Member leaver, Member third) {
+    awaitLeave(damaged, leaver);
+    empty(leaver);
+    third.host().crash();
+    segments(third.host().disk()).forEach(third.host().disk()::loseFile);
+    assertTrue(scene.world.runUntil(leaver::isReady, 120 * SECONDS), "no sound copy is left");
+    scene.export(leaver);
+    scene.rig.history().check();
+  }
+
+  private void awaitLeave(Member asked, Member leaver) {
+    long endNanos = scene.world.nowNanos() + 600 * SECONDS;
+    for (var said = ask(asked, leaver.name());
+        said.isCompletedExceptionally() || !said.resultNow().isEmpty();
+        said = ask(asked, leaver.name())) {
+      assertTrue(scene.world.nowNanos() < endNanos, leaver + " may never stop");
+    }
+  }
+
+  private void assertSays(String words, Member asked, Member leaver) {
+    String said = String.join(" ", ask(asked, leaver.name()).resultNow());
+    assertTrue(said.contains(words), said);
+  }
+
+  private CompletableFuture<List<String>> ask(Member asked, String leaver) {
+    var obstacles = asked.service().orElseThrow().obstaclesToStopping(leaver);
+    assertTrue(scene.world.runUntil(obstacles::isDone, 5 * SECONDS));
+    return obstacles;
+  }
+
+  private static void empty(Member node) {
+    node.host().reboot();
+    node.host().disk().wipe();
+  }
+
+  private void stop(Member node) {
+    scene.rig.cluster().holdDown(node);
+    node.host().crash();
+  }
+}
