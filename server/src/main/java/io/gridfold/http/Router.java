@@ -23,7 +23,9 @@ final class Router {
   private record Path(String pattern, String name) {
     static Path of(String path) {
       for (String prefix : NAMED_PREFIXES) {
-        if (path.startsWith(prefix) && path.length() > prefix.length()) {
+        if (path.startsWith(prefix)
+            && path.length() > prefix.length()
+            && path.charAt(prefix.length()) != '/') {
           int slash = path.indexOf('/', prefix.length());
           int end = slash < 0 ? path.length() : slash;
           return new Path(

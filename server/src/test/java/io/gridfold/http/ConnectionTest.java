@@ -181,6 +181,7 @@ class ConnectionTest {
     node.send("PUT", "/v1/datasets/other", BODY).refused(400, "POST .../readings");
     node.send("GET", SPEED + "/aggregate", "bbox=3,3,4,4").refused(400, "in the URL");
     node.send("POST", "/v1/nodes/a/drain", "{}").refused(400, "no body");
+    node.send("POST", "/v1/nodes//drain", "").refused(404, "nothing at");
     node.send("PUT", SPEED + "/retention", "{\"retention\": null, \"retention\": \"1s\"}")
         .refused(400, "must be");
     String delete = "DELETE " + SPEED + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
