@@ -16,3 +16,5 @@ The guarantees' row for this is no step back: in 0.4.0 any node with a wrong clo
 **Cost.** One small file, on a node whose clock has been wrong.
 
 **Tests.** `WrongClockTest.alsoAfterBothHaveRestarted` and `theStatusOfAPairDoesNotBlameTheRightClock`.
+
+**Since 0.5.0** such a pair [refuses `now`](../clocks-without-a-majority.md).

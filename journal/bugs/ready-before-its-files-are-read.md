@@ -21,3 +21,5 @@ shows every tile healthy. `KnownDiskIssuesTest.theFirstReadyNodeOfARestartedPair
 **Cost.** In a pair, a restarted node is unready for about 80 minutes a terabyte, unless the other restarts or a third member comes. 0.4.0 ignores `AskReady`, and so is taken for ready.
 
 **Tests.** `KnownDiskIssuesTest.aReadyNodeOfAPairHasASoundCopy` and `PairTest.oneOfARestartedPairIsReadyAtOnceAndBothServe`.
+
+**Since 0.5.0** [`--may-stop`](../may-stop.md) replaces this fix, and closes what was left.
