@@ -99,10 +99,18 @@ class SlowCopyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 8000", "0, 1500", "2500, 1500", "4000, 700"})
-  void restartsBreedNoTiles(long downMillis, long upMillis) {
+  @CsvSource({
+    "1, 0, 8000, 1",
+    "1, 0, 1500, 1",
+    "1, 2500, 1500, 1",
+    "1, 4000, 700, 1",
+    "10, 2500, 5000, 2"
+  })
+  void restartsBreedNoTiles(int batches, long downMillis, long upMillis, int mostTiles) {
     var scene = new Scene(1, SETTINGS, 3);
-    scene.write(scene.rig.anyNode(), scene.newReadings(400));
+    for (int i = 0; i < batches; i++) {
+      scene.write(scene.rig.anyNode(), scene.newReadings(400));
+    }
     List<Member> nodes = scene.rig.health().inLedger("member");
     for (int i = 0; i < 8; i++) {
       scene.rig.cluster().holdDown(nodes.getLast());
@@ -111,7 +119,19 @@ class SlowCopyTest {
       scene.rig.cluster().release(nodes.getLast());
       scene.feed(nodes.getFirst(), upMillis * MILLIS);
     }
-    assertEquals(1, scene.status().tileCount());
+    assertTrue(scene.status().tileCount() <= mostTiles, scene.status().tiles()::toString);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "2"})
+  void anyNodeMayLosePowerWhileTheLastFilesAreFetched(int victim) {
+    Scene scene = loseAReplica(SETTINGS.with("copyBytesPerSecond", 32_768L), 4, 1L << 30);
+    var late = new ArrayList<Boolean>();
+    feedWithLateRows(scene, 1, new ArrayList<>(), late, () -> late.contains(false));
+    assertEquals(List.of(2, 3), healthyReplicas(scene));
+    scene.nodes().get(victim).host().losePower();
+    scene.finish();
+    scene.write(scene.rig.anyNode(), lateReadings(scene));
   }
 
   @Test
