@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.sim.cluster.Member;
-import io.gridfold.sim.world.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -107,7 +107,7 @@ final class PairTest {
     scene.swallow((_, _) -> false);
     assertTrue(scene.world.runUntil(absent::isReady, 10 * SECONDS));
     scene.rig.cluster().holdDown(leader);
-    leader.host().crash();
+    leader.host().reboot();
     scene.write(absent, scene.newReadings(5));
     scene.finish();
   }
@@ -122,7 +122,7 @@ final class PairTest {
     scene.awaitTrim();
     leave();
     health.awaitPair(scene.world.nowNanos());
-    List.of(leader, other).forEach(node -> node.host().crash());
+    List.of(leader, other).forEach(node -> node.host().reboot());
     assertTrue(scene.world.runUntil(() -> leader.isReady() && other.isReady(), 5 * SECONDS));
     for (Member node : List.of(leader, other)) {
       scene.write(node, scene.newReadings(5));
@@ -162,7 +162,7 @@ final class PairTest {
     scene.world.network().block(List.of(absent.host()), List.of(follower.host()));
     scene.rig.cluster().release(absent);
     scene.world.runFor(5 * SECONDS);
-    follower.host().crash();
+    follower.host().reboot();
     assertTrue(scene.world.runUntil(follower::isReady, 30 * SECONDS));
     scene.world.network().heal();
     scene.finish();
@@ -206,7 +206,7 @@ final class PairTest {
   }
 
   private static void empty(Member node) {
-    node.host().crash();
+    node.host().reboot();
     node.host().disk().wipe();
   }
 
