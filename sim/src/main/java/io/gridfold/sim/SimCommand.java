@@ -8,12 +8,15 @@ import io.gridfold.sim.drill.HistoryDrill;
 import io.gridfold.sim.drill.MergeDrills;
 import io.gridfold.sim.drill.ScaleDrill;
 import io.gridfold.sim.drill.SlowTileDrill;
+import io.gridfold.sim.load.LoadSweep;
 import io.gridfold.sim.steps.StepDrill;
 import io.gridfold.sim.world.TraceLogs;
 import io.gridfold.sim.world.World;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,7 +26,19 @@ import picocli.CommandLine.Option;
 public final class SimCommand implements Callable<Integer> {
   private static final Pattern RANGE = Pattern.compile("(-?\\d{1,18})\\.\\.(-?\\d{1,18})");
 
+  private static final String USUAL_SEEDS = "1..1000";
+
   private static final int FEED_ROWS_PER_SECOND = 400_000;
+
+  private record Range(long first, long last) {
+    static Range of(String text) {
+      Matcher range = RANGE.matcher(text);
+      if (!range.matches() || Long.parseLong(range.group(1)) > Long.parseLong(range.group(2))) {
+        throw new IllegalArgumentException("--seeds takes a range such as 1..1000, not " + text);
+      }
+      return new Range(Long.parseLong(range.group(1)), Long.parseLong(range.group(2)));
+    }
+  }
 
   private enum Drill {
     HOT_CELL,
@@ -39,15 +54,18 @@ public final class SimCommand implements Callable<Integer> {
     FULL_WRITERS,
     SLOW_TILE,
     STEPS,
-    HISTORY
+    HISTORY,
+    LOAD
   }
 
   @Option(
       names = "--seeds",
       paramLabel = "A..B",
       description =
-          "The seeds to run, both ends included. Negative ones have a crowd, and every twentieth seed brings its negative along (default: ${DEFAULT-VALUE}).")
-  private String seeds = "1..1000";
+          "The seeds to run, both ends included. Negative ones have a crowd, and every twentieth seed brings its negative along (default: "
+              + USUAL_SEEDS
+              + "). The load drill takes them too.")
+  private @Nullable String seeds;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one for each core).")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -77,7 +95,7 @@ public final class SimCommand implements Callable<Integer> {
   @Option(
       names = "--trials",
       paramLabel = "REGEX",
-      description = "For the steps drill: run only the trials whose name has a match.")
+      description = "For the steps and load drills: run only the trials whose name has a match.")
   private Pattern trials = Pattern.compile("");
 
   @Override
@@ -106,12 +124,20 @@ public final class SimCommand implements Callable<Integer> {
       case FULL_WRITERS -> CrowdDrills.fullWriters(world);
       case SLOW_TILE -> SlowTileDrill.run(world, 60);
       case STEPS -> runSteps(world.seed());
+      case LOAD -> runLoad(world.seed());
       case HISTORY -> HistoryDrill.run(world, 30);
     };
   }
 
   private Report runSteps(long oneSeed) {
     return new StepDrill(oneSeed, this::newWorld, trials.asPredicate(), System.out::println)
+        .run(trace ? 1 : threads);
+  }
+
+  private Report runLoad(long oneSeed) {
+    Range range = seeds == null ? new Range(oneSeed, oneSeed) : Range.of(seeds);
+    List<Long> all = LongStream.rangeClosed(range.first, range.last).boxed().toList();
+    return new LoadSweep(all, this::newWorld, trials.asPredicate(), System.out::println)
         .run(trace ? 1 : threads);
   }
 
@@ -127,10 +153,14 @@ public final class SimCommand implements Callable<Integer> {
     World world = newWorld(oneSeed);
     try {
       System.out.println(drill == null ? Simulation.run(world) : runDrill(drill, world));
-      // Each trial of the steps drill has a world of its own.
-      String fingerprint =
-          drill == Drill.STEPS ? "" : ", fingerprint %016x".formatted(world.fingerprint());
-      System.out.printf("seed %d passed%s%n", oneSeed, fingerprint);
+      // Each trial of these two drills has a world of its own.
+      if (drill == Drill.LOAD) {
+        System.out.println("no answer was wrong");
+      } else if (drill == Drill.STEPS) {
+        System.out.printf("seed %d passed%n", oneSeed);
+      } else {
+        System.out.printf("seed %d passed, fingerprint %016x%n", oneSeed, world.fingerprint());
+      }
       return 0;
     } catch (AssertionError failure) {
       System.out.printf("seed %d failed at %.6f s%n", oneSeed, world.nowNanos() / 1e9);
@@ -140,18 +170,13 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private int sweep() {
-    Matcher range = RANGE.matcher(seeds);
-    if (!range.matches() || Long.parseLong(range.group(1)) > Long.parseLong(range.group(2))) {
-      throw new IllegalArgumentException("--seeds takes a range such as 1..1000, not " + seeds);
-    }
+    Range range = Range.of(seeds == null ? USUAL_SEEDS : seeds);
     if (threads < 1 || trace) {
       throw new IllegalArgumentException(
           trace ? "--trace needs --seed" : "--threads must be 1 or more, not " + threads);
     }
-    long first = Long.parseLong(range.group(1));
-    long last = Long.parseLong(range.group(2));
     long startNanos = System.nanoTime();
-    var sweep = new Sweep(first, last, threads, System.out::println);
+    var sweep = new Sweep(range.first, range.last, threads, System.out::println);
     System.out.printf("%-56s %16s %10s%n", "while faults ran", "total", "in seeds");
     sweep
         .counts()

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Calls {
   private static final long LIMIT_NANOS = 5 * SECONDS;
 
+  /**
+   * A node that is short of cores may be late. Its clients count that as a miss, and the run goes
+   * on.
+   */
+  private static final long STARVED_LIMIT_NANOS = 30 * SECONDS;
+
   private final World world;
   private long started;
   private @Nullable String clusterId;
@@ -54,7 +60,7 @@ final class Calls {
       return;
     }
     world.trace(() -> "CALL " + name);
-    world.after(LIMIT_NANOS, call::expire);
+    world.after(world.hasLimitedCores() ? STARVED_LIMIT_NANOS : LIMIT_NANOS, call::expire);
     node.host()
         .run(() -> {
           CompletableFuture<T> reply = request.apply(service.get());

@@ -1,6 +1,7 @@
 package io.gridfold.sim.client;
 
 import io.gridfold.api.Changes;
+import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.api.Service.Answer;
 import io.gridfold.api.Service.Written;
@@ -33,6 +34,10 @@ public final class Client {
     Outcome IGNORE = _ -> {};
 
     void ended(boolean succeeded);
+
+    default void refused(Refusal.Reason reason) {
+      ended(false);
+    }
   }
 
   /** How closely an aggregate's answer is checked. */

@@ -91,7 +91,7 @@ final class Request {
 
   private void fail(Refusal refusal) {
     count(refusal.reason().name());
-    outcome.ended(false);
+    outcome.refused(refusal.reason());
   }
 
   private void count(String result) {

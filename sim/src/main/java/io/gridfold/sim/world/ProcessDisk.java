@@ -26,7 +26,7 @@ final class ProcessDisk implements Disk {
   }
 
   private Names step(Step kind) {
-    if (process.loop.isInTask()) {
+    if (process.executors.loop() instanceof SimLoop loop && loop.isInTask()) {
       process.world.fail(new AssertionError("the main loop of " + process.host + " used the disk"));
     }
     process.step(kind);
@@ -59,6 +59,9 @@ final class ProcessDisk implements Disk {
       @Override
       public void append(ByteBuffer bytes) {
         stepWhileOpen(Step.DISK);
+        if (process.threads != null) {
+          process.threads.spend(Cost.BYTE_WRITTEN, bytes.remaining());
+        }
         file.append(bytes, (int) Math.min(bytes.remaining(), disk.freeBytes()));
         if (bytes.hasRemaining()) {
           throw new DiskFullException(path);

@@ -163,7 +163,15 @@ public final class SimNetwork {
     if (process != null && (toProcess == Network.ANY_PROCESS || toProcess == process.port.id)) {
       to.traffic().countReceived(from);
       process.port.heard.set(from.index);
-      process.loop.execute(() -> process.port.receive(sender, message));
+      process
+          .executors
+          .loop()
+          .execute(() -> {
+            if (process.threads != null) {
+              process.threads.spendOn(message);
+            }
+            process.port.receive(sender, message);
+          });
     }
   }
 
@@ -203,11 +211,20 @@ public final class SimNetwork {
     public void send(NodeId to, long toProcess, Message message) {
       process.step(SimProcess.Step.ANY);
       if (to.equals(process.host.id())) {
-        process.loop.execute(() -> receive(process, message));
+        process.executors.loop().execute(() -> receive(process, message));
       } else if (find(to, toProcess) instanceof Host target) {
-        carry(process, target, toProcess, message);
+        send(target, toProcess, message);
       } else {
         world.trace(() -> "no address for " + to + ", dropped " + message);
+      }
+    }
+
+    private void send(Host to, long toProcess, Message message) {
+      if (process.threads instanceof NodeThreads threads) {
+        threads.spendOn(message);
+        threads.emit(() -> carry(process, to, toProcess, message));
+      } else {
+        carry(process, to, toProcess, message);
       }
     }
 

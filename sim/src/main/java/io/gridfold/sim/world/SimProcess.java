@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a host's program, from its start to its crash. The world owns it. */
 final class SimProcess {
@@ -36,7 +37,11 @@ final class SimProcess {
 
   final Host host;
   final World world;
-  final SimLoop loop;
+  final Executors executors;
+
+  /** Null unless the world has {@link Hardware}. */
+  final @Nullable NodeThreads threads;
+
   final SimNetwork.Port port;
   int openFiles;
   boolean heavyPoolHangs;
@@ -63,31 +68,44 @@ final class SimProcess {
     world = host.world;
     clockRate = host.clockRate;
     clockStartNanos = world.random().nextLong(1L << 50);
-    loop = new SimLoop(this);
+    threads = world.hardware == null ? null : new NodeThreads(this, world.hardware);
+    executors = threads == null ? unlimitedExecutors() : threads.executors;
     port = world.network().open(this);
   }
 
-  Env env() {
-    Executor heavy = pool(1_000 * MICROS);
-    return new Env(
-        loop,
+  /** Tasks begin after a random delay, and take no time unless they are charged. */
+  private Executors unlimitedExecutors() {
+    return new Executors(
+        new SimLoop(this),
         new SimLoop(this),
         pool(100 * MICROS),
         pool(100 * MICROS),
-        task -> {
-          if (!heavyPoolHangs) {
-            heavy.execute(task);
-          }
-        },
+        pool(1_000 * MICROS),
         pool(5_000 * MICROS),
         pool(1_500 * MICROS),
+        new SimQueryLoops(this));
+  }
+
+  Env env() {
+    return new Env(
+        executors.loop(),
+        executors.consensusLoop(),
+        executors.foreground(),
+        executors.folding(),
+        task -> {
+          if (!heavyPoolHangs) {
+            executors.heavy().execute(task);
+          }
+        },
+        executors.background(),
+        executors.io(),
         port,
         new ProcessDisk(this),
         new ProcessVoucher(this),
         new SplittableRandom(world.random().nextLong()),
         () -> Instant.ofEpochMilli(world.nowMillis() + host.wallSkewMillis),
         world.meters(),
-        new SimQueryLoops(this));
+        executors.queryLoops());
   }
 
   /** Runs part of a search, and says whether what it was charged was brief. */
@@ -133,7 +151,9 @@ final class SimProcess {
   }
 
   void awaitSync() {
-    if (host.syncNanos > 0) {
+    if (threads != null) {
+      threads.awaitSync();
+    } else if (host.syncNanos > 0) {
       long atNanos = world.nowNanos() + taskNanos;
       long endNanos =
           host.syncsTakeTurns
@@ -151,15 +171,16 @@ final class SimProcess {
   /** Runs the action after the delay and after any pause, unless the process has ended. */
   void submit(long delayNanos, Runnable action) {
     if (isAlive()) {
-      world.after(
-          delayNanos,
-          () -> {
-            if (paused) {
-              heldByPause.add(action);
-            } else if (isAlive()) {
-              action.run();
-            }
-          });
+      world.after(delayNanos, () -> proceed(action));
+    }
+  }
+
+  /** Runs the action now or after the pause, unless the process has ended. */
+  void proceed(Runnable action) {
+    if (paused) {
+      heldByPause.add(action);
+    } else if (isAlive()) {
+      action.run();
     }
   }
 

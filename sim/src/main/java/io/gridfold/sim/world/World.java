@@ -33,7 +33,7 @@ public final class World {
   /** The true wall-clock time at which every world begins: 2027-01-01T00:00:00Z. */
   public static final long EPOCH_MILLIS = 1_798_761_600_000L;
 
-  private static final ThreadLocal<@Nullable World> RUNNING = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable World> RUNNING = new InheritableThreadLocal<>();
 
   private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
     @Override
@@ -58,6 +58,8 @@ public final class World {
 
   /** The host whose task is running. */
   @Nullable Host active;
+
+  @Nullable Hardware hardware;
 
   private ToLongBiFunction<Host, Buckets> searchCost = (_, _) -> 0;
 
@@ -108,6 +110,11 @@ public final class World {
 
   public ToLongBiFunction<Host, Buckets> searchCost() {
     return searchCost;
+  }
+
+  /** Whether its processes run on {@link Hardware}. */
+  public boolean hasLimitedCores() {
+    return hardware != null;
   }
 
   public SimMeters meters() {

@@ -1,0 +1,91 @@
+package io.gridfold.sim.load;
+
+import static io.gridfold.env.Tuning.SECONDS;
+import static io.gridfold.sim.load.Goals.QUICK_MILLIS;
+
+import io.gridfold.sim.cluster.Settings;
+
+/** The scenarios that offer three nodes more than they can take. */
+final class Floods {
+  /**
+   * The rows and the queries a second that such nodes hold, each beside the usual rate of the
+   * other.
+   */
+  private static final int FEED_LIMIT = 1_600_000;
+
+  private static final int QUERY_CAPACITY = 8_000;
+
+  /** What a full hot index leaves of such a machine. */
+  private static final long PAGE_CACHE_BYTES = 1_300L << 20;
+
+  private Floods() {}
+
+  /** The control has the outage alone. */
+  static void outageAfterAFlood(Site site, Goals goals, boolean triggered) {
+    site.startUsualLoad(600).stop();
+    if (triggered) {
+      floodOfRows(site, 2 * FEED_LIMIT, 30);
+    }
+    site.feed(site.size.rowsPerSecond(), 600);
+    Phase outage = site.run("outage", 30);
+    goals.queries(outage, 0.99, 1_000);
+    goals.restEnds(outage);
+    goals.catchesUp(
+        outage,
+        site.size.rowsPerSecond() * 3L / 2,
+        (long) site.size.rowsAWrite() * site.size.rowWeight());
+  }
+
+  /** The control's feed is half of the limit. */
+  static void slowQueries(Site site, Goals goals, boolean triggered) {
+    site.startUsualLoad(600).stop();
+    Phase flood = floodOfRows(site, triggered ? 2 * FEED_LIMIT : FEED_LIMIT / 2, 45);
+    goals.stores(flood, site.size.rowsPerSecond());
+    goals.queries(flood, 0.99, QUICK_MILLIS);
+    goals.restEnds(flood);
+  }
+
+  /** The control's two loads are half of their limits. */
+  static void queriesThenRows(Site site, Goals goals, boolean triggered) {
+    site.startUsualLoad(600);
+    site.dashboards.setRate(triggered ? 3 * QUERY_CAPACITY : QUERY_CAPACITY / 2);
+    Phase queries = site.run("flood of queries", 10);
+    site.dashboards.setRate(site.size.queriesPerSecond());
+    Phase rows =
+        floodOfRows(
+            site, (triggered ? 2 * FEED_LIMIT : FEED_LIMIT / 2) - site.size.rowsPerSecond(), 30);
+    site.run("recovery", 10);
+    goals.holds(site.run("afterwards", 10));
+    goals.writes(queries, 0.99, 1_000);
+    goals.restEnds(queries);
+    goals.stores(rows, site.size.rowsPerSecond());
+    goals.restEnds(rows);
+  }
+
+  /** The control has memory to spare. */
+  static void feedOutgrowsMemory(Site site, Goals goals, boolean triggered) {
+    if (!triggered) {
+      Settings usual = site.size.settings();
+      site.resize(
+          usual
+              .with("hotBytes", 4 * usual.store().hotBytes())
+              .with("cacheBytes", 4 * usual.store().cacheBytes()));
+    }
+    site.preload(5 * site.size.rowsPerSecond(), 240);
+    site.dashboards.setRate(site.size.queriesPerSecond());
+    if (triggered) {
+      site.hardware.limitPageCache(PAGE_CACHE_BYTES);
+    }
+    site.world.runFor(5 * SECONDS);
+    goals.serves(site.run("full", 10), 0.99, 1_000, QUICK_MILLIS);
+    // Otherwise the backlog is never stored, and no answer is checked.
+    site.hardware.limitPageCache(Long.MAX_VALUE);
+  }
+
+  private static Phase floodOfRows(Site site, int rowsPerSecond, int seconds) {
+    Cars cars = site.feed(rowsPerSecond, 0);
+    Phase flood = site.run("flood of rows", seconds);
+    cars.stop();
+    return flood;
+  }
+}

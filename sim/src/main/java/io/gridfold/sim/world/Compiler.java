@@ -1,0 +1,80 @@
+package io.gridfold.sim.world;
+
+import io.gridfold.sim.world.Cost.Code;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A process's compiler. Only code that runs gets compiled, by one thread that competes for the
+ * cores, and its busiest methods come first, so most of the gain comes early. The world owns it.
+ */
+final class Compiler {
+  private static final long STEP_NANOS = 20_000_000;
+  private static final double PART_NANOS =
+      (double) Cost.COMPILING_NANOS / (Code.values().length - 1);
+
+  private static final class Part {
+    final Code code;
+    double doneNanos;
+    double wantedNanos;
+    double slowdown;
+
+    Part(Code code, double doneShare) {
+      this.code = code;
+      compile(code == Code.KERNEL ? PART_NANOS : doneShare * PART_NANOS);
+      wantedNanos = doneNanos;
+    }
+
+    void compile(double nanos) {
+      doneNanos = Math.min(PART_NANOS, doneNanos + nanos);
+      double left = 1 - doneNanos / PART_NANOS;
+      slowdown = StrictMath.pow(code.coldFactor, left * left);
+    }
+
+    double queuedNanos() {
+      return doneNanos < PART_NANOS ? wantedNanos - doneNanos : 0;
+    }
+  }
+
+  private final NodeThreads threads;
+  private final Map<Code, Part> parts = new EnumMap<>(Code.class);
+  private boolean busy;
+  int nice;
+
+  Compiler(NodeThreads threads, long doneNanos) {
+    this.threads = threads;
+    for (Code code : Code.values()) {
+      parts.put(code, new Part(code, (double) doneNanos / Cost.COMPILING_NANOS));
+    }
+  }
+
+  /** Runs code, and says how long that takes as it is compiled now. */
+  long run(Code code, double warmNanos) {
+    Part part = Objects.requireNonNull(parts.get(code));
+    double nanos = warmNanos * part.slowdown;
+    part.wantedNanos += nanos * Cost.COMPILING_FOR_RUNNING;
+    if (threads.hardware.compilesInstantly && part.queuedNanos() >= STEP_NANOS) {
+      part.compile(PART_NANOS);
+    } else if (!busy && part.queuedNanos() >= STEP_NANOS) {
+      compileNext();
+    }
+    return (long) nanos;
+  }
+
+  private void compileNext() {
+    Part part = Collections.max(parts.values(), Comparator.comparingDouble(Part::queuedNanos));
+    busy = part.queuedNanos() >= STEP_NANOS;
+    if (busy) {
+      threads.compute(
+          nice,
+          STEP_NANOS,
+          () -> {
+            part.compile(STEP_NANOS);
+            compileNext();
+          });
+    }
+  }
+}

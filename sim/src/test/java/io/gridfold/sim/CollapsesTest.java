@@ -1,0 +1,83 @@
+package io.gridfold.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.sim.load.Collapse;
+import io.gridfold.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The known failures under load, on limited cores. Each names the goal that it misses. */
+@Execution(ExecutionMode.CONCURRENT)
+class CollapsesTest {
+  @ParameterizedTest
+  @EnumSource
+  void withoutItsTriggerEveryGoalIsMet(Collapse collapse) {
+    assertMeetsItsGoals(collapse, false);
+  }
+
+  @Test
+  @ExpectedToFail("small queries: outage")
+  void aLateFeedAfterAFloodCostsNoQuery() {
+    assertMeetsItsGoals(Collapse.OUTAGE_AFTER_A_FLOOD, true);
+  }
+
+  @Test
+  @ExpectedToFail("small queries: flood of rows")
+  void queriesStayQuickInAFloodOfRows() {
+    assertMeetsItsGoals(Collapse.FLOODS_SLOW_QUERIES, true);
+  }
+
+  @Test
+  @ExpectedToFail("small queries: afterwards")
+  void theLoadIsHeldTenSecondsAfterTwoFloods() {
+    assertMeetsItsGoals(Collapse.TWO_FLOODS, true);
+  }
+
+  @Test
+  @ExpectedToFail("small queries: full")
+  void aFeedIsHeldOnceItOutgrowsTheMemory() {
+    assertMeetsItsGoals(Collapse.FEED_OUTGROWS_MEMORY, true);
+  }
+
+  @Test
+  @ExpectedToFail("small queries: ms of failures")
+  void requestsWorkFifteenSecondsAfterAPowerLoss() {
+    assertMeetsItsGoals(Collapse.SLOW_AFTER_POWER_LOSS, true);
+  }
+
+  @Test
+  @ExpectedToFail("ms until it is ready")
+  void aRestartedNodeIsSoonReady() {
+    assertMeetsItsGoals(Collapse.SLOW_TO_RETURN, true);
+  }
+
+  @Test
+  @ExpectedToFail("small queries: pauses")
+  void oneFaultGoesUnnoticed() {
+    assertMeetsItsGoals(Collapse.ONE_FAULT_UNDER_LOAD, true);
+  }
+
+  @Test
+  @ExpectedToFail("live writes: load")
+  void manyColdNodesRefuseNothing() {
+    assertMeetsItsGoals(Collapse.MANY_COLD_NODES, true);
+  }
+
+  @Test
+  @ExpectedToFail("small queries: twice")
+  void smallNodesTakeNewTilesUnnoticed() {
+    assertMeetsItsGoals(Collapse.NEW_TILES_ON_SMALL_NODES, true);
+  }
+
+  private static void assertMeetsItsGoals(Collapse collapse, boolean triggered) {
+    Collapse.Result result = collapse.run(new World(1), triggered);
+    assertTrue(result.report().get("answers equal to a scan") > 0);
+    assertEquals(List.of(), result.misses());
+  }
+}
