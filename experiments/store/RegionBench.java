@@ -7,11 +7,13 @@ import static io.gridfold.store.StoreBench.WORLD;
 
 import io.gridfold.bench.workload.Atlas;
 import io.gridfold.bench.workload.Focus;
+import io.gridfold.bench.workload.MapView;
 import io.gridfold.bench.workload.Outline;
 import io.gridfold.bench.workload.Query;
 import io.gridfold.bench.workload.QueryMix;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Piece;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Region;
@@ -24,6 +26,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -39,7 +42,7 @@ public final class RegionBench {
   static final int STEP_MILLIS = 10;
   static final int QUERIES = Integer.getInteger("queries", 20_000);
   static final List<String> LOADS =
-      List.of(System.getProperty("loads", "boxes,POLYGONS,CIRCLES,CORRIDORS,MOVING,districts,roads").split(","));
+      List.of(System.getProperty("loads", "boxes,POLYGONS,CIRCLES,CORRIDORS,MOVING,districts,roads,grids,pieces,panes").split(","));
 
   static List<Tile> tiles;
   static long at = StoreBench.HISTORY - StoreBench.CHECKPOINT;
@@ -64,6 +67,9 @@ public final class RegionBench {
         case "boxes" -> mix(load, mix, query -> query);
         case "districts" -> many(load, Atlas.districts(WORLD), 13, 1_000);
         case "roads" -> many(load, Atlas.roads(WORLD, 50_000), Integer.getInteger("group", Selection.MAX_REGIONS), 5_000);
+        case "grids" -> maps(load, random -> List.of(grid(mix.next(ORIGIN + at, random), 4 << random.nextInt(5))));
+        case "pieces" -> maps(load, random -> pieces(random, WINDOW));
+        case "panes" -> maps(load, random -> pieces(random, WINDOW / 10));
         default -> mix(load, mix, Focus.valueOf(load)::of);
       }
     }
@@ -121,6 +127,38 @@ public final class RegionBench {
     System.out.printf("; %d rows; in the background %d us%n", StoreBench.SAMPLE * scanned / QUERIES, StoreBench.SAMPLE * upkeepNanos / QUERIES / 1000);
   }
 
+  /** Heat maps that nobody keeps. The first half warms the compiler. */
+  static void maps(String name, Function<Random, List<Buckets>> draw) {
+    var random = new Random(3);
+    long[] nanos = new long[QUERIES / 5];
+    for (int i = -nanos.length; i < nanos.length; i++) {
+      if (i % QUERIES_A_STEP == 0) {
+        feed(STEP_MILLIS);
+      }
+      nanos[Math.max(0, i)] = draw.apply(random).stream().mapToLong(RegionBench::ask).sum();
+    }
+    System.out.printf("%-10s mean/p99 us: all %s%n", name, spread(IntStream.range(0, nanos.length), nanos));
+  }
+
+  static Buckets grid(Query query, int side) {
+    var box = query.box();
+    return new Buckets(
+        lines(box.westE7(), box.eastE7(), side), lines(box.southE7(), box.northE7(), side), new long[] {ORIGIN + at - WINDOW, ORIGIN + at});
+  }
+
+  static int[] lines(long first, long last, int side) {
+    return IntStream.rangeClosed(0, side).map(i -> (int) (first + (last + 1 - first) * i / side)).toArray();
+  }
+
+  /** Those of a map page that meet the tiles. */
+  static List<Buckets> pieces(Random random, long windowMillis) {
+    MapView view = MapView.random(WORLD, ORIGIN + at, random);
+    return view.pieces().stream()
+        .map(piece -> new Piece(view.level(), (int) piece.x(), (int) piece.y()).during(ORIGIN + at - windowMillis, ORIGIN + at, 0))
+        .filter(buckets -> tiles.stream().anyMatch(tile -> tile.box.overlaps(buckets.bounds())))
+        .toList();
+  }
+
   static String spread(IntStream chosen, long[] all) {
     long[] nanos = chosen.mapToLong(i -> all[i]).sorted().toArray();
     return "%d/%d".formatted(Arrays.stream(nanos).sum() / nanos.length / 1000, nanos[nanos.length * 99 / 100] / 1000);
@@ -150,7 +188,11 @@ public final class RegionBench {
     Arrays.setAll(edges, i -> ORIGIN + at - i / 2 * Query.STEP_MILLIS - i % 2 * WINDOW);
     Arrays.sort(edges);
     Buckets whole = Buckets.of(place);
-    Buckets buckets = new Buckets(whole.lonEdgesE7(), whole.latEdgesE7(), edges).selecting(selection);
+    return ask(new Buckets(whole.lonEdgesE7(), whole.latEdgesE7(), edges).selecting(selection));
+  }
+
+  static long ask(Buckets buckets) {
+    Box place = buckets.bounds();
     var totals = new Totals(buckets.count());
     long start = THREAD.getCurrentThreadCpuTime();
     for (Tile tile : tiles) {

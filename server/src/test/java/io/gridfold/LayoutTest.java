@@ -14,6 +14,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
+import io.gridfold.reading.Selection;
+import io.gridfold.walk.RowFilter;
 import java.io.File;
 import java.io.RandomAccessFile;
 import java.security.SecureRandom;
@@ -46,7 +48,8 @@ class LayoutTest {
           entry("input", List.of("api")),
           entry("http", List.of("input")),
           entry("runtime", List.of("reading")),
-          entry("cell", List.of("reading")),
+          entry("walk", List.of("reading")),
+          entry("cell", List.of("walk")),
           entry("hot", List.of("cell")),
           entry("piece", List.of("cell")),
           entry("store", List.of("cell", "hot", "piece")),
@@ -92,6 +95,30 @@ class LayoutTest {
         .matching("io.gridfold.(**)")
         .should()
         .beFreeOfCycles()
+        .check(SERVER);
+  }
+
+  /** The gateway and the tiles read a selection's regions, to bound their memory and their area. */
+  @Test
+  void onlyTheFilterJudgesByASelection() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(Selection.class, RowFilter.class)
+        .should()
+        .callMethod(Selection.class, "minE6")
+        .orShould()
+        .callMethod(Selection.class, "maxE6")
+        .check(SERVER);
+    noClasses()
+        .that()
+        .resideInAnyPackage("..walk..", "..cell..", "..hot..", "..piece..", "..store..")
+        .and()
+        .doNotBelongToAnyOf(RowFilter.class)
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "is a selection's",
+                (JavaAccess<?> call) -> call.getTargetOwner().isEquivalentTo(Selection.class)))
         .check(SERVER);
   }
 

@@ -1,7 +1,9 @@
 package io.gridfold.cell;
 
+import io.gridfold.walk.Cell;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cells of any runs that wait at one depth of a search. One thread uses it at a time. */
@@ -10,30 +12,18 @@ final class CellBatch {
 
   final Cells cells = new Cells(CAPACITY);
 
-  /** Each cell's masks, in a search with a {@link Selector}. */
-  final long[] crossing = new long[CAPACITY];
+  /** What a walk has found of each. */
+  final Cell[] judged = Stream.generate(Cell::new).limit(CAPACITY).toArray(Cell[]::new);
 
-  final long[] covering = new long[CAPACITY];
   private final @Nullable Run[] runs = new Run[CAPACITY];
 
-  /** Adds the cells that a mask names. */
-  void add(Run run, Cells siblings, int mask) {
-    for (int rest = mask; rest != 0; rest &= rest - 1) {
-      runs[cells.size()] = run;
-      cells.add(siblings, Integer.numberOfTrailingZeros(rest));
-    }
+  void add(Run run, Cells siblings, int cell, Cell entered) {
+    runs[cells.size()] = run;
+    judged[cells.size()].copy(entered);
+    cells.add(siblings, cell);
   }
 
-  /** Takes the masks of the cells that are added next. */
-  void note(Selector selector, int mask) {
-    int at = cells.size();
-    for (int rest = mask; rest != 0; rest &= rest - 1, at++) {
-      crossing[at] = selector.crossing[Integer.numberOfTrailingZeros(rest)];
-      covering[at] = selector.covering[Integer.numberOfTrailingZeros(rest)];
-    }
-  }
-
-  /** Whether another mask might not fit. */
+  /** Whether another block of siblings might not fit. */
   boolean isFull() {
     return cells.size() > CAPACITY - Integer.SIZE;
   }

@@ -2,7 +2,6 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
-import io.gridfold.region.Extent;
 import java.util.Arrays;
 
 /**
@@ -148,10 +147,6 @@ final class Cells {
     return Pairs.low(words[cell * WORDS + LAT]);
   }
 
-  Extent extent(int cell) {
-    return new Extent(lonMin(cell), latMin(cell), lonMax(cell), latMax(cell));
-  }
-
   long timeMin(int cell) {
     return words[cell * WORDS + TIME_MIN];
   }
@@ -239,17 +234,17 @@ final class Cells {
   }
 
   /**
-   * A pair of masks: the cells that overlap a box, which is not empty, and those wholly inside it.
-   * It works on the signs of differences, since branches here would often be mispredicted.
+   * A mask of the cells that overlap a box, which is not empty. It works on the signs of
+   * differences, since branches here would often be mispredicted.
    */
-  long overlappingAndInside(Box box) {
+  int overlapping(Box box) {
     long west = box.lonFromE7();
     long east = box.lonUntilE7() - 1L;
     long south = box.latFromE7();
     long north = box.latUntilE7() - 1L;
     long first = Math.max(0, box.fromMillis());
     long last = Math.max(0, box.untilMillis()) - 1;
-    long masks = 0;
+    int mask = 0;
     for (int cell = size - 1; cell >= 0; cell--) {
       long apart =
           (lonMax(cell) - west)
@@ -258,16 +253,9 @@ final class Cells {
               | (north - latMin(cell))
               | (timeMax(cell) - first)
               | (last - timeMin(cell));
-      long sticksOut =
-          (lonMin(cell) - west)
-              | (east - lonMax(cell))
-              | (latMin(cell) - south)
-              | (north - latMax(cell))
-              | (timeMin(cell) - first)
-              | (last - timeMax(cell));
-      masks = (masks << 1) | ((~apart >>> 63) << 32) | (~sticksOut >>> 63);
+      mask = (mask << 1) | (int) (~apart >>> 63);
     }
-    return masks;
+    return mask;
   }
 
   void addTo(int cell, Totals totals, int bucket) {

@@ -1,6 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.region.Points;
+import io.gridfold.walk.Column;
 
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
@@ -80,8 +81,11 @@ final class Leaf {
     offsets[column + 1] = offsets[column] + width * strips + moreWords + 1;
   }
 
-  /** Names the values and the other columns whose flags are set, as few runs of lines. */
-  void want(boolean lon, boolean lat, boolean time, Prefetch blocks) {
+  /** Names the values and a walk's set of other columns, as few runs of lines. */
+  void want(int columns, Prefetch blocks) {
+    boolean lon = Column.has(columns, Column.LON);
+    boolean lat = Column.has(columns, Column.LAT);
+    boolean time = Column.has(columns, Column.TIME);
     if (lon && !lat) {
       blocks.add(image, offsets[LON], offsets[LAT]);
     }
@@ -120,31 +124,15 @@ final class Leaf {
     return planes[column];
   }
 
-  /** Moves the rows below an edge, which lies within the cell's bounds, to another mask. */
-  void takeBelow(int column, long edge, long[] from, long[] to) {
+  /** See {@link io.gridfold.walk.RowChunk#markBelow}. */
+  void markBelow(int column, long limit, long[] mask) {
     if (column == ordered) {
-      Planes.takeFirst(rowsBefore(edge), strips, from, to);
+      Planes.first(rowsBefore(limit), strips, mask);
     } else {
-      Planes.takeBelow(planes(column), strips, bits[column], edge - bases[column], from, to);
+      long distance = limit - bases[column];
+      long number = column == VALUE ? Math.ceilDiv(distance, valueStep()) : distance;
+      Planes.markBelow(planes(column), strips, bits[column], number, mask);
     }
-  }
-
-  /** Keeps the rows whose coordinate lies in a range, which overlaps the cell's bounds. */
-  void keepBetween(int column, long from, long until, long[] mask) {
-    if (column == ordered) {
-      Planes.keepRows(rowsBefore(from), rowsBefore(until), strips, mask);
-      return;
-    }
-    long least = Math.max(0, from - bases[column]);
-    long most = Math.min((1L << bits[column]) - 1, until - 1 - bases[column]);
-    Planes.keepBetween(planes(column), strips, bits[column], least, most, mask);
-  }
-
-  /** Keeps the rows whose value is from one to another, both within the cell's bounds. */
-  void keepValues(long leastE6, long greatestE6, long[] mask) {
-    long least = Math.ceilDiv(leastE6 - bases[VALUE], valueStep());
-    long most = (greatestE6 - bases[VALUE]) / valueStep();
-    Planes.keepBetween(planes(VALUE), strips, bits[VALUE], least, most, mask);
   }
 
   void decode(Points points) {
@@ -181,7 +169,7 @@ final class Leaf {
     long distance = field - bases[column];
     if (distance % step == 0) {
       long steps = distance / step;
-      Planes.keepBetween(planes(column), strips, bits[column], steps, steps, mask);
+      Planes.keepEqual(planes(column), strips, bits[column], steps, mask);
     } else {
       Planes.first(0, strips, mask);
     }

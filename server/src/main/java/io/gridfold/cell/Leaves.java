@@ -1,7 +1,7 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Selection;
+import io.gridfold.walk.RowFilter;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +14,13 @@ final class Leaves {
 
   private final Run run;
   private final Box box;
-  private final Selection selection;
+  private final RowFilter filter;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
   private final Leaf leaf = new Leaf();
+  private final RunCell judged = new RunCell(leaf, null);
 
-  Leaves(Run run, Box box, Selection selection) {
-    this.selection = selection;
+  Leaves(Run run, Box box, RowFilter filter) {
+    this.filter = filter;
     this.run = run;
     this.box = box;
     if (!box.isEmpty()) {
@@ -31,7 +32,7 @@ final class Leaves {
   Leaves(Run run, int slab) {
     this.run = run;
     box = run.bounds();
-    selection = Selection.ALL;
+    filter = RowFilter.NONE;
     pending.push(new Pending(run.slabs(), slab));
   }
 
@@ -69,11 +70,9 @@ final class Leaves {
   /** Returns a mask of the cells that it took. */
   private int push(Cells cells) {
     int taken = 0;
-    int overlapping = Pairs.high(cells.overlappingAndInside(box));
+    int overlapping = cells.overlapping(box);
     for (int cell = cells.size() - 1; cell >= 0; cell--) {
-      if ((overlapping >>> cell & 1) != 0
-          && selection.takesAny(cells.min(cell), cells.max(cell))
-          && selection.mayTouch(cells.extent(cell))) {
+      if ((overlapping >>> cell & 1) != 0 && filter.mayTake(judged.become(run, cells, cell))) {
         pending.push(new Pending(cells, cell));
         taken |= 1 << cell;
       }

@@ -3,7 +3,7 @@ package io.gridfold.cell;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Selection;
+import io.gridfold.walk.RowFilter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -42,7 +42,7 @@ public record Locator(int bucketBits, MemorySegment buckets, MemorySegment entri
   static int[] hashesOf(Run run) {
     int[] hashes = new int[run.rows()];
     int[] sensorHashes = run.sensors().hashes();
-    var leaves = new Leaves(run, run.bounds(), Selection.ALL);
+    var leaves = new Leaves(run, run.bounds(), RowFilter.NONE);
     int size = 0;
     for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
       long[] lons = leaf.decode(Leaf.LON);

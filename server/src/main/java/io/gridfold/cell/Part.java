@@ -2,7 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.Selection;
+import io.gridfold.walk.RowFilter;
 import java.util.Iterator;
 
 /** Some of a tile's readings, none of which is in another part. Any thread may read it. */
@@ -37,8 +37,8 @@ public sealed interface Part permits Run, Tail {
   /** The rows in a box, in small batches, some of which may be empty. */
   Iterator<Rows> scan(Box box);
 
-  /** As {@link #scan}, but it may leave out rows that are not selected. */
-  default Iterator<Rows> scanNear(Box box, Selection selection) {
+  /** As {@link #scan}, but it may leave out rows that a filter does not take. */
+  default Iterator<Rows> scanNear(Box box, RowFilter filter) {
     return scan(box);
   }
 

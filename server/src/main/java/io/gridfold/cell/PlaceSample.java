@@ -2,7 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Selection;
+import io.gridfold.walk.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -23,7 +23,7 @@ public final class PlaceSample {
   public static PlaceSample of(List<Run> runs, Box box, int stride) {
     var points = new ArrayList<Point>();
     for (Run run : runs) {
-      var leaves = new Leaves(run, box, Selection.ALL);
+      var leaves = new Leaves(run, box, RowFilter.NONE);
       int row = 0;
       for (Leaf leaf = leaves.next(); leaf != null; row -= leaf.rows(), leaf = leaves.next()) {
         if (row < leaf.rows()) {

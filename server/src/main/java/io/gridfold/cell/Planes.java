@@ -171,66 +171,29 @@ final class Planes {
     }
   }
 
-  /** Keeps the rows from one until another. */
-  static void keepRows(int from, int until, int strips, long[] mask) {
-    for (int strip = 0; strip < strips; strip++) {
-      mask[strip] &= lowest(until - 64 * strip) & ~lowest(from - 64 * strip);
-    }
-  }
-
-  private static long lowest(int bits) {
-    return bits >= Long.SIZE ? -1 : (1L << Math.max(0, bits)) - 1;
-  }
-
-  /** Moves the first so many rows of a mask to another. */
-  static void takeFirst(int rows, int strips, long[] from, long[] to) {
-    first(rows, strips, to);
-    take(strips, from, to);
-  }
-
-  /**
-   * Moves the rows whose number is below a positive limit, which fits the bits, to another mask.
-   */
-  static void takeBelow(long[] planes, int strips, int bits, long limit, long[] from, long[] to) {
-    first(64 * strips, strips, to);
-    keepBetween(planes, strips, bits, 0, limit - 1, to);
-    take(strips, from, to);
-  }
-
-  /** Leaves in {@code to} the rows that are in both masks, and in {@code from} its others. */
-  private static void take(int strips, long[] from, long[] to) {
-    for (int strip = 0; strip < strips; strip += WORDS.length()) {
-      LongVector all = LongVector.fromArray(WORDS, from, strip);
-      LongVector taken = all.and(LongVector.fromArray(WORDS, to, strip));
-      taken.intoArray(to, strip);
-      all.lanewise(VectorOperators.XOR, taken).intoArray(from, strip);
-    }
-  }
-
-  /** Keeps the rows whose number lies between two others, or on one. Both fit the bits. */
-  static void keepBetween(long[] planes, int strips, int bits, long least, long most, long[] mask) {
+  /** Sets a mask to the rows whose number is below a limit, which fits the bits. */
+  static void markBelow(long[] planes, int strips, int bits, long limit, long[] mask) {
     for (int strip = 0; strip < strips; strip += WORDS.length()) {
       LongVector reached = LongVector.broadcast(WORDS, -1);
-      LongVector passed = LongVector.zero(WORDS);
       for (int bit = 0; bit < bits; bit++) {
-        // The carries of two subtractions, each the majority of three bits.
+        // The carry of a subtraction, which is the majority of three bits.
         LongVector ones = LongVector.fromArray(WORDS, planes, bit * strips + strip);
-        reached = ones.and(reached).or(ones.or(reached).and(((least >>> bit) & 1) - 1));
-        passed = ones.and(passed).or(ones.or(passed).and(((most >>> bit) & 1) - 1));
+        reached = ones.and(reached).or(ones.or(reached).and(((limit >>> bit) & 1) - 1));
       }
-      LongVector.fromArray(WORDS, mask, strip)
-          .and(reached)
-          .and(passed.not())
-          .intoArray(mask, strip);
+      reached.not().intoArray(mask, strip);
     }
   }
 
-  static int count(long[] mask, int strips) {
-    int count = 0;
-    for (int strip = 0; strip < strips; strip++) {
-      count += Long.bitCount(mask[strip]);
+  /** Keeps the rows with one number, which fits the bits. */
+  static void keepEqual(long[] planes, int strips, int bits, long number, long[] mask) {
+    for (int strip = 0; strip < strips; strip += WORDS.length()) {
+      LongVector kept = LongVector.fromArray(WORDS, mask, strip);
+      for (int bit = 0; bit < bits; bit++) {
+        LongVector ones = LongVector.fromArray(WORDS, planes, bit * strips + strip);
+        kept = kept.and(ones.lanewise(VectorOperators.XOR, ((number >>> bit) & 1) - 1));
+      }
+      kept.intoArray(mask, strip);
     }
-    return count;
   }
 
   /** The masked rows' sum of the number in some planes, 48 at most. */

@@ -65,14 +65,15 @@ final class Probe {
   }
 
   private boolean holds(Leaf leaf, int row, int leastHash, int mostHash) {
-    long[] mask = scratch.masks[0];
+    long[] mask = scratch.mask;
     int from = leaf.rowsBefore(rows.timeMillis()[row]);
     int until = leaf.rowsBefore(rows.timeMillis()[row] + 1);
     if (from == until) {
       return false;
     }
     Planes.first(until, leaf.strips(), mask);
-    Planes.takeFirst(from, leaf.strips(), mask, scratch.masks[1]);
+    Arrays.fill(mask, 0, from >>> 6, 0);
+    mask[from >>> 6] &= -1L << from;
     leaf.keepEqual(Leaf.VALUE, rows.valueE6()[row], mask);
     leaf.keepEqual(Leaf.LAT, rows.latE7()[row], mask);
     leaf.keepEqual(Leaf.LON, rows.lonE7()[row], mask);

@@ -6,8 +6,9 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.walk.RowFilter;
+import io.gridfold.walk.Walk;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -225,7 +226,7 @@ public final class Run implements Part {
   /** How many of its rows lie in a box. */
   public int rowsIn(Box box) {
     var inside = new Totals(1);
-    Search.aggregate(List.of(this), box, Buckets.of(box), inside, null);
+    Search.offer(List.of(this), Walk.of(box, Buckets.of(box), inside), null);
     return (int) inside.count(0);
   }
 
@@ -293,12 +294,12 @@ public final class Run implements Part {
 
   @Override
   public Iterator<Rows> scan(Box box) {
-    return scanNear(box, Selection.ALL);
+    return scanNear(box, RowFilter.NONE);
   }
 
   @Override
-  public Iterator<Rows> scanNear(Box box, Selection selection) {
-    var leaves = new Leaves(this, box, selection);
+  public Iterator<Rows> scanNear(Box box, RowFilter rowFilter) {
+    var leaves = new Leaves(this, box, rowFilter);
     var sensor = new Dictionary.Reader();
     if (!leaves.isDone()) {
       sensors().announce();
@@ -311,7 +312,7 @@ public final class Run implements Part {
 
   @Override
   public void forEach(Box box, Visitor visitor) {
-    var leaves = new Leaves(this, box, Selection.ALL);
+    var leaves = new Leaves(this, box, RowFilter.NONE);
     for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
       Turn.giveWay();
       long[] lons = leaf.decode(Leaf.LON);

@@ -1,5 +1,7 @@
 package io.gridfold.cell;
 
+import io.gridfold.walk.RowChunk;
+
 /**
  * How a run's rows are divided.
  *
@@ -8,7 +10,7 @@ package io.gridfold.cell;
  * @param timelines whether each parent of leaves gets a {@link Timeline}
  */
 public record RunShape(int leafRows, int slabRows, boolean timelines) {
-  static final int MAX_LEAF_ROWS = 4096;
+  static final int MAX_LEAF_ROWS = RowChunk.MOST_ROWS;
 
   public RunShape {
     if (leafRows < 2 || leafRows > MAX_LEAF_ROWS) {

@@ -1,6 +1,6 @@
 package io.gridfold.cell;
 
-import io.gridfold.region.Points;
+import io.gridfold.walk.Marks;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,11 +11,10 @@ final class Scratch {
   final Prefetch prefetch = new Prefetch();
   final Leaf leaf = new Leaf();
   final Dictionary.Reader sensor = new Dictionary.Reader();
-  final long[][] masks = new long[5][Planes.strips(RunShape.MAX_LEAF_ROWS) + 1 + Planes.PADDING];
+  final long[] mask = Marks.create();
   final int[] laneMasks = new int[RunShape.MAX_LEAF_ROWS / 2];
   final long[] filterWords = new long[256];
   final int[] leafRows = new int[RunShape.MAX_LEAF_ROWS];
-  final Points points = new Points(RunShape.MAX_LEAF_ROWS);
 
   /** Takes what was read only to warm the cache, so that the compiler keeps the reads. */
   long touched;

@@ -3,76 +3,68 @@ package io.gridfold.cell;
 import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
+import io.gridfold.walk.Cell;
+import io.gridfold.walk.Column;
+import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up parts for one question, in one descent for all its buckets. A cell that lies within one
- * bucket gives its summary, and only leaves that an edge crosses are read. Waiting for memory is
- * the main cost, so it goes down all the trees together, level by level, and fetches each batch's
- * blocks at once. A {@link Selector} steers the same descent for regions and ranges of values. The
- * thread that makes it uses it.
+ * Offers parts to a walk, in one descent for all its buckets and places. Waiting for memory is the
+ * main cost, so it goes down all the trees together, level by level, and fetches each batch's
+ * blocks at once. The thread that makes it uses it.
  */
 public final class Search {
-  /** A mask of a run's slabs or slices that edges cross, and one of the places sought in them. */
-  private record Crossed(Run run, Cells roots, int slabs, long places) {}
+  /** What a period's overview holds of its rows, and what a timeline does. */
+  private static final int OVERVIEW = Column.setOf(Column.LON, Column.LAT, Column.VALUE);
 
-  private final BucketTotals question;
-  private final LeafScan leaves;
+  private static final int TIMELINE = Column.setOf(Column.TIME, Column.VALUE);
+
+  /** A slab or a slice that has stayed open, and what the walk has found of it. */
+  private record Root(Run run, Cells siblings, int cell, Cell judged) {}
+
+  private final Walk walk;
   private final Scratch scratch = Scratch.get();
-  private final List<Crossed> crossed = new ArrayList<>();
-
+  private final RunCell current;
+  private final List<Root> sought = new ArrayList<>();
   private final @Nullable TotalsCache known;
+  private final @Nullable Matches matches;
 
-  /** Null for a plain box. */
-  private final @Nullable Selector selector;
-
-  /** What each place's totals are remembered by. */
+  /** What each place's totals are remembered by, and the places that were asked for lately. */
   private Digest[] keys = {};
-
-  /** The places that the box overlaps, and those of them that have been asked for lately. */
-  private long places = 1;
 
   private long repeated;
 
-  private Search(BucketTotals question, @Nullable TotalsCache known) {
-    this.question = question;
+  private Search(Walk walk, @Nullable TotalsCache known, @Nullable Matches matches) {
+    this.walk = walk;
     this.known = known;
-    leaves = new LeafScan(question);
-    selector = question.selection.selectsAll() ? null : new Selector(question, known);
+    this.matches = matches;
+    current = new RunCell(scratch.leaf, matches);
   }
 
-  /** Adds the parts' readings that lie in both the clip and the buckets. */
-  public static void aggregate(
-      List<? extends Part> parts,
-      Box clip,
-      Buckets buckets,
-      Totals totals,
-      @Nullable TotalsCache known) {
-    var question = new BucketTotals(clip, buckets, totals);
-    var search = new Search(question, known);
-    search.notePlaces();
-    for (Part part : parts) {
-      if (question.box.overlaps(part.bounds())) {
-        switch (part) {
-          case Run run -> search.addSlabs(run);
-          case Tail tail -> search.addTail(tail);
-        }
+  /** With a cache, it uses and adds to what earlier questions have found. */
+  public static void offer(List<? extends Part> parts, Walk walk, @Nullable TotalsCache known) {
+    var search =
+        new Search(walk, known, known == null ? null : Matches.ifRepeated(walk.filter(), known));
+    long places = walk.places();
+    search.noteRepeats(places);
+    try {
+      for (Part part : parts) {
+        search.add(part, places);
       }
+      search.descend();
+    } finally {
+      search.scratch.release();
     }
-    search.descend();
   }
 
-  private void notePlaces() {
-    if (selector != null) {
-      places = selector.places();
-    }
-    if (known != null && question.onePlace) {
-      keys = TotalsCache.keys(question.box, question.selection);
+  private void noteRepeats(long places) {
+    if (known != null && walk.totalsByPlace() != null) {
+      keys = walk.placeKeys();
       for (long rest = places; rest != 0; rest &= rest - 1) {
         boolean again = known.isRepeated(keys[Long.numberOfTrailingZeros(rest)]);
         repeated |= again ? Long.lowestOneBit(rest) : 0;
@@ -80,53 +72,47 @@ public final class Search {
     }
   }
 
-  private void addTail(Tail tail) {
-    if (known == null) {
-      TailScan.add(tail.contents(), 0, question);
-    } else {
-      tail.cells()
-          .add(
-              tail,
-              question,
-              known,
-              run -> {
-                if (question.box.overlaps(run.bounds())) {
-                  addSlabs(run);
-                }
-              });
+  private void add(Part part, long places) {
+    if (!walk.box().overlaps(part.bounds())) {
+      return;
     }
-  }
-
-  private void addSlabs(Run run) {
-    addRoots(run, run.slabs(), 0);
+    switch (part) {
+      case Run run -> addRoots(run, run.slabs(), 0, places);
+      case Tail tail -> {
+        if (known != null && walk.readsOnly(TailCells.COLUMNS)) {
+          tail.cells().offer(tail, walk, known, run -> add(run, places));
+        } else {
+          tail.offer(0, walk);
+        }
+      }
+    }
   }
 
   /** A period that an edge in time crosses gives way to its slices, which count as slabs. */
-  private void addRoots(Run run, Cells roots, int firstRoot) {
-    int slabs =
-        selector == null
-            ? question.summarize(roots)
-            : Pairs.high(roots.overlappingAndInside(question.box));
-    int recalled = 0;
-    for (int rest = slabs; rest != 0; rest &= rest - 1) {
+  private void addRoots(Run run, Cells roots, int firstRoot, long places) {
+    for (int rest = roots.overlapping(walk.box()); rest != 0; rest &= rest - 1) {
       int slab = Integer.numberOfTrailingZeros(rest);
-      int span = question.times.interval(roots.timeMin(slab));
-      boolean inOneSpan = span == question.times.interval(roots.timeMax(slab));
-      if (inOneSpan && known != null && repeated != 0 && run.firstSlabNumber() != 0) {
+      if (!walk.enter(current.become(run, roots, slab), places, places)) {
+        continue;
+      }
+      long open = current.open();
+      int span = walk.times().interval(roots.timeMin(slab));
+      boolean inOneSpan = span == walk.times().interval(roots.timeMax(slab));
+      if (!inOneSpan && roots.isDividedInTime(slab)) {
+        addRoots(run, readSlices(run, roots, slab), Run.firstChild(firstRoot + slab), open);
+        continue;
+      }
+      long recalled = inOneSpan && run.firstSlabNumber() != 0 ? open & repeated : 0;
+      if (recalled != 0) {
         recall(
-            known,
-            new Crossed(run, roots, 1 << slab, repeated),
+            new Root(run, roots, slab, current),
+            recalled,
             run.firstSlabNumber() + firstRoot + slab,
             span);
-        recalled |= 1 << slab;
-      } else if (!inOneSpan && roots.isDividedInTime(slab)) {
-        addRoots(run, readSlices(run, roots, slab), Run.firstChild(firstRoot + slab));
-        slabs ^= 1 << slab;
       }
-    }
-    crossed.add(new Crossed(run, roots, slabs ^ recalled, places));
-    if (recalled != 0 && repeated != places) {
-      crossed.add(new Crossed(run, roots, recalled, places ^ repeated));
+      if (recalled != open) {
+        sought.add(new Root(run, roots, slab, current.only(~recalled)));
+      }
     }
   }
 
@@ -136,105 +122,107 @@ public final class Search {
     return new Cells(roots.children(root)).readChildren(run.image(), roots, root);
   }
 
-  /** Adds one slab, which lies within a span, to the repeated places through remembered totals. */
-  private void recall(TotalsCache totalsCache, Crossed slab, long number, int span) {
-    Totals totals = question.totals;
+  /** Adds a slab that lies within a span to some places, through remembered totals. */
+  private void recall(Root slab, long places, long number, int span) {
+    TotalsCache cache = Objects.requireNonNull(known);
+    Totals totals = Objects.requireNonNull(walk.totalsByPlace());
     long unknown = 0;
-    for (long rest = repeated; rest != 0; rest &= rest - 1) {
+    for (long rest = places; rest != 0; rest &= rest - 1) {
       int place = Long.numberOfTrailingZeros(rest);
       Digest key = keys[place];
-      if (totalsCache.addKnown(
-          number, key, TotalsCache.hash(key), totals, question.inPlace(place, span))) {
-        totals.addWork(1, 0, 0);
+      int bucket = walk.bucket(place, span, 0, 0);
+      if (cache.addKnown(number, key, TotalsCache.hash(key), totals, bucket)) {
+        walk.addWork(1, 0, 0);
       } else {
         unknown |= 1L << place;
       }
     }
     if (unknown != 0) {
-      Totals own = searchAlone(new Crossed(slab.run(), slab.roots(), slab.slabs(), unknown));
+      Totals own = searchAlone(slab, unknown);
       for (long rest = unknown; rest != 0; rest &= rest - 1) {
         int place = Long.numberOfTrailingZeros(rest);
-        totalsCache.remember(number, keys[place], TotalsCache.hash(keys[place]), own, place);
-        totals.add(question.inPlace(place, span), own, place);
+        cache.remember(number, keys[place], TotalsCache.hash(keys[place]), own, place);
+        totals.add(walk.bucket(place, span, 0, 0), own, place);
       }
-      totals.addWork(own.cellsSummarized(), own.rowsScanned(), 0);
+      walk.addWork(own.cellsSummarized(), own.rowsScanned(), 0);
     }
   }
 
   /** One bucket for each place. */
-  private Totals searchAlone(Crossed slab) {
-    Buckets whole = Buckets.of(question.box).selecting(question.selection);
-    var own = new Totals(whole.count());
-    var search = new Search(new BucketTotals(question.box, whole, own), known);
-    search.crossed.add(slab);
-    search.descend();
+  private Totals searchAlone(Root slab, long places) {
+    var own = new Totals(walk.filter().places());
+    var search = new Search(walk.into(own, 0, Box.FOREVER), known, matches);
+    RunCell root = search.current.become(slab.run, slab.siblings, slab.cell);
+    if (search.walk.enter(root, places, slab.judged.crossing())) {
+      search.sought.add(new Root(slab.run, slab.siblings, slab.cell, root));
+      search.descend();
+    }
     return own;
   }
 
   private void descend() {
-    try {
-      for (Crossed each : crossed) {
-        Run run = each.run();
-        int slabs =
-            selector == null
-                ? each.slabs()
-                : selector.summarizeSlabs(run, each.roots(), each.slabs(), each.places());
-        Work.STORED_PART_SEARCHED.count(Integer.bitCount(slabs));
-        queue(run, each.roots(), slabs, 0);
-      }
-      for (int depth = 0; depth < scratch.depths(); depth++) {
-        enter(depth);
-      }
-    } finally {
-      scratch.release();
+    Work.STORED_PART_SEARCHED.count(sought.size());
+    for (Root root : sought) {
+      scratch.batch(0).add(root.run, root.siblings, root.cell, root.judged);
+      emptyIfFull(0);
+    }
+    for (int depth = 0; depth < scratch.depths(); depth++) {
+      empty(depth);
     }
   }
 
-  private void queue(Run run, Cells siblings, int mask, int depth) {
-    CellBatch batch = scratch.batch(depth);
-    if (selector != null) {
-      batch.note(selector, mask);
-    }
-    batch.add(run, siblings, mask);
-    if (batch.isFull()) {
-      enter(depth);
+  private void emptyIfFull(int depth) {
+    if (scratch.batch(depth).isFull()) {
+      empty(depth);
     }
   }
 
-  /** Empties the batch at a depth, into the totals and the next batch. */
-  private void enter(int depth) {
+  /** Empties the batch at a depth, into the walk and the next batch. */
+  private void empty(int depth) {
     Turn.giveWay();
     CellBatch batch = scratch.batch(depth);
     Cells cells = batch.cells;
     for (int cell = 0; cell < cells.size(); cell++) {
-      boolean onEdge = selector != null && batch.crossing[cell] != 0;
-      if (cells.children(cell) == 0) {
-        leaves.want(batch.run(cell), cells, cell, onEdge, scratch.prefetch);
-      } else {
-        // Only a period that lies within one span comes this far.
-        if (cells.isPeriod(cell)
-            || (cells.pieces(cell) > 0 && !onEdge && question.isInOnePlace(cells, cell))) {
-          cells.turnToPieces(cell);
-        }
-        cells.wantChildren(batch.run(cell).image(), cell, scratch.prefetch);
-      }
+      want(batch, cell);
     }
     scratch.touched += scratch.prefetch.fetch();
     for (int cell = 0; cell < cells.size(); cell++) {
-      Run run = batch.run(cell);
       if (cells.children(cell) > 0) {
-        Cells children = scratch.level(0).readChildren(run.image(), cells, cell);
-        int open =
-            selector == null
-                ? question.summarize(children)
-                : selector.summarize(run, children, -1, batch.crossing[cell], batch.covering[cell]);
-        queue(run, children, open, depth + 1);
-      } else if (selector == null) {
-        leaves.add(run, cells, cell);
+        enterChildren(batch, cell, scratch.batch(depth + 1));
+        emptyIfFull(depth + 1);
       } else {
-        leaves.addSelected(run, cells, cell, batch.crossing[cell], batch.covering[cell]);
+        walk.scan(current.resume(batch, cell).openLeaf());
       }
     }
     batch.clear();
+  }
+
+  /** Names the blocks that will be read. An overview or a timeline serves if it has the columns. */
+  private void want(CellBatch batch, int cell) {
+    Cells cells = batch.cells;
+    if (cells.children(cell) == 0) {
+      scratch.leaf.open(batch.run(cell), cells, cell);
+      scratch.leaf.want(walk.columnsOf(batch.judged[cell]), scratch.prefetch);
+      return;
+    }
+    if (cells.pieces(cell) > 0) {
+      int held = cells.isPeriod(cell) ? OVERVIEW : TIMELINE;
+      if (Column.hasAll(held, walk.columnsOf(batch.judged[cell]))) {
+        cells.turnToPieces(cell);
+      }
+    }
+    cells.wantChildren(batch.run(cell).image(), cell, scratch.prefetch);
+  }
+
+  private void enterChildren(CellBatch batch, int parent, CellBatch next) {
+    Run run = batch.run(parent);
+    Cells children = scratch.level(0).readChildren(run.image(), batch.cells, parent);
+    for (int rest = children.overlapping(walk.box()); rest != 0; rest &= rest - 1) {
+      int cell = Integer.numberOfTrailingZeros(rest);
+      current.become(run, children, cell);
+      if (walk.enter(current, batch.judged[parent].open(), batch.judged[parent].crossing())) {
+        next.add(run, children, cell, current);
+      }
+    }
   }
 }

@@ -1,10 +1,9 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.Totals;
+import io.gridfold.walk.Walk;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.stream.IntStream;
@@ -98,10 +97,10 @@ public final class Tail implements Part {
     }
   }
 
-  /** Adds the readings from one row on that lie in both the clip and the buckets. */
-  public void aggregate(int firstRow, Box clip, Buckets buckets, Totals totals) {
-    if (clip.overlaps(bounds)) {
-      TailScan.add(rows, firstRow, new BucketTotals(clip, buckets, totals));
+  /** Offers a walk the readings from one row on. */
+  public void offer(int firstRow, Walk walk) {
+    if (walk.box().overlaps(bounds)) {
+      TailScan.offer(rows, firstRow, walk);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
+import io.gridfold.walk.Column;
+import io.gridfold.walk.Walk;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,6 +16,8 @@ import java.util.stream.Stream;
  * pays nothing. Any thread may use it.
  */
 final class TailCells {
+  static final int COLUMNS = Column.setOf(Column.LON, Column.LAT, Column.TIME, Column.VALUE);
+
   // Costs, in units of passing over a row that is outside the box.
   private static final int TESTING_A_ROW = 20;
   private static final int BUILDING_A_ROW = 128;
@@ -27,22 +31,22 @@ final class TailCells {
   /** Each has the rows that follow those of the one before. */
   private volatile List<Run> runs = List.of();
 
-  /** Hands on the runs that the tail has whole, and adds its other rows to a question. */
-  void add(Tail tail, BucketTotals question, TotalsCache known, Consumer<Run> toSearch) {
+  /** Hands on the runs that the tail has whole, and offers its other rows to a walk. */
+  void offer(Tail tail, Walk walk, TotalsCache known, Consumer<Run> toSearch) {
     List<Run> built = runs;
     int first = 0;
     for (Run run : built) {
       if (first + run.rows() > tail.rows()) {
-        TailScan.add(tail.contents(), first, question);
+        TailScan.offer(tail.contents(), first, walk);
         return;
       }
       toSearch.accept(run);
-      question.totals.addWork(0, 0, run.rows());
+      walk.addWork(0, 0, run.rows());
       first += run.rows();
     }
     int from = first;
     int rows = tail.rows() - from;
-    long cost = rows + (long) TESTING_A_ROW * TailScan.add(tail.contents(), from, question);
+    long cost = rows + (long) TESTING_A_ROW * TailScan.offer(tail.contents(), from, walk);
     if (spent.addAndGet(cost) >= (long) BUILDING_A_ROW * rows
         && rows >= Math.min(LEAST_LEAVES, known.leafRows / 2) * known.leafRows
         && building.compareAndSet(false, true)) {

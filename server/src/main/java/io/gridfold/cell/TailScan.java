@@ -4,18 +4,21 @@ import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.walk.PlainBox;
+import io.gridfold.walk.Walk;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Adds up rows that are not in cells. Any thread may call it. */
+/** Offers a walk the rows that are not in cells. Any thread may call it. */
 final class TailScan {
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
   private TailScan() {}
 
   /** Returns how many rows were in the box's place. */
-  static int add(Rows rows, int firstRow, BucketTotals question) {
+  static int offer(Rows rows, int firstRow, Walk walk) {
+    PlainBox plain = walk.plainBox();
     Work.ROW_SCANNED.count(rows.size() - firstRow);
     Scratch scratch = Scratch.get();
     int[] found = scratch.leafRows;
@@ -23,36 +26,25 @@ final class TailScan {
     for (int from = firstRow; from < rows.size(); from += found.length) {
       Turn.giveWay();
       int count =
-          findInPlace(
-              rows, from, Math.min(rows.size(), from + found.length), question.box, scratch);
+          findInPlace(rows, from, Math.min(rows.size(), from + found.length), walk.box(), scratch);
       inPlace += count;
       long seen = 0;
       for (int i = 0; i < count; i++) {
         seen += rows.timeMillis()[found[i]] + rows.valueE6()[found[i]];
       }
       scratch.touched += seen;
-      if (question.selection.selectsAll() && question.onePlace) {
-        addByTime(rows, found, count, question);
-      } else if (question.selection.selectsAll()) {
-        for (int i = 0; i < count; i++) {
-          addRow(rows, found[i], 0, question);
-        }
-      } else if (count > 0) {
-        RowSelector.select(
-            rows,
-            found,
-            count,
-            question.box,
-            question.selection,
-            (place, row) -> addRow(rows, row, place, question));
+      if (plain != null) {
+        addByTime(rows, found, count, plain);
+      } else {
+        walk.scan(rows, found, count);
       }
     }
-    question.totals.addWork(0, rows.size() - firstRow, rows.size() - firstRow);
+    walk.addWork(0, rows.size() - firstRow, rows.size() - firstRow);
     return inPlace;
   }
 
   /** Nearly all new rows are in the last span, and those are added up here. */
-  private static void addByTime(Rows rows, int[] found, int count, BucketTotals question) {
+  private static void addByTime(Rows rows, int[] found, int count, PlainBox question) {
     int span = question.times.intervals() - 1;
     long fromMillis = question.times.edge(span);
     long untilMillis = question.times.edge(span + 1);
@@ -72,15 +64,10 @@ final class TailScan {
         max = Math.max(max, values[row]);
         added++;
       } else if (span > 0) {
-        addRow(rows, row, 0, question);
+        question.add(rows.lonE7()[row], rows.latE7()[row], times[row], values[row]);
       }
     }
     question.totals.addHalves(span, added, sum, highHalves, min, max);
-  }
-
-  private static void addRow(Rows rows, int row, int place, BucketTotals question) {
-    question.add(
-        place, rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row], rows.valueE6()[row]);
   }
 
   /** Lists the rows that are in the box's place. The comparing has no branch to mispredict. */

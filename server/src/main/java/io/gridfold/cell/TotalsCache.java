@@ -1,7 +1,5 @@
 package io.gridfold.cell;
 
-import io.gridfold.reading.Box;
-import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
 import java.math.BigInteger;
@@ -60,8 +58,11 @@ public final class TotalsCache {
   /** Notes a key, and returns whether it has been asked for lately. Only such are remembered. */
   boolean isRepeated(Digest key) {
     int hash = hash(key);
-    int slot = Math.floorMod(hash, asked.length);
-    if (asked[slot] != hash) {
+    int slot = 2 * Math.floorMod(hash, asked.length / 2);
+    // One question may bring several keys, and two that share a slot must not displace each other.
+    int spare = slot + 1;
+    if (asked[slot] != hash && asked[spare] != hash) {
+      asked[spare] = asked[slot];
       asked[slot] = hash;
       return false;
     }
@@ -133,28 +134,5 @@ public final class TotalsCache {
 
   static int hash(Digest key) {
     return Hashes.reading(0, key.high(), key.low(), 0);
-  }
-
-  /** What the totals of each of a selection's places are remembered by. */
-  static Digest[] keys(Box box, Selection selection) {
-    Digest edges = key(box);
-    if (selection.selectsAll()) {
-      return new Digest[] {edges};
-    }
-    Digest rest = Digest.of(edges.high(), edges.low(), selection.minE6(), selection.maxE6());
-    var keys = new Digest[selection.places()];
-    Arrays.setAll(
-        keys,
-        place ->
-            selection.regions().isEmpty()
-                ? rest
-                : rest.with(selection.regions().get(place).digest()));
-    return keys;
-  }
-
-  private static Digest key(Box place) {
-    return new Digest(
-        Pairs.of(place.lonFromE7(), place.lonUntilE7()),
-        Pairs.of(place.latFromE7(), place.latUntilE7()));
   }
 }

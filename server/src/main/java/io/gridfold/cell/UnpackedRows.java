@@ -3,7 +3,7 @@ package io.gridfold.cell;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.Selection;
+import io.gridfold.walk.RowFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -162,7 +162,7 @@ final class UnpackedRows {
     long[] renamed = new long[run.sensorCount()];
     var known = new BitSet(renamed.length);
     var sensor = new Dictionary.Reader();
-    var leaves = new Leaves(run, box, Selection.ALL);
+    var leaves = new Leaves(run, box, RowFilter.NONE);
     for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
       Turn.giveWay();
       long[] lons = leaf.decode(Leaf.LON);

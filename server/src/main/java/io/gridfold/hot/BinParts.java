@@ -121,7 +121,8 @@ final class BinParts {
     long words = bins.words(bin[part]);
     boolean toTheEnd = until[part] == 1 << slab.binBits;
     scratch.scans.rows += end - first;
-    long doubtful = first == end ? 0 : binScan.add(bins, bin[part], first, end, bucket[part]);
+    long doubtful =
+        first == end ? 0 : binScan.add(bins, bin[part], first, end, met.leftOut(i), bucket[part]);
     for (; doubtful != 0; doubtful &= doubtful - 1) {
       int leaf = Long.numberOfTrailingZeros(doubtful);
       int rows = BinScan.count(words, first, end, leaf);

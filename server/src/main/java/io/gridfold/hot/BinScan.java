@@ -41,16 +41,16 @@ final class BinScan {
     north = (axes & Bounds.NORTH) == 0 ? Frame.STRIPS : Frame.strip(lats, place.north());
   }
 
-  /** Returns the leaves that it left out. */
-  long add(Bins bins, int bin, int from, int until, int bucket) {
+  /** Leaves out some leaves, and the doubtful ones too, which it returns. */
+  long add(Bins bins, int bin, int from, int until, long leftOut, int bucket) {
     words = bins.words(bin);
     numbers = bins.numbers(bin);
     long doubtful = findDoubtful(from, until);
     if (code.isWide()) {
-      addWide(from, until, doubtful, bucket);
+      addWide(from, until, doubtful | leftOut, bucket);
     } else {
       for (int row = from; row < until; row += RowScans.MOST_ROWS) {
-        addNarrow(row, Math.min(until, row + RowScans.MOST_ROWS), doubtful, bucket);
+        addNarrow(row, Math.min(until, row + RowScans.MOST_ROWS), doubtful | leftOut, bucket);
       }
     }
     return doubtful;
@@ -77,13 +77,13 @@ final class BinScan {
         | Integer.toUnsignedLong(low.reduceLanes(VectorOperators.OR));
   }
 
-  private void addNarrow(int from, int until, long doubtful, int bucket) {
+  private void addNarrow(int from, int until, long leftOut, int bucket) {
     IntVector sums = IntVector.zero(INTS);
     IntVector highs = sums;
     IntVector mins = IntVector.broadcast(INTS, Integer.MAX_VALUE);
     IntVector maxes = IntVector.broadcast(INTS, Integer.MIN_VALUE);
-    IntVector lowLeaves = IntVector.broadcast(INTS, (int) doubtful);
-    IntVector highLeaves = IntVector.broadcast(INTS, (int) (doubtful >>> 32));
+    IntVector lowLeaves = IntVector.broadcast(INTS, (int) leftOut);
+    IntVector highLeaves = IntVector.broadcast(INTS, (int) (leftOut >>> 32));
     IntVector length = IntVector.broadcast(INTS, until - from + Integer.MIN_VALUE);
     IntVector ranks =
         IntVector.fromArray(INTS, RowScans.LANE_NUMBERS, 0).add((from & -LANES) - from);
@@ -126,13 +126,13 @@ final class BinScan {
         maxes.reduceLanes(VectorOperators.MAX));
   }
 
-  private void addWide(int from, int until, long doubtful, int bucket) {
+  private void addWide(int from, int until, long leftOut, int bucket) {
     for (int row = from; row < until; row++) {
       int word = Word.at(words, row);
       int lon = (word >>> Word.LON_SHIFT) & (Frame.STRIPS - 1);
       int lat = (word >>> Word.LAT_SHIFT) & (Frame.STRIPS - 1);
       boolean inside = lon > west && lon < east && lat > south && lat < north;
-      if (inside && ((doubtful >>> Word.leaf(word)) & 1) == 0) {
+      if (inside && ((leftOut >>> Word.leaf(word)) & 1) == 0) {
         tally.addRow(bucket, Memory.get(numbers, Long.BYTES, row));
       }
     }

@@ -1,6 +1,8 @@
 package io.gridfold.hot;
 
 import io.gridfold.region.Extent;
+import io.gridfold.walk.Cell;
+import io.gridfold.walk.Column;
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -71,9 +73,11 @@ final class Bounds {
     return 4 * (entry & -width) + (entry & (width - 1));
   }
 
-  Extent of(int entry) {
+  /** Gives a cell the bounds of an entry. */
+  void giveTo(int entry, Cell cell) {
     int at = at(entry);
-    return new Extent(sides[at], sides[at + 2 * width], sides[at + width], sides[at + 3 * width]);
+    cell.setBounds(Column.LON, sides[at], sides[at + width]);
+    cell.setBounds(Column.LAT, sides[at + 2 * width], sides[at + 3 * width]);
   }
 
   /** The sides of a place beyond which an entry reaches. */

@@ -1,6 +1,9 @@
 package io.gridfold.hot;
 
+import static io.gridfold.walk.ArrayChunk.SPARE_ROWS;
+
 import io.gridfold.reading.Box;
+import io.gridfold.region.Extent;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +26,6 @@ final class Head {
   static final int LAST_MILLIS = 7;
   static final int WORDS = 8;
 
-  /** A vector may reach this far past a part's rows. */
-  private static final int SPARE_ROWS = 16;
-
   private static final AtomicLong SERIALS = new AtomicLong();
 
   /** The head at one moment, with a number of its own. Any thread may read it. */
@@ -35,7 +35,19 @@ final class Head {
       long[] parts,
       Columns columns,
       long firstMillis,
-      long lastMillis) {}
+      long lastMillis) {
+    /** Lists the parts that overlap a place, as {@link Bounds#find} does, and fetches them. */
+    int find(Extent place, SearchScratch scratch) {
+      int count = bounds.find(place, scratch.found, scratch.masks);
+      long seen = 0;
+      for (int i = 0; i < count; i++) {
+        int at = WORDS * (scratch.found[i] >> 2);
+        seen += parts[at] + parts[at + WORDS - 1];
+      }
+      scratch.lines.seen += seen;
+      return count;
+    }
+  }
 
   final Splits splits;
   final int depth;

@@ -3,6 +3,7 @@ package io.gridfold.hot;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Extent;
+import io.gridfold.walk.PlainBox;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -12,7 +13,7 @@ import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a head's rows to a question. A part within one bucket gives its summary, and the others are
+ * Adds a head's rows to a plain box. A part within one bucket gives its summary, and the others are
  * scanned. One thread uses it at a time.
  */
 final class HeadSearch {
@@ -27,9 +28,6 @@ final class HeadSearch {
   private static final int SCANS_AT_ONCE = 32;
 
   private final SearchScratch scratch;
-  private final PartSquares squares = new PartSquares();
-  private final int[] found = new int[2 << HotShape.MOST_HEAD_DEPTH];
-  private final Bounds.Masks masks = new Bounds.Masks();
 
   /** Each waiting scan's part, as where its summary is, its span, and the edges that cross it. */
   private final int[] parts = new int[SCANS_AT_ONCE + MOST_SPANS];
@@ -43,9 +41,9 @@ final class HeadSearch {
   }
 
   /** A saved box remembers a head that lies within one span, under the head's number. */
-  void add(Head.View head, HotQuestion question, @Nullable SavedBox box, int number) {
-    int span = question.firstSpan(head.firstMillis());
-    if (!question.begins(span, head.lastMillis() + 1)) {
+  void add(Head.View head, PlainBox question, @Nullable SavedBox box, int number) {
+    int span = question.times.firstFrom(head.firstMillis());
+    if (!question.times.begins(span, head.lastMillis() + 1)) {
       return;
     }
     if (box == null
@@ -56,7 +54,7 @@ final class HeadSearch {
     }
     SavedBox.InHead known = box.heads[number];
     if (known == null || known.view() != head.serial()) {
-      var own = new HotQuestion(question.place);
+      PlainBox own = question.always();
       add(head, own);
       known = new SavedBox.InHead(head.serial(), own.totals);
       box.heads[number] = known;
@@ -64,16 +62,11 @@ final class HeadSearch {
     question.totals.add(span, known.totals(), 0);
   }
 
-  private void add(Head.View head, HotQuestion question) {
+  private void add(Head.View head, PlainBox question) {
     Work.HOT_PART_SEARCHED.count(1);
     long[] summaries = head.parts();
-    int count = head.bounds().find(question.place, found, masks);
-    long seen = 0;
-    for (int i = 0; i < count; i++) {
-      seen += summaries[Head.WORDS * (found[i] >> 2)];
-      seen += summaries[Head.WORDS * (found[i] >> 2) + Head.WORDS - 1];
-    }
-    scratch.lines.seen += seen;
+    int count = head.find(question.place, scratch);
+    int[] found = scratch.found;
     size = 0;
     for (int i = 0; i < count; i++) {
       if (summaries[Head.WORDS * (found[i] >> 2) + Head.COUNT] > 0) {
@@ -86,7 +79,7 @@ final class HeadSearch {
     run(head, question);
   }
 
-  private void addPart(Head.View head, int part, int axes, HotQuestion question) {
+  private void addPart(Head.View head, int part, int axes, PlainBox question) {
     long[] summary = head.parts();
     int at = Head.WORDS * part;
     int first = question.times.interval(summary[at + Head.FIRST_MILLIS]);
@@ -95,24 +88,18 @@ final class HeadSearch {
     if (last < 0 || first == spanCount) {
       return;
     }
-    boolean grid = question.squares() > 1;
-    int square = grid ? question.squareAround(head.bounds().of(part)) : -axes;
-    boolean all = question.takes(summary[at + Head.MIN], summary[at + Head.MAX]);
-    if (first == last && square >= 0 && all) {
-      addSummary(summary, at, question.totals, first * question.squares() + square);
+    if (first == last && axes == 0) {
+      addSummary(summary, at, question.totals, first);
       scratch.summaries++;
       return;
     }
     scratch.scans.rows += summary[at + Head.COUNT];
-    if (grid || last - first >= MOST_SPANS) {
+    if (last - first >= MOST_SPANS) {
       int start = (int) summary[at + Head.START];
       int end = start + (int) summary[at + Head.COUNT];
       Columns rows = head.columns();
-      boolean whole = first == last && axes == 0 && all;
-      if (!(whole && squares.add(rows, start, end, head.bounds().of(part), first, question))) {
-        for (int row = start; row < end; row++) {
-          question.add(rows.lons[row], rows.lats[row], rows.times[row], rows.values[row]);
-        }
+      for (int row = start; row < end; row++) {
+        question.add(rows.lons[row], rows.lats[row], rows.times[row], rows.values[row]);
       }
       return;
     }
@@ -135,7 +122,7 @@ final class HeadSearch {
         parts[at + Head.MAX]);
   }
 
-  private void run(Head.View head, HotQuestion question) {
+  private void run(Head.View head, PlainBox question) {
     Columns rows = head.columns();
     long seen = 0;
     for (int i = 0; i < size; i++) {
@@ -159,7 +146,7 @@ final class HeadSearch {
   }
 
   /** An edge that does not cross a part compares a column that is at hand with no limits. */
-  private void scan(Head.View head, int firstScan, int endScan, HotQuestion question) {
+  private void scan(Head.View head, int firstScan, int endScan, PlainBox question) {
     Columns rows = head.columns();
     Extent place = question.place;
     int span = spans[firstScan];
@@ -201,9 +188,7 @@ final class HeadSearch {
                 .and(second.compare(VectorOperators.GE, south))
                 .and(second.compare(VectorOperators.LE, north))
                 .and(time.compare(VectorOperators.GE, earliest))
-                .and(time.lt(end))
-                .and(value.compare(VectorOperators.GE, question.minE6))
-                .and(value.compare(VectorOperators.LE, question.maxE6));
+                .and(time.lt(end));
         sums = sums.add(value, in);
         highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
         mins = mins.lanewise(VectorOperators.MIN, value, in);

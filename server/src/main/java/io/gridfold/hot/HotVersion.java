@@ -2,11 +2,11 @@ package io.gridfold.hot;
 
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
-import io.gridfold.region.Digest;
-import io.gridfold.region.Region;
+import io.gridfold.walk.Axis;
+import io.gridfold.walk.Column;
+import io.gridfold.walk.PlainBox;
+import io.gridfold.walk.Walk;
 import java.util.List;
 
 /**
@@ -14,6 +14,9 @@ import java.util.List;
  * forward when the index drops slabs. Any thread may search it.
  */
 public final class HotVersion {
+  /** A slab tells a row's span, but not its very time. */
+  private static final int COLUMNS = Column.setOf(Column.LON, Column.LAT, Column.VALUE);
+
   private final long fromMillis;
   private final long untilMillis;
   final Slab.View[] slabs;
@@ -56,59 +59,54 @@ public final class HotVersion {
     return box.fromMillis() < readers.droppedUntilMillis();
   }
 
-  /** It divides no region into a grid. */
-  public static boolean serves(Buckets buckets) {
-    return !(buckets.selection() instanceof Selection selection)
-        || selection.regions().isEmpty()
-        || buckets.columns() * buckets.rows() == 1;
-  }
-
   /**
-   * Adds its rows in a box, which lies within the buckets. Returns the part of the box for which it
-   * has done so. The caller must find the rows before and after that elsewhere.
+   * Offers its rows to a walk, if it has the columns for that. Returns the part of the walk's box
+   * for which it has done so. The caller must find the rows before and after that elsewhere.
    */
-  public Box aggregate(Box box, Buckets buckets, Totals totals) {
+  public Box offer(Walk whole) {
+    Box box = whole.box();
+    if (!whole.readsOnly(COLUMNS)) {
+      return box.during(0, 0);
+    }
     Readers.Epoch epoch = readers.enter();
     try {
-      Box covered = box.intersect(box.during(fromMillis(), untilMillis));
-      if (!covered.isEmpty()) {
+      Walk walk = whole.during(fromMillis(), untilMillis);
+      if (!walk.box().isEmpty()) {
         demand.want(box.fromMillis());
-        var question = new HotQuestion(covered, buckets, totals);
-        if (buckets.selection() instanceof Selection selection && !selection.regions().isEmpty()) {
-          add(question, selection.regions());
+        SearchScratch scratch = SearchScratch.begin();
+        if (walk.plainBox() instanceof PlainBox plain) {
+          search(plain, scratch);
         } else {
-          add(question);
+          offer(walk, scratch);
         }
+        walk.addWork(scratch.summaries, scratch.scans.rows + scratch.ranges.scans.rows, 0);
       }
-      return covered;
+      return walk.box();
     } finally {
       SearchScratch.end();
       readers.leave(epoch);
     }
   }
 
-  private void add(HotQuestion question, List<Region> regions) {
-    SearchScratch scratch = SearchScratch.begin();
+  private void offer(Walk walk, SearchScratch scratch) {
     for (Head.View head : heads) {
-      scratch.regions.add(head, question, regions);
+      HeadWalk.offer(head, walk, scratch);
     }
-    Digest key = question.times.intervals() == 1 ? SavedRegions.key(question, regions) : null;
+    Totals totals = walk.times().intervals() == 1 ? walk.totalsByPlace() : null;
     for (Slab.View slab : slabs) {
-      if (key == null) {
-        scratch.regions.add(slab, question, regions, RegionSearch.NO_SPAN);
+      if (totals == null) {
+        SlabWalk.offer(slab, walk, SlabSpans.NONE, scratch);
       } else {
-        slab.slab().savedRegions.add(slab, question, regions, key, scratch.regions);
+        slab.slab().savedSelections.add(slab, walk, totals, scratch);
       }
     }
-    question.totals.addWork(scratch.summaries, scratch.scans.rows, 0);
   }
 
-  private void add(HotQuestion question) {
-    SearchScratch scratch = SearchScratch.begin();
-    boolean grid = !question.isPlain();
-    SavedBox box = grid ? null : demand.find(question.place);
+  private void search(PlainBox question, SearchScratch scratch) {
+    Axis times = question.times;
+    SavedBox box = demand.find(question.place);
     for (int i = 0; i < slabs.length && box != null; i++) {
-      if (question.begins(question.firstSpan(slabs[i].slab().fromMillis), slabs[i].untilMillis())) {
+      if (times.begins(times.firstFrom(slabs[i].slab().fromMillis), slabs[i].untilMillis())) {
         scratch.lines.seen += slabs[i].slab().saved.touch(box);
       }
     }
@@ -117,12 +115,7 @@ public final class HotVersion {
     }
     for (Slab.View slab : slabs) {
       Turn.giveWay();
-      if (grid) {
-        scratch.grids.add(slab, question);
-      } else {
-        scratch.slabs.add(slab, question, box);
-      }
+      scratch.slabs.add(slab, question, box);
     }
-    question.totals.addWork(scratch.summaries, scratch.scans.rows, 0);
   }
 }

@@ -57,6 +57,26 @@ final class MetCells {
     runUntil[runs - 1] = whole + 1;
   }
 
+  /** Takes a leaf whole, and leaves out those of its cell that are not added too. */
+  void addLeaf(int ofCell, int leafInCell) {
+    if (crossed == 0 || cell[crossed - 1] != ofCell) {
+      cell[crossed] = ofCell;
+      inside[crossed] = 0;
+      crossesLon[crossed] = 0;
+      crossesLat[crossed] = 0;
+      sides[crossed++] = 0;
+    }
+    inside[crossed - 1] |= 1L << leafInCell;
+    hasLeaves = true;
+  }
+
+  /**
+   * The leaves of a crossed cell that {@link #addLeaf} has left out. No edge crosses such cells.
+   */
+  long leftOut(int i) {
+    return sides[i] == 0 ? ~inside[i] : 0;
+  }
+
   void findLeaves(Slab slab, Extent place) {
     if (hasLeaves) {
       return;

@@ -6,19 +6,24 @@ import io.gridfold.region.Extent;
 final class SearchScratch {
   private static final ThreadLocal<SearchScratch> OWN = ThreadLocal.withInitial(SearchScratch::new);
 
-  /** Enough for a grid of 128 by 128, in 700 kB. The widest grid takes 8 MB. */
-  private static final int KEPT_BUCKETS = 17_500;
-
   final Lines lines = new Lines();
-  final Tally tally = new Tally();
+  final Tally tally = new Tally(SlabSearch.END_BUCKET);
   final Intervals intervals = new Intervals();
   final MetCells met = new MetCells();
   final RowScans scans = new RowScans(tally);
-  final CellLeaves leaves = new CellLeaves(this);
-  final RegionSearch regions = new RegionSearch(this);
+
   final SlabSearch slabs = new SlabSearch(this);
-  final GridSearch grids = new GridSearch(this);
   final HeadSearch heads = new HeadSearch(this);
+  final SlabSpans spans = new SlabSpans();
+  final CoveredCells covered = new CoveredCells(this);
+  final LeafRanks ranks = new LeafRanks(spans, lines);
+  final LeafChunks chunks = new LeafChunks(spans, ranks);
+  final RangeSearch ranges = new RangeSearch(this);
+
+  /** What {@link Bounds#find} lists of a head, or of a slab that is walked. */
+  final int[] found = new int[2 * Math.max(MetCells.MOST, 1 << HotShape.MOST_HEAD_DEPTH)];
+
+  final Bounds.Masks masks = new Bounds.Masks();
 
   /** How many cells, leaves, parts and bins have been taken whole. */
   long summaries;
@@ -28,21 +33,23 @@ final class SearchScratch {
   private final WholeCells whole = new WholeCells(this);
   private final ExtremeSearch extremes = new ExtremeSearch(this);
 
-  private SearchScratch() {
-    tally.makeRoom(SlabSearch.END_BUCKET);
-  }
+  private SearchScratch() {}
 
   static SearchScratch begin() {
     SearchScratch scratch = OWN.get();
     scratch.lines.clear();
     scratch.summaries = 0;
     scratch.scans.rows = 0;
+    scratch.ranges.scans.rows = 0;
     return scratch;
   }
 
   /** The calling thread's search is over, however it ended. */
   static void end() {
-    OWN.get().tally.keepAtMost(KEPT_BUCKETS);
+    SearchScratch scratch = OWN.get();
+    scratch.covered.clear();
+    scratch.ranges.clear();
+    scratch.chunks.clear();
   }
 
   /** Adds the rows of the met cells in each interval to its bucket. */

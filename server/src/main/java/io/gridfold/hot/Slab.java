@@ -1,5 +1,8 @@
 package io.gridfold.hot;
 
+import io.gridfold.walk.Cell;
+import io.gridfold.walk.Column;
+
 /**
  * The rows of up to 128 consecutive bins of time, under one set of {@link Splits} whose leaves form
  * cells of 64. Each row is held twice. The {@link Stripes} have it by leaf, so that a leaf on a
@@ -41,7 +44,7 @@ final class Slab {
   final Stripes stripes;
   final Extremes extremes;
   final SavedTotals saved;
-  final SavedRegions savedRegions;
+  final SavedSelections savedSelections;
   final RangeTotals ranges = new RangeTotals();
 
   Slab(HotShape shape, long fromMillis, int binBits, Splits splits, ValueCode code) {
@@ -55,7 +58,7 @@ final class Slab {
     bins = new Bins(shape.slabBins(), binBits, cells, code);
     stripes = new Stripes(splits, code);
     extremes = new Extremes(cells);
-    savedRegions = new SavedRegions(shape.savedBoxes());
+    savedSelections = new SavedSelections(shape.savedBoxes());
     saved = new SavedTotals(shape.savedBoxes(), shape.slabBins(), code);
   }
 
@@ -75,12 +78,20 @@ final class Slab {
     Table.add(bins.leafEntry(firstBin, from), bins.leafEntry(firstBin, until), code, tally, bucket);
   }
 
+  /** Gives a walk's cell the bounds on the values of one of its own. */
+  void giveValues(int number, Cell cell) {
+    cell.setBounds(
+        Column.VALUE,
+        code.decode(~extremes.ofCell(number, Tally.LEAST)),
+        code.decode(extremes.ofCell(number, Tally.GREATEST)));
+  }
+
   long heapBytes() {
     return splits.bytes()
         + stripes.heapBytes()
         + leafBounds.bytes()
         + saved.bytes()
-        + savedRegions.bytes()
+        + savedSelections.bytes()
         + ranges.bytes();
   }
 }

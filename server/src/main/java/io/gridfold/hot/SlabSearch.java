@@ -4,6 +4,7 @@ import static io.gridfold.hot.Extremes.GROUP_BINS;
 import static io.gridfold.hot.Extremes.GROUP_BITS;
 
 import io.gridfold.env.Work;
+import io.gridfold.walk.PlainBox;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +43,16 @@ final class SlabSearch {
     tally = scratch.tally;
   }
 
-  void add(Slab.View view, HotQuestion question, @Nullable SavedBox box) {
+  void add(Slab.View view, PlainBox question, @Nullable SavedBox box) {
     Slab slab = view.slab();
     long untilMillis = view.untilMillis();
-    int span = question.firstSpan(slab.fromMillis);
-    if (!question.begins(span, untilMillis)) {
+    int span = question.times.firstFrom(slab.fromMillis);
+    if (!question.times.begins(span, untilMillis)) {
       return;
     }
     Work.HOT_PART_SEARCHED.count(1);
     long[] saved = box == null ? null : slab.saved.of(box, view.bins());
-    for (boolean found = false; question.begins(span, untilMillis); ) {
+    for (boolean found = false; question.times.begins(span, untilMillis); ) {
       int firstSpan = span;
       span = plan(view, question, saved, span);
       if (intervals.size > 0) {
@@ -69,13 +70,13 @@ final class SlabSearch {
   }
 
   /** Lists the intervals for some spans, and returns the span after them. */
-  private int plan(Slab.View view, HotQuestion question, long @Nullable [] saved, int firstSpan) {
+  private int plan(Slab.View view, PlainBox question, long @Nullable [] saved, int firstSpan) {
     Slab slab = view.slab();
     intervals.size = 0;
     used = 0;
     lastPart = -1;
     int span = firstSpan;
-    while (question.begins(span, view.untilMillis())
+    while (question.times.begins(span, view.untilMillis())
         && span - firstSpan < MOST_SPANS
         && intervals.size + MOST_FOR_A_SPAN <= Intervals.MOST) {
       int bucket = FIRST_BUCKET + span - firstSpan;

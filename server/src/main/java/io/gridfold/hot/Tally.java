@@ -18,19 +18,10 @@ final class Tally {
   private static final int BEST = 3;
   private static final int WORDS = 5;
 
-  private long[] words = {};
+  private final long[] words;
 
-  void makeRoom(int buckets) {
-    if (words.length < WORDS * buckets) {
-      words = new long[WORDS * buckets];
-    }
-  }
-
-  /** Gives up any room beyond so many buckets, and with it what it holds. */
-  void keepAtMost(int buckets) {
-    if (words.length > WORDS * buckets) {
-      words = new long[WORDS * buckets];
-    }
+  Tally(int buckets) {
+    words = new long[WORDS * buckets];
   }
 
   void clear(int bucket) {
@@ -92,19 +83,21 @@ final class Tally {
   /** Adds few narrow numbers, given their sum in 32 bits and that of their high 16 bits. */
   void addHalves(int bucket, int count, int wrappedSum, int highs, int min, int max) {
     if (count > 0) {
-      long high = (long) highs << Short.SIZE;
-      addSums(bucket, count, high + Integer.toUnsignedLong(wrappedSum - (int) high), 0);
+      addSums(bucket, count, joinHalves(wrappedSum, highs), 0);
       offerRange(bucket, min, max);
     }
+  }
+
+  static long joinHalves(int wrappedSum, int highs) {
+    long high = (long) highs << Short.SIZE;
+    return high + Integer.toUnsignedLong(wrappedSum - (int) high);
   }
 
   /** Starts from extremes that other rows have reached, so that no search seeks lesser ones. */
   void seed(int bucket, ValueCode code, Totals totals, int theirs) {
     if (totals.count(theirs) > 0) {
       offerRange(
-          bucket,
-          Math.ceilDiv(totals.minE6(theirs) - code.baseE6(), code.stepE6()),
-          Math.floorDiv(totals.maxE6(theirs) - code.baseE6(), code.stepE6()));
+          bucket, code.numberFrom(totals.minE6(theirs)), code.numberTo(totals.maxE6(theirs)));
     }
   }
 

@@ -47,6 +47,20 @@ record ValueCode(long baseE6, long stepE6, int bytes) {
     return baseE6 + stepE6 * number;
   }
 
+  long greatestNumber() {
+    return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * bytes);
+  }
+
+  /** The least number whose value is not below one. */
+  long numberFrom(long valueE6) {
+    return Math.ceilDiv(valueE6 - baseE6, stepE6);
+  }
+
+  /** The greatest number whose value is not above one. */
+  long numberTo(long valueE6) {
+    return Math.floorDiv(valueE6 - baseE6, stepE6);
+  }
+
   boolean isWide() {
     return bytes == Long.BYTES;
   }

@@ -3,8 +3,7 @@ package io.gridfold.piece;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Piece;
-import io.gridfold.reading.Selection;
-import java.util.Objects;
+import io.gridfold.walk.RowFilter;
 
 /**
  * What the requests that share a piece have in common.
@@ -12,13 +11,12 @@ import java.util.Objects;
  * @param place the tile's part of the piece. A window that slides has its length here, and any
  *     other its bounds
  */
-record PieceKey(Piece.Asked asked, Box place, long minE6, long maxE6) {
+record PieceKey(Piece.Asked asked, Box place, RowFilter filter) {
   static PieceKey of(Piece.Asked asked, Box box, Buckets buckets) {
     long[] times = buckets.timeEdgesMillis();
     long origin = asked.panes() > 1 ? times[0] : 0;
-    Selection values = Objects.requireNonNullElse(buckets.selection(), Selection.ALL);
     return new PieceKey(
-        asked, box.during(times[0] - origin, times[1] - origin), values.minE6(), values.maxE6());
+        asked, box.during(times[0] - origin, times[1] - origin), RowFilter.of(buckets.selection()));
   }
 
   Piece piece() {

@@ -4,6 +4,7 @@ import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Piece;
 import io.gridfold.reading.Rows;
+import io.gridfold.walk.RowChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * uses it, once.
  */
 final class Routing {
-  private static final int ROWS_A_TURN = 4_096;
+  private static final int ROWS_A_TURN = RowChunk.MOST_ROWS;
 
   /** A piece, and the rows that it has been given. */
   static final class Target {
@@ -28,32 +29,52 @@ final class Routing {
     private long[] valuesE6 = {};
     private int size;
 
+    /** The rows of this turn that are in its box, and have yet to meet its filter. */
+    private int[] offered = {};
+
+    private int offers;
+
     private Target(PieceKey key, PieceState state) {
       this.key = key;
       this.state = state;
       box = key.place().during(state.edges()[0], state.edges()[state.panes().size()]);
     }
 
-    private void offer(Rows rows, int row, long number, int cell) {
-      long millis = rows.timeMillis()[row];
-      long valueE6 = rows.valueE6()[row];
+    private void offer(Rows rows, int row, long number) {
       if (number < state.addedRows()
-          || !box.contains(rows.lonE7()[row], rows.latE7()[row], millis)
-          || valueE6 < key.minE6()
-          || valueE6 > key.maxE6()) {
+          || !box.contains(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row])) {
         return;
       }
+      if (offers == offered.length) {
+        offered = Arrays.copyOf(offered, 16 + 3 * offers);
+      }
+      offered[offers++] = row;
+    }
+
+    private void takeOffered(Rows rows) {
+      int count = key.filter().keep(rows, offered, offers);
+      if (size + count > places.length) {
+        places = Arrays.copyOf(places, 2 * size + count);
+        valuesE6 = Arrays.copyOf(valuesE6, places.length);
+      }
+      for (int i = 0; i < count; i++) {
+        take(rows, offered[i]);
+      }
+      offers = 0;
+    }
+
+    private void take(Rows rows, int row) {
+      long millis = rows.timeMillis()[row];
       long[] edges = state.edges();
       int pane = edges.length - 2;
       while (millis < edges[pane]) {
         pane--;
       }
-      if (size == places.length) {
-        places = Arrays.copyOf(places, 16 + 3 * size);
-        valuesE6 = Arrays.copyOf(valuesE6, places.length);
-      }
+      int column = Piece.column(key.piece().level(), rows.lonE7()[row]);
+      int line = Piece.row(key.piece().level(), rows.latE7()[row]);
+      int cell = line % Piece.SIDE * Piece.SIDE + column % Piece.SIDE;
       places[size] = (char) (pane * Piece.CELLS + cell);
-      valuesE6[size++] = valueE6;
+      valuesE6[size++] = rows.valueE6()[row];
     }
 
     /** Its state at the version, once the routing has run. */
@@ -103,6 +124,7 @@ final class Routing {
             Turn.giveWay();
             int until = Math.min(tail.rows(), from + ROWS_A_TURN);
             route(level, table, tail.contents(), from, until, next[0] - from);
+            targets.forEach(target -> target.takeOffered(tail.contents()));
             next[0] += until - from;
           }
         });
@@ -114,10 +136,9 @@ final class Routing {
     for (int row = from; row < until; row++) {
       int column = Piece.column(level, rows.lonE7()[row]);
       int line = Piece.row(level, rows.latE7()[row]);
-      int cell = line % Piece.SIDE * Piece.SIDE + column % Piece.SIDE;
       Target target = table[slot(column / Piece.SIDE, line / Piece.SIDE, bits)];
       for (; target != null; target = target.sibling) {
-        target.offer(rows, row, numberOfRow0 + row, cell);
+        target.offer(rows, row, numberOfRow0 + row);
       }
     }
   }

@@ -5,6 +5,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Piece;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Totals;
+import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class TilePieces {
   private static final long UNUSED_NANOS = 15_000_000_000L;
 
-  /** Each row is offered to every kept window and range of values of its piece. */
+  /** Each row is offered to every kept window and filter of its piece. */
   private static final int MOST_OF_A_PIECE = 8;
 
   private final PieceMemory memory;
@@ -90,7 +91,8 @@ public final class TilePieces {
     }
     Totals totals = PieceCells.scratch();
     state.addTo(totals);
-    version.forEachOfLast(newRows, (tail, first) -> tail.aggregate(first, box, buckets, totals));
+    Walk walk = Walk.of(box, buckets, totals);
+    version.forEachOfLast(newRows, (tail, first) -> tail.offer(first, walk));
     return PieceCells.pack(totals);
   }
 

@@ -1,12 +1,12 @@
 package io.gridfold.reading;
 
 import io.gridfold.region.Extent;
-import io.gridfold.region.Overlap;
 import io.gridfold.region.Region;
 import java.util.List;
 
 /**
- * Which of a box's readings a question is about.
+ * Which of a box's readings a question is about, as it travels. A store turns it into a {@code
+ * RowFilter}, which alone judges rows.
  *
  * @param regions each is answered by itself; with none, the whole box is
  * @param minE6 the least value that counts
@@ -36,21 +36,7 @@ public record Selection(List<Region> regions, long minE6, long maxE6) {
   }
 
   public boolean selectsAll() {
-    return regions.isEmpty() && takesAll(Long.MIN_VALUE, Long.MAX_VALUE);
-  }
-
-  /** Whether every value from one to another counts. */
-  public boolean takesAll(long leastE6, long greatestE6) {
-    return leastE6 >= minE6 && greatestE6 <= maxE6;
-  }
-
-  public boolean takesAny(long leastE6, long greatestE6) {
-    return greatestE6 >= minE6 && leastE6 <= maxE6;
-  }
-
-  public boolean mayTouch(Extent cell) {
-    return regions.isEmpty()
-        || regions.stream().anyMatch(region -> region.overlap(cell) != Overlap.NONE);
+    return equals(ALL);
   }
 
   public Selection in(List<Region> newRegions) {

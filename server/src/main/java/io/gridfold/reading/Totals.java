@@ -54,13 +54,15 @@ public final class Totals {
       return;
     }
     int at = bucket * FIELDS;
-    boolean first = slots[at + COUNT] == 0;
+    // No branch, since a grid's rows meet empty buckets, which are all zeros, in no order.
+    long first = (slots[at + COUNT] - 1) >> 63;
+    long before = slots[at + SUM_LOW];
+    long low = before + sumLow;
     slots[at + COUNT] += count;
-    long low = slots[at + SUM_LOW] + sumLow;
-    slots[at + SUM_HIGH] += sumHigh + (Long.compareUnsigned(low, sumLow) < 0 ? 1 : 0);
+    slots[at + SUM_HIGH] += sumHigh + (((before & sumLow) | ((before | sumLow) & ~low)) >>> 63);
     slots[at + SUM_LOW] = low;
-    slots[at + MIN] = first ? minE6 : Math.min(slots[at + MIN], minE6);
-    slots[at + MAX] = first ? maxE6 : Math.max(slots[at + MAX], maxE6);
+    slots[at + MIN] = Math.min(slots[at + MIN] | (first & minE6), minE6);
+    slots[at + MAX] = Math.max(slots[at + MAX] | (first & maxE6), maxE6);
   }
 
   /** Adds a summary whose sum has wrapped, and comes with that of the values' high 32 bits. */

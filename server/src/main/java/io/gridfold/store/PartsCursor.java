@@ -1,12 +1,11 @@
 package io.gridfold.store;
 
 import io.gridfold.cell.Part;
-import io.gridfold.cell.RowSelector;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
-import io.gridfold.reading.Selection;
+import io.gridfold.walk.RowFilter;
 import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +18,13 @@ final class PartsCursor implements TileVersion.Cursor {
   private final Segments segments;
   private final Iterator<Part> parts;
   private final Box box;
-  private final Selection selection;
+  private final RowFilter filter;
   private Iterator<Rows> batches = Collections.emptyIterator();
   private Rows batch = Rows.NONE;
   private int row;
 
-  PartsCursor(Version version, Box box, Selection selection) {
-    this.selection = selection;
+  PartsCursor(Version version, Box box, RowFilter filter) {
+    this.filter = filter;
     segments = version.segments();
     parts = version.parts().iterator();
     this.box = box;
@@ -47,11 +46,11 @@ final class PartsCursor implements TileVersion.Cursor {
       } else if (batches.hasNext()) {
         Turn.giveWay();
         Rows near = batches.next();
-        batch = selection.selectsAll() ? near : RowSelector.selected(near, box, selection);
+        batch = filter.select(near);
         leftOut += near.size() - batch.size();
         row = 0;
       } else if (parts.hasNext()) {
-        batches = parts.next().scanNear(box, selection);
+        batches = parts.next().scanNear(box, filter);
       } else {
         break;
       }

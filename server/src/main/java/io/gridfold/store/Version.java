@@ -15,6 +15,8 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Piece;
 import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
+import io.gridfold.walk.RowFilter;
+import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -92,33 +94,36 @@ record Version(
 
   @Override
   public void aggregate(Box clip, Buckets buckets, Totals totals) {
-    Box box = clip.intersect(buckets.bounds());
-    Box covered =
-        hot == null || !HotVersion.serves(buckets) ? null : hot.aggregate(box, buckets, totals);
+    offer(Walk.of(clip, buckets, totals));
+  }
+
+  /** Offers a walk each of its rows once, from the hot index where that serves. */
+  void offer(Walk walk) {
+    Box covered = hot == null ? null : hot.offer(walk);
     if (covered == null || covered.isEmpty()) {
-      search(box, buckets, totals, totalsCache);
+      search(walk, totalsCache);
       return;
     }
-    addUnfolded(covered, buckets, totals);
-    search(box.during(box.fromMillis(), covered.fromMillis()), buckets, totals, totalsCache);
-    search(box.during(covered.untilMillis(), box.untilMillis()), buckets, totals, totalsCache);
+    offerUnfolded(walk.during(covered.fromMillis(), covered.untilMillis()));
+    search(walk.during(0, covered.fromMillis()), totalsCache);
+    search(walk.during(covered.untilMillis(), Box.FOREVER), totalsCache);
   }
 
   /**
    * Whole tails are searched as they are where there is no index, so they get cells of their own
    * while folding lags. At most one tail's rows are scanned however long that lasts.
    */
-  private void addUnfolded(Box clip, Buckets buckets, Totals totals) {
+  private void offerUnfolded(Walk walk) {
     var whole = new ArrayList<Tail>(0);
     forEachUnfolded((tail, first) -> {
       if (first == 0) {
         whole.add(tail);
       } else {
-        tail.aggregate(first, clip, buckets, totals);
+        tail.offer(first, walk);
       }
     });
     if (!whole.isEmpty()) {
-      Search.aggregate(whole, clip, buckets, totals, totalsCache);
+      Search.offer(whole, walk, totalsCache);
     }
   }
 
@@ -137,19 +142,19 @@ record Version(
     return totals.pack();
   }
 
-  private void search(Box clip, Buckets buckets, Totals totals, @Nullable TotalsCache known) {
-    if (clip.isEmpty()) {
+  private void search(Walk walk, @Nullable TotalsCache known) {
+    if (walk.box().isEmpty()) {
       return;
     }
     segments.read(() -> {
-      Search.aggregate(partsDuring(clip.intersect(buckets.bounds())), clip, buckets, totals, known);
-      return totals;
+      Search.offer(partsDuring(walk.box()), walk, known);
+      return walk;
     });
   }
 
   @Override
   public Cursor scan(Box box, Selection selection) {
-    return new PartsCursor(this, box, selection);
+    return new PartsCursor(this, box, RowFilter.of(selection));
   }
 
   @Override
@@ -160,7 +165,7 @@ record Version(
   @Override
   public long count(long fromMillis, long untilMillis) {
     var totals = new Totals(1);
-    search(Box.ALL.during(fromMillis, untilMillis), Buckets.of(Box.ALL), totals, null);
+    search(Walk.of(Box.ALL.during(fromMillis, untilMillis), Buckets.of(Box.ALL), totals), null);
     return totals.count(0);
   }
 

@@ -11,6 +11,7 @@ import io.gridfold.reading.Buckets;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Totals;
+import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -123,7 +124,7 @@ class DroppingTest implements HeldRows {
     long fromMillis = version.fromMillis() + random.nextLong(2);
     var box = new Box(random.nextInt(50_000), 70_000, 0, 60_000, fromMillis, held.size());
     var totals = new Totals(1);
-    assertEquals(box, version.aggregate(box, Buckets.of(box), totals));
+    assertEquals(box, version.offer(Walk.of(box, Buckets.of(box), totals)));
     LongSummaryStatistics scan =
         held.stream()
             .filter(row -> box.contains(row.lon, row.lat, row.time))

@@ -13,6 +13,7 @@ import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Region;
 import io.gridfold.region.Stroke;
+import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,7 +62,8 @@ class SearchMemoryTest implements HeldRows {
       var regions = Selection.ALL.in(Collections.nCopies(Selection.MAX_REGIONS, region));
       index
           .version()
-          .aggregate(BOX, Buckets.of(BOX).selecting(regions), new Totals(Selection.MAX_REGIONS));
+          .offer(
+              Walk.of(BOX, Buckets.of(BOX).selecting(regions), new Totals(Selection.MAX_REGIONS)));
     }
     long grown = slabBytes() - before;
     assertTrue(grown > 50_000 && grown < 200_000, grown + " bytes");
@@ -75,7 +77,7 @@ class SearchMemoryTest implements HeldRows {
             new int[] {0, 65_536},
             new long[] {0, ROWS});
     var totals = new Totals(65_536);
-    index.version().aggregate(BOX, grid, totals);
+    index.version().offer(Walk.of(BOX, grid, totals));
     assertEquals(ROWS, IntStream.range(0, 65_536).mapToLong(totals::count).sum());
     assertThrows(IndexOutOfBoundsException.class, () -> SearchScratch.begin().tally.count(30_000));
   }

@@ -129,7 +129,7 @@ final class BruteForce {
     verifyBuckets(version, held, clip, buckets);
   }
 
-  private static Selection selection(List<Reading> all, int regions, Random random) {
+  static Selection selection(List<Reading> all, int regions, Random random) {
     var draws =
         new RandomRegions(
             random,
@@ -207,7 +207,7 @@ final class BruteForce {
     return interval;
   }
 
-  private static Buckets buckets(List<Reading> all, int side, int spans, Random random) {
+  static Buckets buckets(List<Reading> all, int side, int spans, Random random) {
     return new Buckets(
         Arrays.stream(edges(all, Reading::lon, side, random)).mapToInt(Math::toIntExact).toArray(),
         Arrays.stream(edges(all, Reading::lat, side, random)).mapToInt(Math::toIntExact).toArray(),

@@ -70,6 +70,17 @@ class InterruptedSearchTest {
     assertTrue(interruptions > 100, interruptions + " searches were broken off");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "HUGE_VALUES"})
+  void norDoesAGridOrARangeOfValues(Habit habit) {
+    start(habit, 2);
+    for (int round = 0; round < 16; round++) {
+      add(200);
+      BruteForce.verifyGrids(withFalseStarts(rig.store.current()), List.copyOf(rig.held), random);
+    }
+    assertTrue(interruptions > 50, interruptions + " searches were broken off");
+  }
+
   private TileVersion withFalseStarts(TileVersion version) {
     return new TileVersion() {
       @Override

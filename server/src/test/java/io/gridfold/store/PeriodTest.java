@@ -24,7 +24,7 @@ import net.jqwik.api.constraints.IntRange;
 class PeriodTest {
   private static final String FOLDER = "old";
 
-  private static Rig rig(int leafRows, Feed.Kind kind, long seed) {
+  static Rig rig(int leafRows, Feed.Kind kind, long seed) {
     return new Rig(
         new StoreSettings(leafRows, 1 << 16, 3, 1 << 16, 1 << 16, 1L << 50, 1 << 20, 0),
         kind,
@@ -32,7 +32,7 @@ class PeriodTest {
   }
 
   /** Replaces the rig's store by one with the same rows in one such segment. */
-  private static Run rewrite(Rig rig, Box period, int slices, int leafRows) {
+  static Run rewrite(Rig rig, Box period, int slices, int leafRows) {
     List<Run> runs = rig.checkpoint().files().stream().map(Checkpoint.File::run).toList();
     var folder = new Folder(rig.disk, new Mappings(rig.disk, 1 << 20), FOLDER);
     folder.clear();

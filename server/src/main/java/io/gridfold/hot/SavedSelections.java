@@ -1,26 +1,23 @@
 package io.gridfold.hot;
 
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Selection;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
-import io.gridfold.region.Region;
-import java.util.List;
+import io.gridfold.walk.Walk;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers, for regions that are asked for again and again, a slab's totals over the whole groups
+ * Remembers, for filters that are asked for again and again, a slab's totals over the whole groups
  * of bins in a window. Those never change, and a trailing window keeps the same groups for about
  * half a minute, so that only its two ends are searched. Any thread may use it, and a race loses an
  * entry and nothing else.
  */
-final class SavedRegions {
+final class SavedSelections {
   /** An entry has no totals until it is asked for a second time. Nobody changes them. */
-  private record Known(Digest regions, Box middle, @Nullable Totals totals) {}
+  private record Known(Digest key, Box middle, @Nullable Totals totals) {}
 
   private static final int MIDDLE = 1;
   private static final int SPANS = 3;
@@ -31,7 +28,7 @@ final class SavedRegions {
   private final AtomicReferenceArray<@Nullable Known> entries;
   private final AtomicLong bytes = new AtomicLong();
 
-  SavedRegions(int slots) {
+  SavedSelections(int slots) {
     entries = new AtomicReferenceArray<>(slots);
   }
 
@@ -50,50 +47,33 @@ final class SavedRegions {
             + (known.totals == null ? 0 : (long) BYTES_A_BUCKET * known.totals.buckets());
   }
 
-  static Digest key(HotQuestion question, List<Region> regions) {
-    long[] words = new long[2 * regions.size() + 2];
-    words[words.length - 2] = question.minE6;
-    words[words.length - 1] = question.maxE6;
-    for (int at = 0; at < regions.size(); at++) {
-      words[2 * at] = regions.get(at).digest().high();
-      words[2 * at + 1] = regions.get(at).digest().low();
-    }
-    return Digest.of(words);
-  }
-
-  /** Adds the slab's rows to a question of one span. */
-  void add(
-      Slab.View view, HotQuestion question, List<Region> regions, Digest key, RegionSearch search) {
+  /** Adds the slab's rows to the {@link Walk#totalsByPlace} of a question of one span. */
+  void add(Slab.View view, Walk walk, Totals totals, SearchScratch scratch) {
+    Digest key = walk.filter().key();
     Slab slab = view.slab();
     int groupMillis = 1 << (Extremes.GROUP_BITS + slab.binBits);
-    long from = question.times.edge(0);
-    long until = question.times.edge(1);
+    long from = walk.times().edge(0);
+    long until = walk.times().edge(1);
     Box middle =
-        Box.of(question.place)
+        Box.of(walk.place())
             .during(
                 slab.fromMillis + (long) Math.ceilDiv(view.offset(from), groupMillis) * groupMillis,
                 slab.fromMillis + (view.offset(until) & -groupMillis));
     Known known = middle.isEmpty() ? null : note(key, middle);
     if (known == null) {
-      search.add(view, question, regions, RegionSearch.NO_SPAN);
+      SlabWalk.offer(view, walk, SlabSpans.NONE, scratch);
       return;
     }
-    Buckets place = Buckets.of(middle);
     long[] times = {from, middle.fromMillis(), middle.untilMillis(), until};
-    var parts = new Totals(SPANS * regions.size());
-    var divided =
-        new HotQuestion(
-            middle.during(from, until),
-            new Buckets(place.lonEdgesE7(), place.latEdgesE7(), times)
-                .selecting(new Selection(List.of(), question.minE6, question.maxE6)),
-            parts);
-    search.add(view, divided, regions, known.totals == null ? RegionSearch.NO_SPAN : MIDDLE);
+    var parts = new Totals(SPANS * walk.filter().places());
+    int leftOut = known.totals == null ? SlabSpans.NONE : MIDDLE;
+    SlabWalk.offer(view, walk.into(parts, times), leftOut, scratch);
     if (known.totals == null) {
       put(slot(key, middle), new Known(key, middle, parts));
     }
     for (int at = 0; at < parts.buckets(); at++) {
       boolean recalled = at % SPANS == MIDDLE && known.totals != null;
-      question.totals.add(at / SPANS, recalled ? Objects.requireNonNull(known.totals) : parts, at);
+      totals.add(at / SPANS, recalled ? Objects.requireNonNull(known.totals) : parts, at);
     }
   }
 
@@ -101,7 +81,7 @@ final class SavedRegions {
   private @Nullable Known note(Digest key, Box middle) {
     int slot = slot(key, middle);
     if (entries.get(slot) instanceof Known known
-        && known.regions.equals(key)
+        && known.key.equals(key)
         && known.middle.equals(middle)) {
       return known;
     }
@@ -109,9 +89,9 @@ final class SavedRegions {
     return null;
   }
 
-  /** Windows of different lengths take different slots. */
+  /** Different places, and windows of different lengths, take different slots. */
   private int slot(Digest key, Box middle) {
-    return Math.floorMod(
-        key.low() + (middle.fromMillis() + 3 * middle.untilMillis()) % 8_191, entries.length());
+    long mixed = (key.low() + middle.hashCode()) * 0x9E3779B97F4A7C15L;
+    return (int) (mixed >>> 33) % entries.length();
   }
 }

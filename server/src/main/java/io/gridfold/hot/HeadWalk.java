@@ -1,0 +1,68 @@
+package io.gridfold.hot;
+
+import io.gridfold.env.Turn;
+import io.gridfold.env.Work;
+import io.gridfold.reading.Totals;
+import io.gridfold.walk.ArrayChunk;
+import io.gridfold.walk.Column;
+import io.gridfold.walk.Walk;
+
+/** Offers a head's parts to a walk, and stands for each in turn. One thread uses it. */
+final class HeadWalk extends ArrayChunk {
+  private final long[] parts;
+
+  /** Where the summary of the part in hand is. */
+  private int at;
+
+  private HeadWalk(Columns rows, long[] parts) {
+    super(rows.lons, rows.lats, rows.times, rows.values);
+    this.parts = parts;
+  }
+
+  static void offer(Head.View head, Walk walk, SearchScratch scratch) {
+    if (walk.times().begins(walk.times().firstFrom(head.firstMillis()), head.lastMillis() + 1)) {
+      Work.HOT_PART_SEARCHED.count(1);
+      new HeadWalk(head.columns(), head.parts()).offerParts(head, walk, scratch);
+    }
+  }
+
+  private void offerParts(Head.View head, Walk walk, SearchScratch scratch) {
+    long places = walk.places();
+    int count = head.find(walk.place(), scratch);
+    for (int i = 0; i < count; i++) {
+      at = Head.WORDS * (scratch.found[i] >> 2);
+      int start = (int) parts[at + Head.START];
+      int end = start + (int) parts[at + Head.COUNT];
+      head.bounds().giveTo(scratch.found[i] >> 2, this);
+      setBounds(Column.TIME, parts[at + Head.FIRST_MILLIS], parts[at + Head.LAST_MILLIS]);
+      setBounds(Column.VALUE, parts[at + Head.MIN], parts[at + Head.MAX]);
+      if (start < end && walk.enter(this, places, places)) {
+        Turn.giveWay();
+        for (int from = start; from < end; from += MOST_ROWS) {
+          int until = Math.min(end, from + MOST_ROWS);
+          scratch.lines.seen += touch(walk.columnsOf(this), from, until);
+          setRange(from, until);
+          walk.scan(this);
+        }
+      }
+    }
+  }
+
+  /** Brings in a set of columns together, and returns a number to keep. */
+  private long touch(int columns, int from, int until) {
+    long seen = 0;
+    for (int row = from; row < until + 7; row += 8) {
+      seen += valuesE6[row];
+      seen += Column.has(columns, Column.LON) ? lonsE7[row] : 0;
+      seen += Column.has(columns, Column.LAT) ? latsE7[row] : 0;
+      seen += Column.has(columns, Column.TIME) ? timesMillis[row] : 0;
+    }
+    return seen;
+  }
+
+  @Override
+  public boolean addTotals(Totals totals, int bucket) {
+    HeadSearch.addSummary(parts, at, totals, bucket);
+    return true;
+  }
+}

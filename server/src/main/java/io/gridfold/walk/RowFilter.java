@@ -1,0 +1,201 @@
+package io.gridfold.walk;
+
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.Selection;
+import io.gridfold.region.Digest;
+import io.gridfold.region.Extent;
+import io.gridfold.region.Overlap;
+import io.gridfold.region.Points;
+import io.gridfold.region.Region;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges cells and rows for a question, and gives the key under which any cache keeps what it has
+ * found. A row must meet all its conditions, and then counts in each of its places: each region, or
+ * with no regions one place that covers everything. Any thread may use it.
+ */
+public final class RowFilter {
+  public static final RowFilter NONE = new RowFilter(List.of(), List.of());
+
+  private final Region[] regions;
+  private final Condition[] conditions;
+  private final int conditionColumns;
+  private final RowFilter anywhere;
+
+  /** Threads that race work out the same. */
+  private @Nullable Digest key;
+
+  public RowFilter(List<Region> regions, List<Condition> conditions) {
+    this.regions = regions.toArray(Region[]::new);
+    this.conditions = conditions.toArray(Condition[]::new);
+    int columns = 0;
+    for (Condition condition : conditions) {
+      columns |= condition.columns();
+    }
+    conditionColumns = columns;
+    anywhere = regions.isEmpty() ? this : new RowFilter(List.of(), conditions);
+  }
+
+  /** The pattern names every field, so a new one does not compile until it is handled here. */
+  public static RowFilter of(@Nullable Selection selection) {
+    return switch (selection) {
+      case null -> NONE;
+      case Selection(List<Region> regions, long minE6, long maxE6) -> {
+        var values = new ValueRange(minE6, maxE6);
+        yield new RowFilter(regions, values.equals(ValueRange.ALL) ? List.of() : List.of(values));
+      }
+    };
+  }
+
+  public boolean takesAll() {
+    return regions.length == 0 && conditions.length == 0;
+  }
+
+  /** Its conditions without its regions. */
+  public RowFilter anywhere() {
+    return anywhere;
+  }
+
+  /** Null unless a range of values is all that it asks for. */
+  public @Nullable ValueRange onlyValueRange() {
+    return regions.length == 0
+            && conditions.length == 1
+            && conditions[0] instanceof ValueRange range
+        ? range
+        : null;
+  }
+
+  public int places() {
+    return Math.max(1, regions.length);
+  }
+
+  /** The places that may hold some of an extent, as a mask. */
+  long placesNear(Extent extent) {
+    long places = regions.length == 0 ? 1 : 0;
+    for (int place = 0; place < regions.length; place++) {
+      places |= regions[place].bounds().overlaps(extent) ? 1L << place : 0;
+    }
+    return places;
+  }
+
+  /** The set of {@link Column}s that its conditions read. */
+  int conditionColumns() {
+    return conditionColumns;
+  }
+
+  /** Whether any row of a cell might count. */
+  public boolean mayTake(Cell cell) {
+    long all = -1L >>> -places();
+    judge(cell, all, all);
+    return cell.open != 0;
+  }
+
+  /** Gives a cell those of its parent's places that it meets, and those that may cross it. */
+  void judge(Cell cell, long open, long crossing) {
+    long met = judgeConditions(cell) ? open : 0;
+    long crossed = regions.length == 0 ? 0 : met & crossing;
+    if (crossed != 0) {
+      Extent extent = cell.extent();
+      for (long rest = crossed; rest != 0; rest &= rest - 1) {
+        Overlap overlap = regions[Long.numberOfTrailingZeros(rest)].overlap(extent);
+        met ^= overlap == Overlap.NONE ? Long.lowestOneBit(rest) : 0;
+        crossed ^= overlap == Overlap.SOME ? 0 : Long.lowestOneBit(rest);
+      }
+    }
+    cell.open = met;
+    cell.crossing = crossed;
+  }
+
+  /** Notes whether all of a cell's rows meet the conditions, and returns whether any might. */
+  boolean judgeConditions(Cell cell) {
+    cell.matches = true;
+    for (Condition condition : conditions) {
+      Overlap overlap = condition.judge(cell);
+      cell.matches &= overlap == Overlap.ALL;
+      if (overlap == Overlap.NONE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Unmarks the rows that fail a condition. */
+  void keepMatching(RowChunk chunk, long[] marks) {
+    for (Condition condition : conditions) {
+      condition.keep(chunk, marks);
+    }
+  }
+
+  /** Unmarks the rows outside a region. The marked ones all lie within some bounds. */
+  void keepInPlace(int place, Extent bounds, Points points, long[] marks) {
+    regions[place].keep(bounds, points, marks);
+  }
+
+  /**
+   * Shortens a list of up to {@link RowChunk#MOST_ROWS} rows to those that count in its first
+   * place, and returns their number.
+   */
+  public int keep(Rows rows, int[] listed, int count) {
+    return takesAll() || count == 0 ? count : ChunkScan.get().keep(this, rows, listed, count);
+  }
+
+  /** The same for all of so many rows. */
+  public Rows select(Rows rows) {
+    if (takesAll()) {
+      return rows;
+    }
+    int[] listed = IntStream.range(0, rows.size()).toArray();
+    int count = keep(rows, listed, listed.length);
+    var kept = new RowsBuilder(count);
+    Arrays.stream(listed, 0, count).forEach(row -> kept.add(rows, row));
+    return kept.build();
+  }
+
+  /** Equal for filters with equal regions and conditions, and for no others. */
+  public Digest key() {
+    Digest known = key;
+    if (known == null) {
+      LongStream.Builder words = LongStream.builder().add(regions.length);
+      for (Region region : regions) {
+        words.add(region.digest().high()).add(region.digest().low());
+      }
+      for (Condition condition : conditions) {
+        long[] own = condition.words();
+        words.add(condition.getClass().getName().hashCode()).add(own.length);
+        Arrays.stream(own).forEach(words);
+      }
+      known = Digest.of(words.build().toArray());
+      key = known;
+    }
+    return known;
+  }
+
+  /** A key for each place by itself, within an extent. With no filter, that is the four edges. */
+  Digest[] keysWithin(Extent extent) {
+    long lons = (long) extent.west() << 32 | Integer.toUnsignedLong(extent.east());
+    long lats = (long) extent.south() << 32 | Integer.toUnsignedLong(extent.north());
+    if (takesAll()) {
+      return new Digest[] {new Digest(lons, lats)};
+    }
+    Digest shared = Digest.of(lons, lats, anywhere.key().high(), anywhere.key().low());
+    var keys = new Digest[places()];
+    Arrays.setAll(
+        keys, place -> regions.length == 0 ? shared : shared.with(regions[place].digest()));
+    return keys;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RowFilter filter && key().equals(filter.key());
+  }
+
+  @Override
+  public int hashCode() {
+    return key().hashCode();
+  }
+}
