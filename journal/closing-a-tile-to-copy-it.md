@@ -35,7 +35,18 @@ In the simulation, a tile of 1.1 MB lost a replica under a feed of about 50 kB a
 | copying at 64 KiB a second | not repaired | the same |
 
 With as many late rows as current ones, and a pace of 32 KiB, the tile was repaired in about 42 s. Of 845 late writes 547 failed, and none of 845 current ones. With one late write in 40 at the usual pace, none failed.
-Eight restarts in a row, in four rhythms, made no new tile.
+Eight restarts in a row, in four rhythms, made no new tile. With a tile ten times as large, and each start too short to copy it, they made one at most.
+In 1,575 seeds with smaller buffers and slower copies than usual, 17 closed a tile in this way, 26 had a second pass, and none failed.
+
+On three real nodes at 150 kB a second, one came back empty under a live feed and 15,000 late rows a second at most. Each line is one run.
+
+| version | repaired after | fetched | late writes | live writes |
+| --- | --- | --- | --- | --- |
+| first | 220 s, and 190 s | 32 MB, and 27 MB | slowed to about one a second, and none refused | none refused |
+| now | 120 s | 17.6 MB | 32 of 159 got 429 | none refused |
+
+**What I had missed.** A batch that one writer gives up goes to another prefix, and a writer forgot an idle flow together with its debts. So one client that waited for each reply found fresh credit again and again.
+The simulated test did not show it, since its writes never pause. A flow that owes such a tile is now kept. Also, a copier's word now lapses a second after it was asked in vain, and not a second after it last spoke.
 
 ## What it replaced
 

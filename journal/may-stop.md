@@ -18,6 +18,9 @@
 | Look only at what the leaver holds | Two nodes could then be away at once, and most promises are for one |
 | Keep `FirstScrub` as well | Neither of a pair may ever stop, so it would protect nobody who asks, and it kept a serving node from the balancer |
 
+On four real nodes under a feed, 40 questions of 40 got a yes while all were sound, and the command took about 2 s. Each node was then stopped as soon as it was allowed, one with an emptied disk.
+Each time, the question about the next got a no until the last was back.
+
 **Cost.** A rolling restart that asks now waits for each node to check its files. The answer reserves nothing: two operators who ask at once may both get a yes.
 Damage that came after a file was last read is not seen, as anywhere else.
 

@@ -44,7 +44,9 @@ final class TileProgress {
     /** For the other tiles, why there is no such cut. */
     final Map<Integer, Long> excuses = new HashMap<>();
 
-    long heardAtNanos;
+    /** Since when it has been asked in vain. */
+    @Nullable Long silentSinceNanos;
+
     long holdNanos;
     long historyAtNanos;
     boolean leftBehind;
@@ -81,6 +83,11 @@ final class TileProgress {
         });
     byNode.keySet().removeIf(node -> !context.map().isUp(node));
     long now = context.nowNanos();
+    for (NodeId node : byNode.keySet()) {
+      if (holders.get(node) instanceof Holder holder && holder.silentSinceNanos == null) {
+        holder.silentSinceNanos = now;
+      }
+    }
     if (byNode.keySet().stream().noneMatch(this::isRemote)) {
       unansweredSinceNanos = null;
     } else if (unansweredSinceNanos == null) {
@@ -116,7 +123,7 @@ final class TileProgress {
     long now = context.nowNanos();
     Holder holder = holders.computeIfAbsent(from, _ -> new Holder());
     holder.unanswered = 0;
-    holder.heardAtNanos = now;
+    holder.silentSinceNanos = null;
     unansweredSinceNanos = isRemote(from) ? null : unansweredSinceNanos;
     holder.holdNanos = progress.holdNanos();
     Set<Urgency> served = EnumSet.noneOf(Urgency.class);
@@ -161,7 +168,7 @@ final class TileProgress {
     for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
       if (serving(id) instanceof Tile tile
           && (!hasMajority(tile, cut, ageNanos, urgency, lacking)
-              || (urgency != Urgency.LIVE && awaitsCopy(tile)))) {
+              || (urgency != Urgency.LIVE && awaitsCopy(id)))) {
         return false;
       }
     }
@@ -199,12 +206,15 @@ final class TileProgress {
         || context.map().isMajority(applied, tile.replicas());
   }
 
-  private boolean awaitsCopy(Tile tile) {
-    return tile.holders().stream()
-        .anyMatch(node ->
-            holders.get(node) instanceof Holder holder
-                && holder.excuses.getOrDefault(tile.id(), 0L) == Progress.TOPPING_UP
-                && context.nowNanos() - holder.heardAtNanos < LEAVE_BEHIND_NANOS);
+  /** Whether some holder of the tile is fetching the last files of a copy. */
+  boolean awaitsCopy(int id) {
+    return serving(id) instanceof Tile tile
+        && tile.holders().stream()
+            .anyMatch(node ->
+                holders.get(node) instanceof Holder holder
+                    && holder.excuses.getOrDefault(tile.id(), 0L) == Progress.TOPPING_UP
+                    && !(holder.silentSinceNanos instanceof Long since
+                        && context.nowNanos() - since > LEAVE_BEHIND_NANOS));
   }
 
   private boolean isAwaited(Holder holder, long cut) {

@@ -52,7 +52,7 @@ final class WriterCredits {
   void offer(Sender sender, Append append) {
     if (context.nowNanos() - sweptAtNanos > Tuning.SECONDS) {
       sweptAtNanos = context.nowNanos();
-      queues.values().removeIf(FlowQueue::isIdle);
+      queues.values().removeIf(queue -> queue.isIdle() && !awaitsCopy(queue));
     }
     FlowQueue queue =
         queues.computeIfAbsent(
@@ -118,6 +118,13 @@ final class WriterCredits {
   void close() {
     queues.values().forEach(queue -> queue.close(replies));
     queues.clear();
+  }
+
+  /** Forgetting such a queue would give its flow new credit. */
+  private boolean awaitsCopy(FlowQueue queue) {
+    var tiles = new BitSet();
+    queue.addOwedTiles(tiles);
+    return tiles.stream().anyMatch(progress::awaitsCopy);
   }
 
   private void settle() {
