@@ -46,6 +46,7 @@ def trial() -> Verdict:
     time.sleep(20)
     before = states()
     b.stop(signal.SIGTERM)
+    b.erase_voucher()
     b.start()
     ready = until(lambda: ask(b, "GET", "/readyz"), 70)
     return not ready, f"before b's restart {before}; b is ready: {bool(ready)}; then {states()}"

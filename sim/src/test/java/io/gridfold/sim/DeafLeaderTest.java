@@ -90,7 +90,7 @@ final class DeafLeaderTest {
     start(4);
     Member restarted = outside.getFirst();
     cut(leader, List.of(restarted));
-    restarted.host().crash();
+    restarted.host().reboot();
     assertServe(List.of(restarted));
     scene.world.network().heal();
     health.await();
@@ -138,7 +138,7 @@ final class DeafLeaderTest {
     start(4);
     for (Member node : List.of(far, outside.getFirst())) {
       scene.rig.cluster().holdDown(node);
-      node.host().crash();
+      node.host().reboot();
       assertEquals(0, handOversWithin(1_900 * MILLIS));
       scene.rig.cluster().release(node);
       assertEquals(0, handOversWithin(5 * SECONDS));
@@ -151,7 +151,7 @@ final class DeafLeaderTest {
     start(4);
     Member missed = missesLeader ? leader : near;
     cut(missed, List.of(far));
-    far.host().crash();
+    far.host().reboot();
     scene.world.runFor(LONG_NANOS);
     assertEquals(List.of(far), health.inLedger("none"));
     assertEquals(0, handOversWithin(LONG_NANOS));
@@ -165,10 +165,10 @@ final class DeafLeaderTest {
   void orDroppedIfNoNodeCanReplaceIt() {
     start(3);
     cut(leader, List.of(far));
-    far.host().crash();
+    far.host().reboot();
     health.awaitPair(scene.world.nowNanos());
     scene.world.runFor(LONG_NANOS);
-    leader.host().crash();
+    leader.host().reboot();
     scene.world.runFor(5 * SECONDS);
     assertServe(List.of(near, leader));
     finish();

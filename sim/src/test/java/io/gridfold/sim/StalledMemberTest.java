@@ -48,7 +48,7 @@ final class StalledMemberTest {
   }
 
   private void restartTheOther() {
-    other.host().crash();
+    other.host().reboot();
     assertTrue(scene.world.runUntil(other::isReady, 30 * SECONDS), "the restart waits");
     scene.write(other, scene.newReadings(5));
     scene.export(other);

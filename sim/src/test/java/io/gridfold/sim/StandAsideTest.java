@@ -23,7 +23,7 @@ final class StandAsideTest {
     var running = new HashMap<Member, Node>();
     for (Member member : scene.nodes()) {
       member.prepareWith(node -> running.put(member, node));
-      member.host().crash();
+      member.host().reboot();
       health.await();
     }
     Member ended = health.inLedger(role).getFirst();
@@ -38,7 +38,7 @@ final class StandAsideTest {
     Member restarted = others.getFirst();
     scene.world.network().block(List.of(ended.host()), List.of(restarted.host()));
     scene.world.network().block(List.of(restarted.host()), List.of(ended.host()));
-    restarted.host().crash();
+    restarted.host().reboot();
     scene.world.runFor(SECONDS);
     assertTrue(scene.world.runUntil(restarted::isReady, 30 * SECONDS));
     scene.write(restarted, scene.newReadings(20));
