@@ -28,6 +28,9 @@ new process may do nothing that the paused one could not.
 | A log behind the voucher was only unproven | Two such logs passed for a majority | It is blank, and that is stored, so a later reboot does not hide it |
 | It knew no cluster | An emptied folder, or another cluster's at the same path, stopped a lone node | Another cluster's id erases the log's part and the registration |
 
+At first any start left a voucher. A test with real processes then showed a lone node that rebooted on an old `ledger`, rightly stopped, and refused the newest folder too: the failed start had raised
+the old log's term. Now the voucher counts only once a process has served since the boot. Until then each start is like the first.
+
 The vote is not in it. A start casts none in the term that it finds, which costs at most one more election.
 
 A stale voucher is harmless by the same rule. If a folder runs elsewhere and its old copy then starts at the first place, that is an earlier process waking up, and the numbered starts shut it out.

@@ -103,7 +103,7 @@ final class Log {
     if (outdated) {
       throw new DataLossException(
           OUTDATED + ", and the ledger has no other member",
-          "Put the newer folder back. To go on from this one without the newer readings, create the empty file ledger/trusted in it");
+          "Put back the folder that it last ran on. To go on from this one, without what only that one holds, create the empty file ledger/trusted in it");
     }
   }
 

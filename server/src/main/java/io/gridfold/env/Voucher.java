@@ -14,7 +14,7 @@ public interface Voucher {
 
   /** What is kept. New parts go last. */
   enum Part {
-    /** The id of the cluster of which the log and the registration speak. */
+    /** The cluster that the node has served. The log and the registration count only for that. */
     CLUSTER,
     /** How far the ledger's log has got. */
     LOG,

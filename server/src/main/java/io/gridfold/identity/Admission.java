@@ -132,6 +132,11 @@ public final class Admission {
     };
   }
 
+  /** Call it once the folder has passed every check. */
+  public void onServing() {
+    cluster.onServing();
+  }
+
   /** Founds a cluster, and gives its id. */
   public void bootstrap(CompletableFuture<String> done) {
     founding.bootstrap(holders.heard(), done);

@@ -27,11 +27,18 @@ final class OwnCluster {
     joined = folderId == 0 ? null : show(folderId);
     Voucher voucher = context.env().voucher();
     if (!Arrays.equals(voucher.read(Part.CLUSTER), new long[] {folderId})) {
-      // An empty folder, or another cluster's, is no older copy of the one that was here.
+      // An empty folder, or another cluster's, is no older copy of the one that has served here.
       voucher.erase(Part.LOG);
       voucher.erase(Part.REGISTRATION);
-      voucher.write(Part.CLUSTER, folderId);
+      voucher.erase(Part.CLUSTER);
     }
+  }
+
+  /**
+   * Makes the voucher count. A start that never serves may have run on a folder that nobody wants.
+   */
+  void onServing() {
+    context.env().voucher().write(Part.CLUSTER, id);
   }
 
   static String show(long clusterId) {
@@ -85,7 +92,6 @@ final class OwnCluster {
     id = id == 0 ? ledgers : id;
     if (joined == null && context.view().isRegistered()) {
       joined = show(id);
-      context.env().voucher().write(Part.CLUSTER, id);
     }
   }
 }

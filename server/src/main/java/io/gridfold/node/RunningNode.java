@@ -195,6 +195,7 @@ final class RunningNode {
         && keeper.start(found)) {
       LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
       serving = true;
+      admission.onServing();
       roles.start(found.tiles());
       context.freshness().fresh(_ -> {});
     }

@@ -19,6 +19,7 @@ public final class FencedRaft {
     var context = new Context(env, tuning, new Peers(options.self(), env), view, null, null);
     var notices = new Notices(env.loop());
     var cluster = new OwnCluster(context, notices, 1);
+    cluster.onServing();
     env.disk().syncFolder("");
     var fence =
         new RaftFence(

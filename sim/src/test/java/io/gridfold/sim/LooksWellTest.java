@@ -18,12 +18,14 @@ final class LooksWellTest {
   private final Member leader = health.inLedger("leader").getFirst();
   private final Member member = health.inLedger("member").getFirst();
 
+  /** With its log intact, its voucher would let it vote at once. */
   @Test
   void aMemberWhoseDiskWasFullIsNotUpUntilItVotesAgain() {
     scene.write(leader, scene.newReadings(5));
     scene.swallow((to, message) -> to.equals(member.host()) && message instanceof BootAnswer);
     member.host().disk().fill(0);
     scene.feed(leader, SECONDS);
+    member.host().disk().loseFile("ledger/log");
     member.host().disk().makeRoom();
     scene.world.runFor(10 * SECONDS);
     assertTrue(health.shows(member, "catching_up"), () -> scene.status().toString());

@@ -76,6 +76,24 @@ final class VoucherTest {
     assertEquals(ONE_WRITE, count(node(0)));
   }
 
+  /** The start that fails has a later term than the newest log. */
+  @Test
+  void aStartThatNeverServedVouchesForNothing() {
+    SimDisk.Image newer = putOldFoldersBack(1, true).getFirst();
+    SimDisk disk = node(0).host().disk();
+    SimDisk.Image old = disk.snapshot();
+    disk.rollBack(newer);
+    assertEquals(TWO_WRITES, count(node(0)));
+    node(0).host().reboot();
+    SimDisk.Image newest = disk.snapshot();
+    List.of("ledger/log", "ledger/reach").forEach(path -> disk.rollBack(path, old));
+    assertEquals(REFUSED, count(node(0)));
+
+    node(0).host().crash();
+    disk.rollBack(newest);
+    assertEquals(TWO_WRITES, count(node(0)));
+  }
+
   @Test
   void anotherClustersFolderIsNoOldOne() {
     begin(2, 1);

@@ -19,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a member that has started counts, and what is left of its earlier process. */
-final class StartsTest {
+final class NumberedStartsTest {
   private Cluster cluster;
   private World world;
   private Host leader;
@@ -31,6 +31,8 @@ final class StartsTest {
     others.get(0).crash();
     others.get(1).crash();
     restart(others.get(2), true);
+    assertFalse(settles(others.get(2)));
+    restart(others.get(2), false);
     assertFalse(settles(others.get(2)));
     cluster.start(others.get(1));
     cluster.awaitCaughtUp(others.subList(1, 4));
