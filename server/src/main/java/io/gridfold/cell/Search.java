@@ -92,27 +92,28 @@ public final class Search {
   private void addRoots(Run run, Cells roots, int firstRoot, long places) {
     for (int rest = roots.overlapping(walk.box()); rest != 0; rest &= rest - 1) {
       int slab = Integer.numberOfTrailingZeros(rest);
-      if (!walk.enter(current.become(run, roots, slab), places, places)) {
-        continue;
-      }
-      long open = current.open();
       int span = walk.times().interval(roots.timeMin(slab));
       boolean inOneSpan = span == walk.times().interval(roots.timeMax(slab));
       if (!inOneSpan && roots.isDividedInTime(slab)) {
-        addRoots(run, readSlices(run, roots, slab), Run.firstChild(firstRoot + slab), open);
+        addRoots(run, readSlices(run, roots, slab), Run.firstChild(firstRoot + slab), places);
         continue;
       }
-      long recalled = inOneSpan && run.firstSlabNumber() != 0 ? open & repeated : 0;
+      current.become(run, roots, slab);
+      // Judging a region costs more than recalling its totals, but a box that covers costs less.
+      boolean covered = walk.filter().takesAll() && walk.place().contains(current.extent());
+      long recalled = inOneSpan && !covered && run.firstSlabNumber() != 0 ? repeated : 0;
       if (recalled != 0) {
-        recall(
-            new Root(run, roots, slab, current),
-            recalled,
-            run.firstSlabNumber() + firstRoot + slab,
-            span);
+        recall(new Root(run, roots, slab, current), run.firstSlabNumber() + firstRoot + slab, span);
       }
-      if (recalled != open) {
-        sought.add(new Root(run, roots, slab, current.only(~recalled)));
-      }
+      seek(run, roots, slab, places ^ recalled);
+    }
+  }
+
+  private void seek(Run run, Cells roots, int root, long places) {
+    if (places != 0 && walk.enter(current.become(run, roots, root), places, places)) {
+      var judged = new Cell();
+      judged.copy(current);
+      sought.add(new Root(run, roots, root, judged));
     }
   }
 
@@ -122,12 +123,12 @@ public final class Search {
     return new Cells(roots.children(root)).readChildren(run.image(), roots, root);
   }
 
-  /** Adds a slab that lies within a span to some places, through remembered totals. */
-  private void recall(Root slab, long places, long number, int span) {
+  /** Adds a slab that lies within a span to the repeated places, through remembered totals. */
+  private void recall(Root slab, long number, int span) {
     TotalsCache cache = Objects.requireNonNull(known);
     Totals totals = Objects.requireNonNull(walk.totalsByPlace());
     long unknown = 0;
-    for (long rest = places; rest != 0; rest &= rest - 1) {
+    for (long rest = repeated; rest != 0; rest &= rest - 1) {
       int place = Long.numberOfTrailingZeros(rest);
       Digest key = keys[place];
       int bucket = walk.bucket(place, span, 0, 0);
@@ -152,11 +153,8 @@ public final class Search {
   private Totals searchAlone(Root slab, long places) {
     var own = new Totals(walk.filter().places());
     var search = new Search(walk.into(own, 0, Box.FOREVER), known, matches);
-    RunCell root = search.current.become(slab.run, slab.siblings, slab.cell);
-    if (search.walk.enter(root, places, slab.judged.crossing())) {
-      search.sought.add(new Root(slab.run, slab.siblings, slab.cell, root));
-      search.descend();
-    }
+    search.seek(slab.run, slab.siblings, slab.cell, places);
+    search.descend();
     return own;
   }
 

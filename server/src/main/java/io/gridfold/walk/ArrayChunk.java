@@ -100,6 +100,11 @@ public abstract class ArrayChunk extends RowChunk {
     LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
     LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
     for (int row = 0; row < rows(); row += LONGS.length()) {
+      // A small region holds few of a tail's rows.
+      if (marks[row >>> 6] == 0) {
+        row += Long.SIZE - LONGS.length();
+        continue;
+      }
       VectorMask<Long> in = VectorMask.fromLong(LONGS, marks[row >>> 6] >>> row);
       LongVector value = LongVector.fromArray(LONGS, valuesE6, start + row);
       sums = sums.add(value, in);

@@ -56,16 +56,7 @@ public class Cell {
     matches = other.matches;
   }
 
-  /** A copy that is open for none but some places. */
-  public final Cell only(long places) {
-    var copy = new Cell();
-    copy.copy(this);
-    copy.open &= places;
-    copy.crossing &= places;
-    return copy;
-  }
-
-  final Extent extent() {
+  public final Extent extent() {
     return new Extent(
         (int) least(Column.LON),
         (int) least(Column.LAT),
