@@ -2,6 +2,8 @@ package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
+import io.gridfold.walk.PlainBox;
 import java.util.Arrays;
 
 /**
@@ -256,6 +258,21 @@ final class Cells {
       mask = (mask << 1) | (int) (~apart >>> 63);
     }
     return mask;
+  }
+
+  /** The span of a box that holds all of a cell which overlaps it, or -1. */
+  int spanAround(int cell, PlainBox box) {
+    Extent place = box.place;
+    long sticksOut =
+        ((long) lonMin(cell) - place.west())
+            | ((long) place.east() - lonMax(cell))
+            | (latMin(cell) - (long) place.south())
+            | ((long) place.north() - latMax(cell));
+    if (sticksOut < 0) {
+      return -1;
+    }
+    int span = box.times.interval(timeMin(cell));
+    return span == box.times.interval(timeMax(cell)) ? span : -1;
   }
 
   void addTo(int cell, Totals totals, int bucket) {

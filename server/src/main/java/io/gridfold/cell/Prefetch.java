@@ -68,7 +68,9 @@ final class Prefetch {
           .intoArray(lines, size + line);
     }
     size += count;
-    images.add(image);
+    if (images.isEmpty() || images.getLast().address() != image.address()) {
+      images.add(image);
+    }
   }
 
   private void addCold(Image image, int fromWord, int untilWord) {

@@ -7,6 +7,7 @@ import io.gridfold.reading.Totals;
 import io.gridfold.region.Digest;
 import io.gridfold.walk.Cell;
 import io.gridfold.walk.Column;
+import io.gridfold.walk.PlainBox;
 import io.gridfold.walk.Walk;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Search {
   private record Root(Run run, Cells siblings, int cell, Cell judged) {}
 
   private final Walk walk;
+  private final @Nullable PlainBox plain;
   private final Scratch scratch = Scratch.get();
   private final RunCell current;
   private final List<Root> sought = new ArrayList<>();
@@ -43,6 +45,7 @@ public final class Search {
     this.walk = walk;
     this.known = known;
     this.matches = matches;
+    plain = walk.plainBox();
     current = new RunCell(scratch.leaf, matches);
   }
 
@@ -100,7 +103,7 @@ public final class Search {
       }
       current.become(run, roots, slab);
       // Judging a region costs more than recalling its totals, but a box that covers costs less.
-      boolean covered = walk.filter().takesAll() && walk.place().contains(current.extent());
+      boolean covered = plain != null && walk.place().contains(current.extent());
       long recalled = inOneSpan && !covered && run.firstSlabNumber() != 0 ? repeated : 0;
       if (recalled != 0) {
         recall(new Root(run, roots, slab, current), run.firstSlabNumber() + firstRoot + slab, span);
@@ -214,11 +217,15 @@ public final class Search {
 
   private void enterChildren(CellBatch batch, int parent, CellBatch next) {
     Run run = batch.run(parent);
+    Cell above = batch.judged[parent];
     Cells children = scratch.level(0).readChildren(run.image(), batch.cells, parent);
     for (int rest = children.overlapping(walk.box()); rest != 0; rest &= rest - 1) {
       int cell = Integer.numberOfTrailingZeros(rest);
-      current.become(run, children, cell);
-      if (walk.enter(current, batch.judged[parent].open(), batch.judged[parent].crossing())) {
+      int span = plain == null ? -1 : children.spanAround(cell, plain);
+      if (plain != null && span >= 0) {
+        children.addTo(cell, plain.totals, span);
+        plain.totals.addWork(1, 0, 0);
+      } else if (walk.enter(current.become(run, children, cell), above.open(), above.crossing())) {
         next.add(run, children, cell, current);
       }
     }
