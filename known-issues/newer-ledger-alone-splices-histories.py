@@ -1,65 +1,38 @@
-"""After a lone founder gets its newer ledger back, every node that answers must count all that the newer ledger acknowledged.
+"""A lone node that has run on an older folder must stop before it answers, if only a part of the newer one is put back.
 
-Only the `ledger` folder is put back, so the founder must stop before any node answers. Then the whole newer folder is put back,
-which the control does at once.
+With the whole newer folder, which the control puts back at once, it must count all that this one acknowledged.
 """
-import shutil
 import time
 
-from harness.histories import await_ready, copy_folder, count, grown, put_back, start, write
-from harness.trial import CONTROL, Verdict, require, run, until
+from harness.histories import count, counts_until_it_stops, grown, put_back, start, stop_and_copy, write
+from harness.trial import CONTROL, Verdict, run
 
 
 def trial() -> Verdict:
-    a, b, c = grown().start()
+    [a] = grown("a").start()
     due = write(a, 10)
-    time.sleep(1.5)
-    c.pause()
-    a.stop()
-    older = copy_folder(a)
+    older = stop_and_copy(a)[a]
     for batches in (40, 5):
         start(a)
-        await_ready(b)
         due += write(a, batches)
         time.sleep(2)
-        a.stop()
-    b.stop()
-    newer = copy_folder(a)
+        newer = stop_and_copy(a)[a]
 
     put_back(a, older)
-    a.start()
-    c.resume()
-    await_ready(a, c)
-    second = write(a, 3, rows=1)
-    time.sleep(1.5)
-    b.start()
-    require("a and b to stop", lambda: not a.alive() and not b.alive(), 40)
-
-    (b.dir / "stopped").unlink()
+    start(a)
+    write(a, 3, rows=1)
+    a.stop()
     if not CONTROL:
-        shutil.rmtree(a.dir / "ledger")
-        shutil.copytree(newer / "ledger", a.dir / "ledger")
-        (a.dir / "stopped").unlink()
+        put_back(a, newer, "ledger")
         a.start()
-        b.start()
-        require("a to stop or answer", lambda: not a.alive() or a.ready(), 60)
-        if counts := {node.name: got for node in (a, b, c) if (got := count(node)) is not None}:
-            return True, f"beside a founder with parts of two folders, the counts are {counts}, where {due} are due"
-        if a.alive() or "parts of two histories" not in a.log.read_text():
-            return True, "the founder has not stopped for its mixed folder"
-        b.stop()
+        if counts := counts_until_it_stops(a):
+            return True, f"with parts of two folders it counts {counts}, where {due} are due"
+        if a.alive() or "parts of two copies" not in a.log.read_text():
+            return True, "it has not stopped for its mixed folder"
     put_back(a, newer)
-    start(a, b)
-    until(lambda: c.ready() or not c.alive(), 20)
+    start(a)
     due += write(a, 3)
-    seen: set[tuple[str, int]] = set()
-    for _ in range(4):
-        seen |= {(node.name, got) for node in (a, b, c) if (got := count(node)) is not None}
-        time.sleep(2)
-    require("an answer", lambda: seen, 0)
-    running = [node for node in (a, b, c) if node.alive()]
-    return {got for _, got in seen} != {due}, (
-        f"{running} run and count {sorted(seen)}, where {due} are due ({second} more in the second history)")
+    return count(a) != due, f"with the whole newer folder it counts {count(a)} of {due}"
 
 
 run(trial)

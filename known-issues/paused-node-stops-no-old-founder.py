@@ -1,41 +1,37 @@
-"""A node that has seen more must stop a lone founder on an old folder, even if it only returns from a pause.
+"""A node that has seen what the founders' old folders lack must stop and say so, even if it only returns from a pause.
 
 The control restarts that node instead.
 """
 import time
 
-from harness.histories import await_ready, copy_folder, count, grown, put_back, start, write
-from harness.trial import CONTROL, Verdict, run, until
+from harness.cluster import Cluster
+from harness.histories import await_ready, counts_until_it_stops, start, start_on, stop_and_copy, write
+from harness.trial import CONTROL, Verdict, run
 
 
 def trial() -> Verdict:
-    a, b, c = grown().start()
-    due = write(a, 10)
-    time.sleep(1.5)
-    c.stop()
-    a.stop()
-    older = copy_folder(a)
-    start(a)
-    await_ready(b)
-    due += write(a, 20)
+    a, b, c, d = Cluster("abcd", "512m").start()
+    write(a, 10)
+    older = stop_and_copy(a, b, c)
+    start(a, b, c)
+    write(d, 20)
     time.sleep(2)
     if CONTROL:
-        b.stop()
+        d.stop()
     else:
-        b.pause()
-    a.stop()
+        d.pause()
 
-    put_back(a, older)
-    start(a, c)
-    due += write(a, 60)
+    start_on(older)
+    await_ready(a, b, c)
+    write(a, 60)
     if CONTROL:
-        b.start()
+        d.start()
     else:
-        b.resume()
-    if until(lambda: not a.alive(), 30):
-        return False, "the founder has stopped"
-    got = count(a)
-    return got is not None and got < due, f"30 s after b's return, the founder counts {got} of {due}"
+        d.resume()
+    counts = counts_until_it_stops(d)
+    told = "the ledger has lost its newest entries" in d.log.read_text()
+    return bool(counts) or d.alive() or not told, (
+        f"it gave the counts {sorted(counts)}, {'runs' if d.alive() else 'has stopped'}, and {'said' if told else 'did not say'} why")
 
 
 run(trial)

@@ -1,54 +1,40 @@
-"""Once a lone founder has its newer folder back, every node that answers must count the same, even one that ran through the second history.
+"""Once the founders have their newer folders back, every node that answers must count the same, even one that ran in the second fork.
 
 The control empties that node.
 """
 import shutil
 import time
 
-from harness.histories import await_ready, copy_folder, count, grown, put_back, start, write
-from harness.trial import CONTROL, Verdict, require, run, until
+from harness.cluster import Cluster
+from harness.histories import await_ready, count, counts_until_it_stops, start, start_on, stop_and_copy, write
+from harness.trial import CONTROL, Verdict, run
 
 
 def trial() -> Verdict:
-    a, b, c = grown().start()
+    a, b, c, d = nodes = Cluster("abcd", "512m").start()
     due = write(a, 10)
-    time.sleep(1.5)
-    c.pause()
-    a.stop()
-    older = copy_folder(a)
-    start(a)
-    await_ready(b)
+    d.stop()
+    older = stop_and_copy(a, b, c)
+    start(a, b, c)
     due += write(a, 30)
-    time.sleep(2)
-    b.stop()
-    a.stop()
-    newer = copy_folder(a)
+    newer = stop_and_copy(a, b, c)
 
-    put_back(a, older)
-    a.start()
-    c.resume()
-    await_ready(a, c)
-    write(a, 3, rows=1)
+    start_on(older)
+    start(d)
+    write(d, 3, rows=1)
     time.sleep(1.5)
-    b.start()
-    require("a and b to stop", lambda: not a.alive() and not b.alive(), 40)
 
-    # The recovery in docs/operations.md
-    put_back(a, newer)
-    (b.dir / "stopped").unlink()
     if CONTROL:
-        c.stop()
-        shutil.rmtree(c.dir)
-        c.start()
-    start(a, b)
-    until(c.ready, 20)
-    due += write(a, 3)
-    seen: set[int] = set()
-    for _ in range(3):
-        seen |= {got for node in (a, b, c) if (got := count(node)) is not None}
-        time.sleep(2)
-    require("an answer", lambda: seen, 0)
-    return seen != {due}, f"the nodes count {sorted(seen)}, where {due} are due"
+        d.stop()
+        shutil.rmtree(d.dir)
+    start_on(newer)
+    seen = counts_until_it_stops(d)
+    if d.alive():
+        return True, f"the node of the second fork goes on, and counts {seen} of {due}"
+    d.start()
+    await_ready(*nodes)
+    counts = {*seen, *map(count, nodes)}
+    return counts != {due}, f"the nodes count {counts}, where {due} are due"
 
 
 run(trial)

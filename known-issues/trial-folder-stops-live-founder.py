@@ -1,34 +1,41 @@
-"""A lone founder whose ledger has lost nothing must keep running, even if it meets another node's folder from a trial.
+"""Founders whose ledger has lost nothing must keep running, and count as before, even if they meet a folder from a trial.
 
 The control's copy never ran in the trial.
 """
 import signal
 import time
 
-from harness.histories import grown, start, trial_copies, write
-from harness.trial import CONTROL, Verdict, require, run, until
+from harness.cluster import Cluster
+from harness.histories import await_ready, count, start, trial_copies, write
+from harness.trial import CONTROL, Verdict, require, run
 
 
 def trial() -> Verdict:
-    a, b, _ = grown().start()
-    write(a, 10)
+    live = Cluster("abc", "512m")
+    a, b, c = live.start()
+    due = write(a, 10)
     time.sleep(2)
-    trial_a, trial_b = trial_copies(a, b)
+    *_, copy = copies = trial_copies(a, b, c)
     if not CONTROL:
-        start(trial_a, trial_b)
-        time.sleep(2)
-        trial_a.stop(signal.SIGTERM)
-        trial_b.stop(signal.SIGTERM)
-    write(a, 30)
+        start(*copies)
+        write(copy, 100, rows=1)
+        for node in copies:
+            node.stop(signal.SIGTERM)
+    due += write(a, 30)
 
-    # With the live seed the copy waits, and takes the name when the live node crashes.
-    trial_b.seeds = [a]
-    trial_b.start()
-    require("the warning of two processes", lambda: "Two processes" in a.call("GET", "/v1/status").text, 40)
-    b.stop()
-    if until(lambda: not a.alive(), 28):
-        return True, f"the live founder exited with {a.process.returncode}"
-    return False, "the live founder still runs"
+    # With the live seeds the copy waits or stops, and may take the name when the live node crashes.
+    copy.cluster, copy.seeds = live, [a, b]
+    copy.start()
+    require("the copy to be heard", lambda: not copy.alive() or "Two processes" in a.call("GET", "/v1/status").text, 40)
+    c.stop()
+    require("the copy to stop or join", lambda: not (a.alive() and b.alive() and copy.alive()) or copy.ready(), 40)
+    if not a.alive() or not b.alive():
+        return True, "a live founder has exited"
+    if not copy.alive():
+        copy.start()
+    await_ready(a, b, copy)
+    counts = {count(node) for node in (a, b, copy)}
+    return counts != {due}, f"the live founders still run, and the nodes count {counts} of {due}"
 
 
 run(trial)

@@ -1,63 +1,52 @@
-"""Once a lone founder has its whole newer folder back, no node may mix the two histories, even if that folder was upgraded from 0.4.0.
+"""A lone node must never mix a folder that it has upgraded with a part of one that the earlier release went on writing.
 
-GRIDFOLD_OLD_HOME must name a built checkout of 0.4.0. The founder's first three starts are on that release, and every other
-start is on this one. In the control all are on this one. With --damaged too, but the newer folder's `history` has a bad byte.
+GRIDFOLD_OLD_HOME must name a built checkout of 0.4.0 or 0.4.1. That release must also refuse the upgraded folder, and do it
+no harm. The control mixes nothing.
 """
 import os
-import sys
 import time
 
-from harness.histories import await_ready, copy_folder, count, grown, put_back, start, write
-from harness.trial import CONTROL, GRIDFOLD, Verdict, require, run, until
-
-DAMAGED = "--damaged" in sys.argv
+from harness.cluster import Cluster
+from harness.histories import count, counts_until_it_stops, put_back, start, stop_and_copy, write
+from harness.trial import CONTROL, GRIDFOLD, Verdict, run
 
 
 def trial() -> Verdict:
-    cluster = grown()
-    if not CONTROL and not DAMAGED:
-        cluster.nodes[0].launcher = os.environ["GRIDFOLD_OLD_HOME"] + "/bin/gridfold"
-    a, b, c = cluster.start()
+    old = os.environ["GRIDFOLD_OLD_HOME"] + "/bin/gridfold"
+    cluster = Cluster("a", "512m", ["checkpoint=1s"], founders=1)
+    cluster.nodes[0].launcher = old
+    [a] = cluster.start()
     due = write(a, 10)
-    time.sleep(1.5)
-    c.pause()
-    a.stop()
-    older = copy_folder(a)
-    for launcher, batches in ((a.launcher, 40), (a.launcher, 5), (GRIDFOLD, 5)):
-        a.launcher = launcher
+    older = stop_and_copy(a)[a]
+    start(a)
+    due += write(a, 20)
+    time.sleep(3)
+    newer = stop_and_copy(a)[a]
+
+    a.launcher = GRIDFOLD
+    # Each time the ledger is the longer fork, so that no number gives the mixture away.
+    for part, batches in () if CONTROL else (("ledger", 3), ("tiles", 60)):
+        put_back(a, older)
         start(a)
-        await_ready(b)
-        due += write(a, batches)
-        time.sleep(2)
+        write(a, batches, rows=1)
+        time.sleep(3)
         a.stop()
-    b.stop()
-    newer = copy_folder(a)
-
-    put_back(a, older)
-    a.start()
-    c.resume()
-    await_ready(a, c)
-    write(a, 3, rows=1)
-    time.sleep(1.5)
-    b.start()
-    require("a and b to stop", lambda: not a.alive() and not b.alive(), 40)
-
+        put_back(a, newer, part)
+        a.start()
+        if (counts := counts_until_it_stops(a)) or a.alive():
+            return True, f"with only the newer {part} it goes on, and counts {counts} of {due}"
     put_back(a, newer)
-    (b.dir / "stopped").unlink()
-    if DAMAGED and not CONTROL:
-        with (a.dir / "history").open("r+b") as file:
-            file.seek(20)
-            file.write(b"\xff")
-    start(a, b)
-    until(lambda: c.ready() or not c.alive(), 20)
+    start(a)
     due += write(a, 3)
-    seen: set[tuple[str, int]] = set()
-    for _ in range(4):
-        seen |= {(node.name, got) for node in (a, b, c) if (got := count(node)) is not None}
-        time.sleep(2)
-    require("an answer", lambda: seen, 0)
-    ready = [node for node in (a, b, c) if node.ready()]
-    return {got for _, got in seen} != {due}, f"{ready} are ready, and the counts are {sorted(seen)}, where {due} are due"
+    a.stop()
+
+    a.launcher = old
+    a.start()
+    if (counts := counts_until_it_stops(a)) or a.alive():
+        return True, f"the earlier release runs on the upgraded folder, and counts {counts} of {due}"
+    a.launcher = GRIDFOLD
+    start(a)
+    return count(a) != due, f"with the whole newer folder it counts {count(a)} of {due}"
 
 
 run(trial)

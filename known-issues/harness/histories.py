@@ -1,6 +1,7 @@
-"""Copies of folders, which give a lone founder's cluster a second history, and writes that tell the histories apart."""
+"""Copies of folders, which fork a cluster's ledger, and writes that tell the forks apart."""
 import itertools
 import shutil
+import time
 from pathlib import Path
 
 from harness.cluster import Cluster, Node, address
@@ -41,16 +42,41 @@ def copy_folder(node: Node) -> Path:
     return Path(shutil.copytree(node.dir, new_folder() / "data", ignore=shutil.ignore_patterns("*.new")))
 
 
-def put_back(node: Node, copy: Path) -> None:
-    """As after a reboot, so that no voucher gives an older copy away."""
+def put_back(node: Node, copy: Path, part: str = "") -> None:
+    """Also erases the stopped node's voucher, as a reboot would, since that gives an older folder away."""
+    shutil.rmtree(node.dir / part)
+    shutil.copytree(copy / part, node.dir / part)
     node.erase_voucher()
-    shutil.rmtree(node.dir)
-    copy.rename(node.dir)
+
+
+def stop_and_copy(*nodes: Node) -> dict[Node, Path]:
+    for node in nodes:
+        node.stop()
+    return {node: copy_folder(node) for node in nodes}
+
+
+def start_on(copies: dict[Node, Path]) -> None:
+    """Does not wait until they are ready."""
+    for node in copies:
+        node.stop()
+    for node, copy in copies.items():
+        put_back(node, copy)
+        node.start()
+
+
+def counts_until_it_stops(node: Node) -> set[int]:
+    """Gives up after 30 seconds."""
+    seen: set[int | None] = set()
+    end = time.monotonic() + 30
+    while node.alive() and time.monotonic() < end:
+        seen.add(count(node))
+        time.sleep(0.02)
+    return {got for got in seen if got is not None}
 
 
 def trial_copies(*nodes: Node) -> list[Node]:
-    """Gives nodes on copies of these nodes' folders, at new addresses and not yet started. The first is their founder."""
-    twins = grown("".join(node.name for node in nodes)).nodes
+    """Gives nodes on copies of these nodes' folders, at new addresses and not yet started. The founders come first."""
+    twins = Cluster("".join(node.name for node in nodes), "512m", founders=nodes[0].cluster.founders).nodes
     for number, (node, twin) in enumerate(zip(nodes, twins), start=101):
         twin.host, twin.dir = address(number), copy_folder(node)
     return twins

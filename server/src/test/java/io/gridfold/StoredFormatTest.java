@@ -31,7 +31,7 @@ class StoredFormatTest {
   private static final Map<String, String> FILES =
       Map.of(
           "io.gridfold.node.Identity", "identity",
-          "io.gridfold.ledger.History", "history",
+          "io.gridfold.node.FolderPart$Note", "note",
           "io.gridfold.identity.Start$Newest", "starts",
           "io.gridfold.identity.SpareSeeds$Saved", "seeds",
           "io.gridfold.store.Manifest", "manifest",
@@ -100,7 +100,7 @@ class StoredFormatTest {
 
   @Test
   void aLaterVersionIsRefused() {
-    byte[] later = Stored.encode(new ChunkKey(3, 4), Stored.STRICT_VERSION + 1);
+    byte[] later = Stored.encode(new ChunkKey(3, 4), Stored.CHAINED_VERSION + 1);
     assertThrows(IllegalArgumentException.class, () -> Stored.decode(later, ChunkKey.class));
   }
 

@@ -3,7 +3,7 @@ package io.gridfold.control;
 import io.gridfold.api.ClusterStatus;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
-import io.gridfold.ledger.History;
+import io.gridfold.ledger.Chain;
 import io.gridfold.peer.Reply;
 import java.util.List;
 
@@ -32,7 +32,7 @@ public sealed interface ControlMessage extends Message {
    * @param complete it has read its folder
    * @param inTouch one of its fresh-cut rounds has ended lately
    * @param vouched its voucher shows that it has only paused since it last served
-   * @param history that of its folder
+   * @param chain the furthest that it or its folder has followed
    */
   record TellSeen(
       long clusterId,
@@ -41,14 +41,8 @@ public sealed interface ControlMessage extends Message {
       boolean complete,
       boolean inTouch,
       boolean vouched,
-      History history,
-      long clockMillis)
+      Chain chain)
       implements ControlMessage {}
-
-  /**
-   * A node tells a lone founder the history of its folder, and the founder answers with its own.
-   */
-  record TellHistory(History history) implements ControlMessage {}
 
   /** A {@link StopCheck} asks a node how it is. */
   record AskBeat(long call) implements ControlMessage {}

@@ -133,7 +133,8 @@ final class Membership implements Policy {
         .get()
         .forEach(id ->
             draft.nodes.add(
-                new NodeInfo(id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, false, null)));
+                new NodeInfo(
+                    id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, false, null, 0)));
   }
 
   private boolean register(Draft draft, Join join) {

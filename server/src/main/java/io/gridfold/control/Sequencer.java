@@ -180,7 +180,7 @@ public final class Sequencer {
     context
         .loop()
         .after(
-            consensus.propose(new Entry(context.self(), chunks, change).encode()),
+            consensus.propose(Entry.next(context, chunks, change).encode()),
             committed -> {
               proposing = false;
               if (committed && slowLeader.shouldHandOver(context.nowNanos() - proposedAtNanos)) {

@@ -2,11 +2,12 @@ package io.gridfold.env;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A small file in a node's folder that is read and replaced whole: a CRC-32C in eight bytes, then
- * the body. Both methods block on the disk.
+ * the body. Every method blocks on the disk.
  */
 public final class CheckedFile {
   private CheckedFile() {}
@@ -17,6 +18,11 @@ public final class CheckedFile {
     if (!disk.list(path.substring(0, Math.max(0, slash))).contains(path.substring(slash + 1))) {
       return null;
     }
+    return readExisting(disk, path);
+  }
+
+  /** The body. Throws {@link DamagedFileException}, also if there is no such file. */
+  public static byte[] readExisting(Disk disk, String path) {
     byte[] file = disk.read(path, 0, (int) disk.size(path));
     byte[] body = Arrays.copyOfRange(file, Math.min(Long.BYTES, file.length), file.length);
     if (body.length == 0 || ByteBuffer.wrap(file).getLong() != checksum(body)) {
@@ -27,9 +33,25 @@ public final class CheckedFile {
 
   /** Says whether there was room, and nobody deleted its draft. */
   public static boolean write(Disk disk, String path, byte[] body) {
+    return write(body, file -> AtomicFile.write(disk, path, file));
+  }
+
+  /** The same with no sync, so a power loss may leave the old file, a damaged one or none. */
+  public static boolean writeUnsynced(Disk disk, String path, byte[] body) {
+    return write(
+        body,
+        file -> {
+          try (Disk.Output draft = disk.create(path + ".new")) {
+            draft.append(ByteBuffer.wrap(file));
+          }
+          disk.rename(path + ".new", path);
+        });
+  }
+
+  private static boolean write(byte[] body, Consumer<byte[]> writer) {
     var file = ByteBuffer.allocate(Long.BYTES + body.length).putLong(checksum(body)).put(body);
     try {
-      AtomicFile.write(disk, path, file.array());
+      writer.accept(file.array());
       return true;
     } catch (DiskFullException | DamagedFileException _) {
       return false;

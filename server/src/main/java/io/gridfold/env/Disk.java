@@ -66,6 +66,9 @@ public interface Disk {
   /** The sorted names of the files and folders in a folder; none if it does not exist. */
   List<String> list(String folder);
 
+  /** Whether the path names a folder, even an empty one. */
+  boolean isFolder(String path);
+
   /** Renames a file atomically, replacing the target. */
   void rename(String from, String to);
 

@@ -11,10 +11,10 @@ import java.io.OutputStream;
 public final class Stored {
   public static final int FIRST_VERSION = 1;
 
-  /** The same encoding, for a record that no reader may half understand. */
-  public static final int STRICT_VERSION = 2;
+  /** The same encoding, as was version 2. Releases before 0.5.0, which have no chain, refuse it. */
+  public static final int CHAINED_VERSION = 3;
 
-  private static final VersionedCbor CBOR = new VersionedCbor(STRICT_VERSION);
+  private static final VersionedCbor CBOR = new VersionedCbor(CHAINED_VERSION);
 
   private Stored() {}
 

@@ -13,7 +13,6 @@ import io.gridfold.identity.IdentityMessage.ThisIs;
 import io.gridfold.identity.IdentityMessage.Whereabouts;
 import io.gridfold.identity.IdentityMessage.WhoAreYou;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.ledger.LedgerMessage.Entries;
 import io.gridfold.ledger.LedgerMessage.LedgerImage;
@@ -33,8 +32,7 @@ public final class Admission {
    *
    * @param clusterId 0 if it names none
    */
-  public record Remembered(
-      long clusterId, List<Start> starts, SpareSeeds.Saved seeds, HistoryFiles histories) {}
+  public record Remembered(long clusterId, List<Start> starts, SpareSeeds.Saved seeds) {}
 
   private final Context context;
   private final Contacts contacts;

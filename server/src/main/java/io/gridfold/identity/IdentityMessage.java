@@ -2,6 +2,7 @@ package io.gridfold.identity;
 
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
+import io.gridfold.ledger.Chain;
 import io.gridfold.peer.Reply;
 import java.util.List;
 
@@ -47,9 +48,10 @@ public sealed interface IdentityMessage extends Message {
   /**
    * Comes before any of Raft's messages between two processes.
    *
+   * @param chain the furthest that the sender or its folder has followed the ledger
    * @param stored the newest start of each name that the sender has on its disk
    * @param wantsReply the sender does not yet take the receiver's messages
    */
-  record Greeting(long clusterId, Start start, List<Start> stored, boolean wantsReply)
+  record Greeting(long clusterId, Chain chain, Start start, List<Start> stored, boolean wantsReply)
       implements IdentityMessage {}
 }

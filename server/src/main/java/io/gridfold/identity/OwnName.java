@@ -71,8 +71,8 @@ final class OwnName {
 
   /** It must run before anything else sees the view's new cut. */
   void onAdvance() {
-    if (context.view().isRegistered()) {
-      incarnation = context.view().incarnation();
+    if (context.view().registeredAt() != 0) {
+      incarnation = context.view().registeredAt();
     } else if (incarnation != 0
         && context.map().node(context.self()) instanceof NodeInfo other
         && other.bootNonce() != context.view().bootNonce()) {

@@ -5,6 +5,7 @@ import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.IdentityMessage.Greeting;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.Context;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,8 +18,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * Makes sure that two processes of one name never both count in Raft, and that two clusters never
- * share a log.
+ * Makes sure that two processes of one name never both count in Raft, and that two clusters, or two
+ * forks of one, never share a log.
  *
  * <p>Two processes exchange Raft's messages only while each has stored the other's {@link Start} as
  * the newest of its name, and a sender waits until the receiver has stored every start that it has.
@@ -159,16 +160,21 @@ final class RaftFence {
 
   private Greeting greeting(NodeId to) {
     return new Greeting(
-        cluster.id(), own, stored, !(open.get(to) instanceof Open peer && peer.informed));
+        cluster.id(),
+        context.view().furthestChain(),
+        own,
+        stored,
+        !(open.get(to) instanceof Open peer && peer.informed));
   }
 
   void onGreeting(NodeId from, long process, Greeting greeting) {
-    if (!cluster.accepts(from, greeting.clusterId())) {
+    Chain chain = context.view().furthestChain();
+    if (!cluster.accepts(from, greeting.clusterId()) || chain.partsFrom(greeting.chain())) {
       if (greeting.wantsReply()) {
         context
             .env()
             .network()
-            .send(from, process, new Greeting(cluster.id(), own, List.of(), false));
+            .send(from, process, new Greeting(cluster.id(), chain, own, List.of(), false));
       }
       return;
     }

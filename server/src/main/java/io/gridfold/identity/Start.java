@@ -23,7 +23,7 @@ public record Start(
     @JsonProperty("firstProcess") long firstProcess,
     @JsonProperty("restarts") long restarts,
     @JsonProperty("process") long process) {
-  private static final String PATH = "starts";
+  public static final String PATH = "starts";
 
   /** The file's contents. */
   record Newest(@JsonProperty("starts") List<Start> starts) {}

@@ -2,6 +2,7 @@ package io.gridfold.intake;
 
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -13,10 +14,13 @@ public final class DiskReserve {
   private final Context context;
   private final LongConsumer freeGauge;
   private final Ballast ballast;
+  private final BooleanSupplier stamped;
   private long freeBytes = Long.MAX_VALUE;
 
-  public DiskReserve(Context context) {
+  /** Until the folder is {@code stamped}, which takes a little room, it counts as full. */
+  public DiskReserve(Context context, BooleanSupplier stamped) {
     this.context = context;
+    this.stamped = stamped;
     ballast = new Ballast(context.env().disk(), context.tuning());
     freeGauge = context.gauge("gridfold_disk_free_bytes", "Room left on the node's disk.");
   }
@@ -42,7 +46,7 @@ public final class DiskReserve {
 
   /** Whether more readings may be stored. */
   public boolean allowsMore() {
-    return freeBytes >= keptBytes();
+    return stamped.getAsBoolean() && freeBytes >= keptBytes();
   }
 
   /** How much of the free room readings may not take just now. */

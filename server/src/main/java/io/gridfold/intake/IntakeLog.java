@@ -94,6 +94,14 @@ public final class IntakeLog {
             });
   }
 
+  /** Forgets all that {@link #load} found, whose files have been moved away since. */
+  public void forgetFound() {
+    places.clear();
+    files.clear();
+    unsynced.clear();
+    unread.clear();
+  }
+
   private List<Place> scan(String path) {
     try {
       LogScan scan = LogScan.of(disk, path);

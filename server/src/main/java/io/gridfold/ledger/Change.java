@@ -2,7 +2,6 @@ package io.gridfold.ledger;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Stored;
 import java.util.List;
 
 /**
@@ -45,9 +44,4 @@ public record Change(
       @JsonProperty("tile") int tile,
       @JsonProperty("stream") int stream,
       @JsonProperty("dataset") int dataset) {}
-
-  /** A release that has no feature levels reads only the first version, so it stops at this. */
-  int formatVersion() {
-    return header.featureLevel == 0 ? Stored.FIRST_VERSION : Stored.STRICT_VERSION;
-  }
 }

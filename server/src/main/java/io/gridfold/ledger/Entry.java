@@ -8,13 +8,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One command of the ledger. Its place in the sequence is its cut. Chunks apply before the change.
+ *
+ * @param writer the leader's process
+ * @param after the newest entry that the leader knew. That is the one before this, unless an
+ *     earlier proposal was still on its way. Null in entries of releases before 0.5.0
  */
 public record Entry(
     @JsonProperty("leader") NodeId leader,
+    @JsonProperty("writer") long writer,
+    @JsonProperty("after") Chain.@Nullable Link after,
     @JsonProperty("chunks") List<ChunkRef> chunks,
     @JsonProperty("change") @Nullable Change change) {
+
+  /** The entry that this node, as leader, proposes next. */
+  public static Entry next(Context context, List<ChunkRef> chunks, @Nullable Change change) {
+    LedgerView view = context.view();
+    return new Entry(context.self(), view.bootNonce(), view.chain().end(), chunks, change);
+  }
+
+  /** Whether it may come next in a ledger. */
+  boolean continues(Chain chain) {
+    return after == null
+        ? chain.hash() == 0
+        : after.cut() <= chain.cut() && !chain.contradicts(after);
+  }
+
   /** The bytes that the ledger stores and passes on. */
   public byte[] encode() {
-    return Stored.encode(this, change == null ? Stored.FIRST_VERSION : change.formatVersion());
+    return Stored.encode(this, Stored.CHAINED_VERSION);
   }
 }

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +75,7 @@ public final class EntryFeed {
       then.run();
       return;
     }
-    knowsMore = History.founderIn(view.map()) instanceof NodeInfo founder ? founder.id() : source;
+    knowsMore = source;
     if (waiters.isEmpty()) {
       overdueCut = cut;
     }
@@ -126,19 +125,15 @@ public final class EntryFeed {
     await(cut - 1, from, () -> {});
   }
 
-  /**
-   * {@code admitted} is asked of its cut once the image is decoded, since the view may change
-   * meanwhile.
-   */
-  public void onImage(LedgerImage message, LongPredicate admitted) {
+  public void onImage(LedgerImage message) {
     followed = null;
     env.loop()
         .offload(
             env.foreground(),
             () -> new LedgerState(Stored.decode(message.image(), LedgerState.Image.class)),
             state -> {
-              if (admitted.test(state.cut)) {
-                view.learn(state);
+              view.learn(state);
+              if (view.cut() >= state.cut) {
                 onLevel.run();
               }
             });

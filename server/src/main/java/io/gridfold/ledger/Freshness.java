@@ -167,16 +167,32 @@ public final class Freshness {
                 () -> {},
                 cut ->
                     peers.send(
-                        from, new TellCut(ask.round(), cut, true, false, !leaderWatch.isLed())));
+                        from,
+                        new TellCut(
+                            ask.round(),
+                            cut,
+                            true,
+                            false,
+                            !leaderWatch.isLed(),
+                            view.chain().writerOf(cut))));
           } else {
             peers.send(
                 from,
-                new TellCut(ask.round(), view.cut(), false, !counts(), !leaderWatch.follows()));
+                new TellCut(
+                    ask.round(),
+                    view.cut(),
+                    false,
+                    !counts(),
+                    !leaderWatch.follows(),
+                    view.chain().writerOf(view.cut())));
           }
         });
   }
 
   public void onTell(NodeId from, TellCut tell) {
+    if (isOfOtherFork(tell)) {
+      return;
+    }
     probation.onTell(from, tell);
     if (!tell.leaderless()) {
       leaderWatch.onHeardOfLeader();
@@ -185,13 +201,25 @@ public final class Freshness {
     if (current == null || current.id != tell.round() || tell.early()) {
       return;
     }
-    if (tell.relay()) {
-      feed.await(tell.cut(), from, () -> end(current, tell.cut()));
+    quickest = tell.relay() ? quickest : from;
+    feed.await(tell.cut(), from, () -> count(current, from, tell));
+  }
+
+  /** Only a view that has reached a cut can tell whether it is of the same fork. */
+  private void count(Round current, NodeId from, TellCut tell) {
+    if (isOfOtherFork(tell)) {
       return;
     }
-    current.onReply(from, tell.cut());
-    quickest = from;
-    feed.await(tell.cut(), from, this::check);
+    if (tell.relay()) {
+      end(current, tell.cut());
+    } else {
+      current.onReply(from, tell.cut());
+      check();
+    }
+  }
+
+  private boolean isOfOtherFork(TellCut tell) {
+    return tell.cut() <= view.cut() && tell.writer() != view.chain().writerOf(tell.cut());
   }
 
   private long gapNanos() {

@@ -16,13 +16,17 @@ public sealed interface LeaderMessage extends Message {
   record Report(List<ChunkRef> chunks, long syncNanos) implements LeaderMessage {}
 
   /**
-   * Registers a start, unless a registration after {@code seenCut} has come first. From a start
-   * that is registered, it supplies what the map lacks.
+   * Registers a start, unless a registration after {@code seen} has come first. From a start that
+   * is registered, it supplies what the map lacks.
    *
    * @param displaced the node was given none of the addresses that its folder remembers
    */
-  record Join(NodeInfo node, long seenCut, long clusterId, boolean displaced)
-      implements LeaderMessage {}
+  record Join(NodeInfo node, Chain.Link seen, long clusterId, boolean displaced)
+      implements LeaderMessage {
+    public long seenCut() {
+      return seen.cut();
+    }
+  }
 
   /**
    * A change that a client wants. It is void once any command has run after {@code seenCut}, so a

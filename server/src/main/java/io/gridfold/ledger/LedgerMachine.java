@@ -1,6 +1,7 @@
 package io.gridfold.ledger;
 
 import io.gridfold.consensus.Consensus;
+import io.gridfold.env.DataLossException;
 import io.gridfold.env.Env;
 import io.gridfold.env.Loop;
 import io.gridfold.env.NodeId;
@@ -51,10 +52,15 @@ public final class LedgerMachine implements Consensus.Machine {
 
   @Override
   public void apply(byte[] command) {
-    long cut = state.cut + 1;
-    appliedCut = cut;
-    mainLoop.execute(() -> view.learn(cut, command));
-    state.apply(Stored.decode(command, Entry.class));
+    if (state.apply(command) == null) {
+      throw forked(state.cut + 1);
+    }
+    Chain chain = state.chain;
+    appliedCut = chain.cut();
+    mainLoop.execute(() -> {
+      view.learn(chain.cut(), command);
+      checkView(chain);
+    });
   }
 
   @Override
@@ -70,8 +76,26 @@ public final class LedgerMachine implements Consensus.Machine {
     var image = Stored.decode(snapshot, LedgerState.Image.class);
     var viewsCopy = new LedgerState(image);
     appliedCut = viewsCopy.cut;
-    mainLoop.execute(() -> view.learn(viewsCopy));
+    Chain chain = viewsCopy.chain;
+    mainLoop.execute(() -> {
+      view.learn(viewsCopy);
+      checkView(chain);
+    });
     state = new LedgerState(image);
+  }
+
+  /** The view may have had these cuts from a peer already. */
+  private void checkView(Chain logged) {
+    if (view.chain().contradicts(logged.end()) || view.cut() < logged.cut()) {
+      throw forked(logged.cut());
+    }
+  }
+
+  private static DataLossException forked(long cut) {
+    return new DataLossException(
+        "ledger/log and the other nodes have different forks of the ledger by cut "
+            + cut
+            + ". If this folder has been in a trial, start the node on an empty one");
   }
 
   @Override

@@ -39,9 +39,22 @@ public sealed interface LedgerMessage extends Message {
    *
    * @param early the sender is on {@link Probation}, so this counts in no round
    * @param leaderless the sender knows of no leader, as {@link LeaderWatch} has it
+   * @param writer of that cut, as the {@link Chain} has it, so that one of another fork counts in
+   *     no round
    */
-  record TellCut(long round, long cut, boolean relay, boolean early, boolean leaderless)
+  record TellCut(
+      long round, long cut, boolean relay, boolean early, boolean leaderless, long writer)
       implements LedgerMessage {}
+
+  /** A node that ends no round asks a voter whether both have the same fork of the ledger. */
+  record AskChain(long clusterId, Chain.Link end) implements LedgerMessage {}
+
+  /**
+   * Answers {@link AskChain}, unless they surely have.
+   *
+   * @param asker as the sender's map has it
+   */
+  record TellChain(Chain chain, @Nullable NodeInfo asker) implements LedgerMessage {}
 
   /** Asks for the time. {@code askedAtNanos} is the sender's own, and comes back. */
   record AskClock(long askedAtNanos) implements LedgerMessage {}

@@ -3,26 +3,29 @@ package io.gridfold.ledger;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the entries so far add up to. Every copy is the same at the same cut. One loop owns each.
  */
 final class LedgerState {
-  /** A snapshot. */
+  /** A snapshot. Those of releases before 0.5.0 have no chain. */
   record Image(
       @JsonProperty("cut") long cut,
       @JsonProperty("leader") @Nullable NodeId leader,
       @JsonProperty("map") Change map,
-      @JsonProperty("cuts") CutLog.Image cuts) {
+      @JsonProperty("cuts") CutLog.Image cuts,
+      @JsonProperty("chain") @Nullable Chain chain) {
     byte[] encode() {
-      return Stored.encode(this, map.formatVersion());
+      return Stored.encode(this, Stored.CHAINED_VERSION);
     }
   }
 
   final ClusterMap map = new ClusterMap();
   final CutLog cuts;
   long cut;
+  Chain chain = Chain.NONE;
   @Nullable NodeId leader;
 
   LedgerState() {
@@ -31,13 +34,23 @@ final class LedgerState {
 
   LedgerState(Image image) {
     cut = image.cut;
+    chain = image.chain != null ? image.chain : new Chain(cut, 0, List.of());
     leader = image.leader;
     map.apply(image.map);
     cuts = new CutLog(image.cuts);
   }
 
-  void apply(Entry entry) {
+  /** Applies and returns the entry, or returns null if it is of another fork. */
+  @Nullable Entry apply(byte[] bytes) {
+    Entry entry = Stored.decode(bytes, Entry.class);
+    if (!entry.continues(chain)) {
+      return null;
+    }
     cut++;
+    chain =
+        entry.after() != null
+            ? chain.followedBy(bytes, entry.writer())
+            : new Chain(cut, 0, List.of());
     leader = entry.leader();
     cuts.append(cut, entry.chunks(), map);
     Change change = entry.change();
@@ -46,9 +59,10 @@ final class LedgerState {
       cuts.apply(change);
       map.removeStreams(cuts::forgetIfSpent);
     }
+    return entry;
   }
 
   Image image() {
-    return new Image(cut, leader, map.image(), cuts.image());
+    return new Image(cut, leader, map.image(), cuts.image(), chain);
   }
 }

@@ -2,7 +2,6 @@ package io.gridfold.ledger;
 
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Stored;
 import io.gridfold.env.Tuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ public final class LedgerView {
   private boolean distrusted;
   private @Nullable Change change;
   private LedgerState state = new LedgerState();
+  private Chain recalled = Chain.NONE;
 
   public LedgerView(NodeId self, long bootNonce, Tuning tuning) {
     this.self = self;
@@ -32,6 +32,22 @@ public final class LedgerView {
 
   public long cut() {
     return state.cut;
+  }
+
+  public Chain chain() {
+    return state.chain;
+  }
+
+  /** Takes how far an earlier start from this node's folder had followed the ledger. */
+  public void recall(Chain chain) {
+    recalled = chain;
+  }
+
+  /** The folder's chain until the view has continued it, and then the view's. */
+  public Chain furthestChain() {
+    return state.cut < recalled.cut() || state.chain.contradicts(recalled.end())
+        ? recalled
+        : state.chain;
   }
 
   public ClusterMap map() {
@@ -64,22 +80,26 @@ public final class LedgerView {
    * The cut that registered this start, or 0 if none has. That entry was proposed after the start,
    * so a registered node knows every cut that it knew in an earlier life.
    */
-  public long incarnation() {
+  public long registeredAt() {
     NodeInfo node = state.map.node(self);
-    return node != null && node.bootNonce() == bootNonce && !distrusted ? node.incarnation() : 0;
+    return node != null && node.bootNonce() == bootNonce ? node.incarnation() : 0;
   }
 
-  /** Makes this start count as unregistered for good, so that it answers nothing. */
+  /** The same, but 0 while the node's folder is not trusted. */
+  public long incarnation() {
+    return distrusted ? 0 : registeredAt();
+  }
+
+  /** Makes this start count as unregistered, so that it answers nothing. */
   public void distrust() {
     distrusted = true;
   }
 
-  /** Empties the view of a node that is no member and has served nothing from it. */
-  public void forget() {
-    state = new LedgerState();
+  /** Undoes that, and runs the listeners as after a snapshot. */
+  public void trust() {
+    distrusted = false;
     change = null;
-    recent.clear();
-    recentBytes = 0;
+    listeners.forEach(Runnable::run);
   }
 
   public boolean isRegistered() {
@@ -102,13 +122,11 @@ public final class LedgerView {
     listeners.add(listener);
   }
 
-  /** Applies a committed entry if it is the next one. */
+  /** Applies a committed entry if it is the next one, and of this fork. */
   void learn(long cut, byte[] entry) {
-    if (cut != state.cut + 1) {
+    if (cut != state.cut + 1 || !(state.apply(entry) instanceof Entry decoded)) {
       return;
     }
-    Entry decoded = Stored.decode(entry, Entry.class);
-    state.apply(decoded);
     change = state.map.changedAt() == cut ? decoded.change() : null;
     recent.add(entry);
     recentBytes += entry.length;
@@ -118,9 +136,9 @@ public final class LedgerView {
     listeners.forEach(Runnable::run);
   }
 
-  /** Takes a snapshot's state if it is ahead. */
+  /** Takes a snapshot's state if it is ahead, and of this fork. */
   void learn(LedgerState snapshot) {
-    if (snapshot.cut > state.cut) {
+    if (snapshot.cut > state.cut && !snapshot.chain.partsFrom(state.chain)) {
       state = snapshot;
       change = null;
       recent.clear();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the cut that registered its present start
  * @param bootNonce what that start chose, so that it can recognise its own registration
  * @param kernel null if the machine's name was given
+ * @param stamp what each part of its folder bears; 0 if a release before 0.5.0 registered it
  */
 public record NodeInfo(
     @JsonProperty("id") NodeId id,
@@ -26,7 +27,8 @@ public record NodeInfo(
     @JsonProperty("health") Health health,
     @JsonProperty("draining") boolean draining,
     @JsonProperty("drainPaused") boolean drainPaused,
-    @JsonProperty("kernel") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kernel kernel) {
+    @JsonProperty("kernel") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kernel kernel,
+    @JsonProperty("stamp") long stamp) {
   /** What a node sees of its machine. Containers have their own host names, but one boot id. */
   public record Kernel(
       @JsonProperty("hostName") String hostName, @JsonProperty("bootId") String bootId) {}
@@ -86,7 +88,8 @@ public record NodeInfo(
         newHealth,
         drain == Drain.ON,
         drain == Drain.PAUSED,
-        kernel);
+        kernel,
+        stamp);
   }
 
   public NodeInfo at(String newAddress, String newUrl) {
@@ -102,7 +105,8 @@ public record NodeInfo(
         health,
         draining,
         drainPaused,
-        kernel);
+        kernel,
+        stamp);
   }
 
   public NodeInfo on(String newMachine) {
@@ -118,7 +122,25 @@ public record NodeInfo(
         health,
         draining,
         drainPaused,
-        kernel);
+        kernel,
+        stamp);
+  }
+
+  public NodeInfo stamped(long newStamp) {
+    return new NodeInfo(
+        id,
+        address,
+        url,
+        machine,
+        zone,
+        cores,
+        incarnation,
+        bootNonce,
+        health,
+        draining,
+        drainPaused,
+        kernel,
+        newStamp);
   }
 
   /** Whether this lacks something that the node has said of itself. */

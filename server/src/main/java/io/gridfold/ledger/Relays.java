@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shallow tree through which a large cluster reaches the ledger: the voters, about the square
  * root of the nodes as relays, and the rest. Each node works out its own place from the map, and no
- * promise depends on their agreeing. A lone founder has no relays, since one could be in another
- * {@link History}. Owned by the main loop.
+ * promise depends on their agreeing. Owned by the main loop.
  */
 public final class Relays {
   private static final int FALLBACKS = 3;
@@ -60,9 +59,7 @@ public final class Relays {
 
   /** Puts a parent that is behind last among the first few, so that leaves keep to the relays. */
   void passOver(NodeId parent) {
-    if (History.founderIn(view.map()) != null) {
-      return;
-    }
+
     var order = new ArrayList<>(parents());
     int place = Math.min(FALLBACKS, order.size()) - 1;
     if (order.subList(0, place + 1).remove(parent)) {
@@ -83,7 +80,7 @@ public final class Relays {
     Voters voters = map.header().voters();
     NodeId self = peers.self();
     List<NodeId> relays =
-        map.nodes().size() <= fanOut || voters.contains(self) || History.founderIn(map) != null
+        map.nodes().size() <= fanOut || voters.contains(self)
             ? List.of()
             : map.nodes().stream()
                 .filter(node -> node.isUp() && !voters.contains(node.id()))

@@ -9,7 +9,7 @@ import java.util.List;
 /** The ledger as a stopped node's folder has it. One that was no member's is at cut 0. */
 public final class StoredLedger {
   private final LedgerState state;
-  private final boolean damaged;
+  private boolean damaged;
   private final Group group;
   private final List<Dataset> datasetsBeforeLastEntry;
 
@@ -30,7 +30,9 @@ public final class StoredLedger {
   }
 
   private void apply(List<byte[]> commands) {
-    commands.forEach(command -> state.apply(Stored.decode(command, Entry.class)));
+    for (byte[] command : commands) {
+      damaged |= state.apply(command) == null;
+    }
   }
 
   /** A leader proposes one entry at a time, and the last may never have been committed. */

@@ -3,23 +3,22 @@ package io.gridfold.node;
 import io.gridfold.consensus.Consensus;
 import io.gridfold.env.DamageReports;
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.Ballast;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.Context;
-import io.gridfold.ledger.History;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the folder against the ledger before anything in it is deleted, overwritten or served. From
- * then on it keeps the folder's {@link Identity} current, and has that and the ledger's log checked
- * and written again if they are harmed. Owned by the main loop.
+ * Reads the folder at the start, and stops the node if it does not go with the ledger. Otherwise it
+ * keeps the folder's {@link Identity} current, and has that and the ledger's log checked and
+ * written again if they are harmed. Owned by the main loop.
  */
 final class FolderKeeper {
   private static final long RETRY_NANOS = 200 * Tuning.MILLIS;
@@ -29,22 +28,21 @@ final class FolderKeeper {
   private final Disk disk;
   private final DamageReports reports;
   private final Pacer writer;
-  private final HistoryKeeper histories;
+  private boolean stopping;
   private boolean busy;
   private @Nullable Identity written;
   private long writtenCatalogCut = -1;
 
-  FolderKeeper(Context context, Consensus consensus, HistoryKeeper histories) {
+  FolderKeeper(Context context, Consensus consensus) {
     this.context = context;
     this.consensus = consensus;
     disk = context.env().disk();
     reports = new DamageReports(context.env().meters());
     writer = new Pacer(context.loop(), () -> RETRY_NANOS, this::write);
-    this.histories = histories;
   }
 
   /** Takes the highest stream in the buffer, and whether no other node can have the ledger. */
-  void read(int stream, boolean alone, Consumer<Inventory> then) {
+  void read(Stamps stamps, int stream, boolean alone, Consumer<Inventory> then) {
     context
         .loop()
         .offload(
@@ -52,61 +50,52 @@ final class FolderKeeper {
             () -> {
               // A member cannot register on a disk with no room at all.
               new Ballast(disk, context.tuning()).dropIfNeeded();
-              return Inventory.read(disk, stream, alone, reports);
+              return Inventory.read(
+                  disk, stamps, context.view().bootNonce(), stream, alone, reports);
             },
             then);
   }
 
-  /**
-   * Starts, if the ledger that has registered this start accounts for what was found. If not, it
-   * returns false and the node soon stops.
-   */
-  boolean start(Inventory found) {
-    Optional<String> unknown = found.beyond(context.view());
-    if (unknown.isPresent()) {
-      condemn("this folder has " + unknown.orElseThrow());
-      return false;
+  /** Call it once the folder has passed its {@link FolderCheck}. False if the node is stopping. */
+  boolean start() {
+    if (!stopping) {
+      context.loop().every(Tuning.SECONDS, this::scrub);
     }
-    if (!accountsForParts(histories.ofView())) {
-      return false;
-    }
-    context.loop().every(Tuning.SECONDS, this::scrub);
-    wake();
-    return true;
-  }
-
-  /** Whether the founder's history continues each part of the folder. If not, the node stops. */
-  boolean accountsForParts(History founders) {
-    Optional<String> foreign = histories.foreignFile(founders);
-    foreign.ifPresent(path ->
-        stop(
-            ("this folder has parts of two histories of its cluster: the ledger does not continue"
-                    + " '%s'. Put back one whole folder")
-                .formatted(path)));
-    return foreign.isEmpty();
+    return !stopping;
   }
 
   /** Stops the node for good, given who has what that its ledger lacks. It answers no more. */
   void condemn(String unknown) {
-    stop(
-        "the ledger has lost its newest entries: %s, of which it knows nothing".formatted(unknown));
+    String verdict =
+        "the ledger has lost its newest entries: %s, of which it knows nothing".formatted(unknown);
+    exit(() -> Inventory.condemn(disk, verdict));
   }
 
-  /** The same, for a folder that has more than the founder's ledger, but of another history. */
+  /** Stops a node whose folder is of another fork. Its next start sets all of that aside. */
   void disown() {
-    stop(
-        "this folder is from a second history of its cluster, as after a trial or while the founder"
-            + " had an older folder; set it aside, and start the node on an empty one");
+    exit(() -> {
+      SetAside.orderForAll(disk);
+      return new DataLossException(
+          "this folder is of another fork of the ledger, as after a trial on copied folders. The next start sets its files aside, and copies the cluster's");
+    });
   }
 
-  private void stop(String verdict) {
+  /** Stops the node, for a reason that each start will find again. */
+  void stop(String why) {
+    exit(() -> new DataLossException(why));
+  }
+
+  private void exit(Supplier<DataLossException> lastWork) {
     context.view().distrust();
-    context
-        .env()
-        .io()
-        .execute(() -> {
-          throw Inventory.condemn(disk, verdict);
-        });
+    if (!stopping) {
+      stopping = true;
+      context
+          .env()
+          .io()
+          .execute(() -> {
+            throw lastWork.get();
+          });
+    }
   }
 
   /** Once it has started, call it whenever the view advances. */
@@ -114,7 +103,6 @@ final class FolderKeeper {
     if (writtenCatalogCut != context.map().header().catalogCut()) {
       writer.soon();
     }
-    histories.wake();
   }
 
   private void write() {

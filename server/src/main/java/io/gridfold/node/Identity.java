@@ -20,7 +20,7 @@ record Identity(
     @JsonProperty("cut") long cut,
     @JsonProperty("nextDataset") int nextDataset,
     @JsonProperty("datasets") List<Dataset> datasets) {
-  private static final String PATH = "identity";
+  static final String PATH = "identity";
 
   /** Null if the file is missing or damaged. Blocks on the disk. */
   static @Nullable Identity read(Disk disk) {
@@ -52,7 +52,7 @@ record Identity(
             List.copyOf(ledger.map().datasets()));
   }
 
-  /** Whether both give one id to different datasets, which one history never does. */
+  /** Whether both give one id to different datasets, which one fork never does. */
   boolean contradicts(Identity other) {
     return datasets.stream()
         .anyMatch(ours ->

@@ -10,11 +10,12 @@ import io.gridfold.env.DataLossException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.DiskFullException;
 import io.gridfold.ledger.Change;
-import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.LedgerView;
 import io.gridfold.store.StoredTile;
 import io.gridfold.tile.TileFolders;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +23,15 @@ import org.jspecify.annotations.Nullable;
  * What a folder held at the start. All of it was written in an earlier life, so the ledger that
  * registers this start must know of all of it.
  *
- * @param tileCut the newest cut of any tile's checkpoint
+ * @param stamped whether this start has since put its own stamp in every part
+ * @param tileCuts the cut of each tile's checkpoint, or 0
  * @param stream the highest stream that has a chunk in the buffer
  */
 record Inventory(
     @Nullable Identity identity,
-    long historyCut,
-    List<TileFolders.Found> tiles,
-    long tileCut,
+    Stamps stamps,
+    boolean stamped,
+    Map<TileFolders.Found, Long> tileCuts,
     int stream) {
   /**
    * Every start adds cuts to a short ledger, so after enough of them it would seem long enough.
@@ -37,8 +39,9 @@ record Inventory(
    */
   private static final String VERDICT = "stopped";
 
-  /** Blocks on the disk. */
-  static Inventory read(Disk disk, int stream, boolean alone, DamageReports reports) {
+  /** Also stamps a folder that is not empty. Blocks on the disk. */
+  static Inventory read(
+      Disk disk, Stamps stamps, long ownStamp, int stream, boolean alone, DamageReports reports) {
     if (isCondemned(disk)) {
       throw stop(new String(disk.read(VERDICT, 0, (int) disk.size(VERDICT)), UTF_8).strip());
     }
@@ -51,29 +54,36 @@ record Inventory(
     if (alone && identity != null && StoredLog.isMissing(disk)) {
       throw new DataLossException("ledger/log is missing, and the ledger has no other member");
     }
-    List<TileFolders.Found> tiles = TileFolders.list(disk);
-    long tileCut =
-        tiles.stream().mapToLong(tile -> new StoredTile(disk, tile.folder()).cut()).max().orElse(0);
-    return new Inventory(identity, HistoryFiles.read(disk).newest().cut(), tiles, tileCut, stream);
+    var tileCuts = new LinkedHashMap<TileFolders.Found, Long>();
+    TileFolders.list(disk)
+        .forEach(tile -> tileCuts.put(tile, new StoredTile(disk, tile.folder()).cut()));
+    boolean empty = identity == null && tileCuts.isEmpty() && stream == 0;
+    return new Inventory(
+        identity, stamps, !empty && stamps.addToAll(disk, ownStamp), tileCuts, stream);
+  }
+
+  List<TileFolders.Found> tiles() {
+    return List.copyOf(tileCuts.keySet());
   }
 
   /** The newest cut that the folder showed. */
   long cut() {
     long identityCut = identity == null ? 0 : identity.cut();
-    return Math.max(Math.max(tileCut, identityCut), historyCut);
+    return tileCuts.values().stream()
+        .reduce(Math.max(identityCut, stamps.longestChain().cut()), Math::max);
   }
 
   /** Something that the ledger does not know of, if there is any. The start must be registered. */
   Optional<String> beyond(LedgerView ledger) {
     long cut = cut();
-    if (cut >= ledger.incarnation()) {
+    if (cut >= ledger.registeredAt()) {
       return Optional.of("cut " + cut);
     }
     Change.NextIds unused = ledger.map().header().nextIds();
     if (stream >= unused.stream()) {
       return Optional.of("readings of stream " + stream);
     }
-    return tiles.stream()
+    return tiles().stream()
         .filter(tile -> tile.tile() >= unused.tile())
         .map(TileFolders.Found::folder)
         .findFirst();

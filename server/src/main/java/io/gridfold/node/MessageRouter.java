@@ -25,7 +25,7 @@ record MessageRouter(
     Context context,
     Sequencer sequencer,
     Revival revival,
-    HistoryFence fence,
+    ForkWatch forks,
     StatusDesk statusDesk,
     Roles roles)
     implements Network.Receiver {
@@ -45,22 +45,22 @@ record MessageRouter(
           context.freshness().onTell(from, tell);
         }
       }
-      case LedgerMessage.Entries entries -> {
-        if (fence.admits(from, process, entries.firstCut() + entries.entries().size() - 1)) {
-          context.feed().onEntries(from, entries);
-        }
-      }
+      case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
       case LedgerMessage.Follow follow -> {
         context.feed().onFollow(from, follow);
         revival.onFollow(from, follow.afterCut());
       }
       case LedgerMessage.Leaderless _ -> context.feed().onLeaderless(from);
-      case LedgerMessage.LedgerImage image ->
-          context.feed().onImage(image, cut -> fence.admits(from, process, cut));
+      case LedgerMessage.LedgerImage image -> context.feed().onImage(image);
+      case LedgerMessage.AskChain ask -> forks.onAsk(from, ask);
+      case LedgerMessage.TellChain tell -> forks.onTell(from, tell);
       case LedgerMessage.AskClock ask -> roles.clock.onAsk(from, ask);
       case LedgerMessage.TellClock tell -> roles.clock.onTell(from, tell);
       case PeerMessage peer -> context.peers().receive(from, peer);
       case Reply reply -> context.peers().receive(reply);
+      case LeaderMessage.Join join when !context.view().chain().holds(join.seen()) -> {
+        // Its stamp was chosen by another fork's map, or by cuts that this node has yet to learn.
+      }
       case LeaderMessage.Join join when isToPassOn(from, join) -> context.sendToLeader(join);
       case LeaderMessage forLeader -> {
         if (forLeader instanceof LeaderMessage.Join || registered) {
@@ -68,8 +68,8 @@ record MessageRouter(
         }
       }
       case ControlMessage.AskSeen _ -> revival.onAsk(from);
-      case ControlMessage.TellSeen seen -> revival.onTell(from, process, seen);
-      case ControlMessage.TellHistory told -> fence.onHistory(from, process, told.history());
+      case ControlMessage.TellSeen seen -> revival.onTell(from, seen);
+
       case ControlMessage.AskStatus ask -> statusDesk.onAsk(from, ask);
       case ControlMessage.Heartbeats beats when !beats.passOn() -> {
         if (registered) {
@@ -77,7 +77,7 @@ record MessageRouter(
         }
       }
       default -> {
-        if (amongMembers && (fence.mayShareReadings() || !asksForReadings(message))) {
+        if (amongMembers) {
           toRole(from, message);
         }
       }
@@ -93,13 +93,6 @@ record MessageRouter(
         && context.map().node(from) == null
         && context.view().isRegistered()
         && !context.self().equals(context.view().leader());
-  }
-
-  private static boolean asksForReadings(Message message) {
-    return message instanceof TileMessage.Read
-        || message instanceof TileMessage.AskCopy
-        || message instanceof MergeMessage.Pull
-        || message instanceof IntakeMessage.FetchChunks;
   }
 
   private void toRole(NodeId from, Message message) {

@@ -11,7 +11,6 @@ import io.gridfold.identity.IdentityMessage;
 import io.gridfold.identity.SpareSeeds;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
-import io.gridfold.ledger.HistoryFiles;
 import io.gridfold.ledger.LeaderMessage;
 import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.ledger.LedgerView;
@@ -32,14 +31,18 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Node {
+  private record Recalled(Admission.Remembered remembered, Stamps stamps) {}
+
   private final Env env;
-  private final Function<Admission.Remembered, RunningNode> maker;
+  private final Function<Recalled, RunningNode> maker;
   private final NodeService service;
   private @Nullable RunningNode running;
 
   public Node(Env env, NodeConfig config, Tuning tuning, StoreSettings settings) {
     this.env = env;
-    maker = remembered -> new RunningNode(env, config, remembered, tuning, settings);
+    maker =
+        recalled ->
+            new RunningNode(env, config, recalled.remembered, recalled.stamps, tuning, settings);
     service = new NodeService(env);
   }
 
@@ -84,21 +87,21 @@ public final class Node {
         .offload(
             env.io(),
             this::remember,
-            remembered -> {
-              running = maker.apply(remembered);
+            recalled -> {
+              running = maker.apply(recalled);
               running.watchLedger(watcher);
               running.start();
               service.open(running);
             });
   }
 
-  /** A node must know its folder's cluster before it says a word to any peer. */
-  private Admission.Remembered remember() {
-    return new Admission.Remembered(
-        readClusterId(),
-        Start.read(env.disk()),
-        SpareSeeds.Saved.read(env.disk()),
-        HistoryFiles.read(env.disk()));
+  /** A node must know its folder's cluster and fork before it says a word to any peer. */
+  private Recalled remember() {
+    SetAside.carryOutOrder(env.disk());
+    return new Recalled(
+        new Admission.Remembered(
+            readClusterId(), Start.read(env.disk()), SpareSeeds.Saved.read(env.disk())),
+        new Stamps(env.disk()));
   }
 
   private long readClusterId() {

@@ -98,7 +98,7 @@ final class NodeService implements Service {
               started.roles.setReady(ready);
               whyUnready = level ? "this node is warming up" : started.whyUnready();
               started.roles.heart.setWarnings(
-                  Stream.concat(started.admission.warnings().stream(), warnings.stream()).toList());
+                  Stream.concat(started.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);
               readyGauge.accept(ready ? 1 : 0);
             });

@@ -18,12 +18,14 @@ final class Registrar {
 
   private final Context context;
   private final Admission admission;
+  private final FolderCheck folder;
   private final NodeInfo self;
   private final Pacer pacer;
   private long warnAtNanos;
 
-  Registrar(Context context, NodeConfig config, Admission admission) {
+  Registrar(Context context, NodeConfig config, Admission admission, FolderCheck folder) {
     this.context = context;
+    this.folder = folder;
     this.admission = admission;
     self =
         new NodeInfo(
@@ -38,7 +40,8 @@ final class Registrar {
             NodeInfo.Health.UP,
             false,
             false,
-            config.kernel());
+            config.kernel(),
+            0);
     pacer = new Pacer(context.loop(), () -> REPEAT_NANOS, this::join);
     warnAtNanos = context.nowNanos() + FIRST_WARNING_NANOS;
   }
@@ -62,7 +65,12 @@ final class Registrar {
     }
     if (!admission.isNameInUse()) {
       long clusterId = context.map().header().clusterId();
-      var join = new Join(self, context.view().cut(), clusterId, admission.isDisplaced());
+      var join =
+          new Join(
+              self.stamped(folder.stampToRegister()),
+              context.view().chain().end(),
+              clusterId,
+              admission.isDisplaced());
       context.sendToLeader(join);
       if (context.missesLeader() && context.map().node(self.id()) == null) {
         context.map().header().voters().current().forEach(voter -> context.send(voter, join));

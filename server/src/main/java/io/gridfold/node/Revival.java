@@ -38,8 +38,7 @@ final class Revival {
   private final LedgerMachine machine;
   private final Admission admission;
   private final FolderKeeper keeper;
-  private final HistoryKeeper histories;
-  private final HistoryFence fence;
+
   private final LedgerMachine.GroupListener sequencer;
   private final List<NodeId> absent;
   private final Pacer asker;
@@ -66,16 +65,13 @@ final class Revival {
       LedgerMachine machine,
       Admission admission,
       FolderKeeper keeper,
-      HistoryKeeper histories,
-      HistoryFence fence,
       LedgerMachine.GroupListener sequencer,
       List<NodeId> absent) {
     this.context = context;
     this.machine = machine;
     this.admission = admission;
     this.keeper = keeper;
-    this.histories = histories;
-    this.fence = fence;
+
     this.sequencer = sequencer;
     this.absent = absent;
     consensus = admission.consensus();
@@ -90,9 +86,7 @@ final class Revival {
     boolean led = leads;
     leads = context.self().equals(leader);
     voters = newVoters;
-    if (isSole() && context.view().cut() == machine.appliedCut()) {
-      histories.begin();
-    }
+
     if (!leads) {
       inquiry = null;
     } else if (!led && !context.freshness().isInTouch() && !outsiders().isEmpty()) {
@@ -112,8 +106,7 @@ final class Revival {
             found != null,
             context.freshness().isInTouch(),
             isVouched(),
-            histories.ofFolder(),
-            context.env().wallClock().millis()));
+            context.view().furthestChain()));
   }
 
   /** A sole member's folder may be from before the others joined, and then they speak first. */
@@ -123,20 +116,21 @@ final class Revival {
     }
   }
 
-  void onTell(NodeId from, long process, TellSeen seen) {
-    histories.onClock(seen.clockMillis());
-    if (!fence.heeds(from, process, seen.history())) {
+  void onTell(NodeId from, TellSeen seen) {
+    boolean ours = seen.clusterId() == context.map().header().clusterId();
+    boolean forked = ours && context.view().chain().partsFrom(seen.chain());
+    if (forked && !isSole()) {
       if (inquiry instanceof Inquiry open) {
-        // It has not answered for this history, though it does answer pings.
+        // It has not answered for this fork, though it does answer pings.
         open.reading.add(from);
       }
       return;
     }
-    boolean ours = seen.clusterId() == context.map().header().clusterId();
+
     boolean ahead =
         ours
             && (seen.cut() > machine.appliedCut() || seen.groupIndex() > consensus.known().index());
-    if (ahead && isSole()) {
+    if ((ahead || forked) && isSole()) {
       // Any other leader may just have been deposed, which it will soon find.
       keeper.condemn("node " + from + " has cut " + seen.cut());
     }

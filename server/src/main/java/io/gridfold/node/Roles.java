@@ -74,11 +74,12 @@ final class Roles {
       StoreSettings settings,
       Relays relays,
       BooleanSupplier ledgerCaughtUp,
-      BooleanSupplier raftIsBusy) {
+      BooleanSupplier raftIsBusy,
+      BooleanSupplier stamped) {
     this.context = context;
     var sampler = new TrafficSampler(context);
     var memory = new WriteMemory(context.tuning());
-    reserve = new DiskReserve(context);
+    reserve = new DiskReserve(context, stamped);
     log = new IntakeLog(context, memory);
     shuffle = new Shuffle(context);
     progressRelay = new ProgressRelay(context);

@@ -17,10 +17,12 @@ import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Relays;
 import io.gridfold.peer.Peers;
 import io.gridfold.store.StoreSettings;
+import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,13 +45,16 @@ final class RunningNode {
   private final NodeConfig config;
   private final Witness witness;
   private final FolderKeeper keeper;
-  private final HistoryFence fence;
+  private final Stamps stamps;
+  private final StampKeeper stampKeeper;
+  private final ForkWatch forks;
   private final SpareSeeds spareSeeds;
   private final Revival revival;
   private final LongConsumer cutGauge;
   private final LongConsumer bufferGauge;
   private @Nullable Registrar registrar;
-  private @Nullable Inventory found;
+  private @Nullable FolderCheck check;
+  private @Nullable List<TileFolders.Found> keptTiles;
   private boolean serving;
   private boolean aside;
 
@@ -57,11 +62,15 @@ final class RunningNode {
       Env env,
       NodeConfig config,
       Admission.Remembered remembered,
+      Stamps stamps,
       Tuning tuning,
       StoreSettings settings) {
     this.config = config;
+    this.stamps = stamps;
     var peers = new Peers(config.self(), env);
     var view = new LedgerView(config.self(), env.network().process(), tuning);
+    view.distrust();
+    view.recall(stamps.chainOf(FolderPart.LEDGER));
     Contacts contacts = remembered.seeds().addTo(config.contacts());
     var relays = new Relays(peers, view, tuning.fanOut(), contacts.all());
     var feed = new EntryFeed(env, peers, view, relays);
@@ -90,23 +99,22 @@ final class RunningNode {
             send -> Consensus.start(env, options, machine, send));
     Consensus consensus = admission.consensus();
     view.onAdvance(this::advance);
-    var histories = new HistoryKeeper(context, remembered.histories());
-    keeper = new FolderKeeper(context, consensus, histories);
-    fence = new HistoryFence(context, histories, keeper);
+    keeper = new FolderKeeper(context, consensus);
+    stampKeeper = new StampKeeper(context);
+    forks = new ForkWatch(context, admission, keeper, stamps);
     spareSeeds = new SpareSeeds(context, config.contacts(), remembered.seeds());
     witness = new Witness(context, consensus, machine);
-    roles = new Roles(context, settings, relays, witness::hasCaughtUp, consensus::isBusy);
-    sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
-    revival =
-        new Revival(
+    roles =
+        new Roles(
             context,
-            machine,
-            admission,
-            keeper,
-            histories,
-            fence,
-            sequencer::onGroup,
-            config.absent());
+            settings,
+            relays,
+            witness::hasCaughtUp,
+            consensus::isBusy,
+            stampKeeper::isStamped);
+    sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
+    revival = new Revival(context, machine, admission, keeper, sequencer::onGroup, config.absent());
+
     statusDesk = new StatusDesk(context, sequencer);
     cutGauge = context.gauge("gridfold_cut", "The newest cut that this node knows.");
     bufferGauge =
@@ -114,19 +122,19 @@ final class RunningNode {
   }
 
   void start() {
-    admission.listen(new MessageRouter(context, sequencer, revival, fence, statusDesk, roles));
-    fence.start();
+    admission.listen(new MessageRouter(context, sequencer, revival, forks, statusDesk, roles));
+    forks.start();
     context.freshness().start();
     context.feed().start();
     roles.clock.start();
     boolean alone = config.contacts().all().equals(List.of(config.self()));
-    roles.log.load(() -> keeper.read(roles.log.highestStream(), alone, this::register));
+    roles.log.load(() -> keeper.read(stamps, roles.log.highestStream(), alone, this::register));
   }
 
   private void register(Inventory inventory) {
-    found = inventory;
+    check = new FolderCheck(context, inventory, keeper, stampKeeper, roles.log);
     revival.onFound(inventory);
-    registrar = new Registrar(context, config, admission);
+    registrar = new Registrar(context, config, admission, check);
     registrar.wake();
   }
 
@@ -165,7 +173,15 @@ final class RunningNode {
   }
 
   private String whyWaiting() {
+    if (forks.whyWaiting() instanceof String why) {
+      return why;
+    }
     return revival.whyWaiting() instanceof String why ? why : admission.whyWaiting();
+  }
+
+  /** What this node adds to the cluster's status. */
+  List<String> warnings() {
+    return Stream.concat(admission.warnings().stream(), stampKeeper.warnings().stream()).toList();
   }
 
   /** For a status that no leader answers. */
@@ -183,21 +199,28 @@ final class RunningNode {
     revival.onGroup(leader, voters);
   }
 
+  private void onChecked(List<TileFolders.Found> tiles) {
+    if (keeper.start()) {
+      keptTiles = tiles;
+      context.view().trust();
+    }
+  }
+
   private void advance() {
     cutGauge.accept(context.view().cut());
     bufferGauge.accept(context.cuts().bufferBytes());
     if (serving) {
       roles.advance();
       keeper.wake();
-    } else if (found != null
-        && context.view().isRegistered()
-        && fence.accountsForFolder()
-        && keeper.start(found)) {
+    } else if (keptTiles != null && context.view().isRegistered()) {
       LOG.info("{} joined its cluster at cut {}", config.self(), context.view().incarnation());
       serving = true;
       admission.onServing();
-      roles.start(found.tiles());
+      roles.start(keptTiles);
+      keeper.wake();
       context.freshness().fresh(_ -> {});
+    } else if (check != null) {
+      check.wake(this::onChecked);
     }
     if (serving) {
       spareSeeds.wake();

@@ -7,8 +7,7 @@ import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
 import io.gridfold.env.NodeId;
 import io.gridfold.intake.LogFile;
-import io.gridfold.ledger.History;
-import io.gridfold.ledger.HistoryFiles;
+import io.gridfold.ledger.Chain;
 import io.gridfold.ledger.StoredLedger;
 import io.gridfold.tile.TileFolders;
 import java.util.ArrayList;
@@ -27,35 +26,37 @@ import java.util.stream.Stream;
  * Reads every sound reading that some stopped nodes' folders still hold, in tiles or in the buffer,
  * without needing the ledger and without changing them. A dataset is a set, so it does not matter
  * that most come more than once. It may include writes that were never acknowledged. Folders of
- * different {@link History histories} are read apart, and their datasets are joined by name. Every
- * method blocks on the disks.
+ * different forks of the ledger are read apart, and their datasets are joined by name. Every method
+ * blocks on the disks.
  */
 public final class Salvage {
   /** A folder, and what its ledger and its small files say of it. */
-  private record Found(String name, Disk disk, List<Identity> identities, History history) {
+  private record Found(String name, Disk disk, List<Identity> identities, Chain chain) {
     static Found read(String name, Disk disk) {
       var ledger = new StoredLedger(disk);
       List<Identity> identities =
           Stream.of(Identity.in(ledger), Identity.read(disk)).filter(Objects::nonNull).toList();
+      Chain noted = new Stamps(disk).longestChain();
       if (identities.isEmpty()
+          && noted.cut() == 0
           && TileFolders.list(disk).isEmpty()
           && LogFile.list(disk).isEmpty()) {
         throw new IllegalArgumentException(name + " holds no data of a Gridfold node");
       }
-      History filed = HistoryFiles.read(disk).newest();
-      History history = ledger.cut() > filed.cut() ? filed.of(ledger.map(), ledger.cut()) : filed;
-      return new Found(name, disk, identities, history);
+      // Not the chain of its log, whose last entries may never have been committed.
+      return new Found(name, disk, identities, noted);
     }
 
     boolean partsFrom(Found other) {
-      return history.partsFrom(other.history)
+      return chain.partsFrom(other.chain)
           || identities.stream()
               .anyMatch(own -> other.identities.stream().anyMatch(own::contradicts));
     }
   }
 
+  private final List<String> setAside = new ArrayList<>();
   private final List<List<String>> folderNames = new ArrayList<>();
-  private final List<HistorySalvage> histories = new ArrayList<>();
+  private final List<ForkSalvage> forks = new ArrayList<>();
 
   /**
    * Takes the folders by the names that its messages give them.
@@ -71,23 +72,26 @@ public final class Salvage {
     if (identities.stream().map(Identity::clusterId).distinct().count() > 1) {
       throw new IllegalArgumentException("these folders belong to different clusters");
     }
+    folders.forEach(
+        (name, disk) -> SetAside.list(disk).forEach(batch -> setAside.add(name + "/" + batch)));
+    setAside.removeAll(folders.keySet());
     var taken = new HashSet<String>();
     identities.forEach(each -> each.datasets().forEach(dataset -> taken.add(dataset.name())));
-    for (List<Found> group : byHistory(found)) {
+    for (List<Found> group : byFork(found)) {
       var disks = new LinkedHashMap<String, Disk>();
       found.stream().filter(group::contains).forEach(each -> disks.put(each.name, each.disk));
-      var history = new HistorySalvage(disks, owners, Set.copyOf(taken));
-      history.catalog().datasets().forEach(dataset -> taken.add(dataset.name()));
-      histories.add(history);
+      var fork = new ForkSalvage(disks, owners, Set.copyOf(taken));
+      fork.catalog().datasets().forEach(dataset -> taken.add(dataset.name()));
+      forks.add(fork);
       folderNames.add(List.copyOf(disks.keySet()));
     }
   }
 
-  /** The newest come first, so that a folder from before a parting joins a longer history. */
-  private static List<List<Found>> byHistory(List<Found> found) {
+  /** The newest come first, so that a folder from before a parting joins a longer fork. */
+  private static List<List<Found>> byFork(List<Found> found) {
     var groups = new ArrayList<List<Found>>();
     for (Found folder :
-        found.stream().sorted(Comparator.comparingLong(each -> -each.history.cut())).toList()) {
+        found.stream().sorted(Comparator.comparingLong(each -> -each.chain.cut())).toList()) {
       groups.stream()
           .filter(group -> group.stream().noneMatch(folder::partsFrom))
           .findFirst()
@@ -99,13 +103,13 @@ public final class Salvage {
 
   /**
    * The datasets as the best-informed folder last knew them, and any that it did not know, with the
-   * highest cut that any folder shows. Of two histories' retentions, the longer counts.
+   * highest cut that any folder shows. Of two forks' retentions, the longer counts.
    */
   public Service.Catalog catalog() {
     var datasets = new LinkedHashMap<String, DatasetInfo>();
     long cut = 0;
-    for (HistorySalvage history : histories) {
-      Service.Catalog part = history.catalog();
+    for (ForkSalvage fork : forks) {
+      Service.Catalog part = fork.catalog();
       cut = Math.max(cut, part.cut());
       part.datasets().forEach(dataset -> datasets.merge(dataset.name(), dataset, Salvage::longer));
     }
@@ -122,11 +126,16 @@ public final class Salvage {
 
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
-    histories.forEach(history -> history.read(pages, losses));
-    if (histories.size() > 1) {
+    forks.forEach(fork -> fork.read(pages, losses));
+    setAside.forEach(batch ->
+        losses.accept(
+            Loss.uncounted(
+                batch
+                    + " holds files that were set aside. To save them too, give it as a folder")));
+    if (forks.size() > 1) {
       losses.accept(
           Loss.uncounted(
-              "the folders %s have different histories. The readings of each are saved, even those that another has dropped"
+              "the folders %s have different forks. The readings of each are saved, even those that another has dropped"
                   .formatted(folderNames)));
     }
   }
@@ -136,6 +145,6 @@ public final class Salvage {
    * folders are not here.
    */
   public Optional<Loss> unseen() {
-    return histories.stream().flatMap(history -> history.unseen().stream()).findFirst();
+    return forks.stream().flatMap(fork -> fork.unseen().stream()).findFirst();
   }
 }

@@ -138,6 +138,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public boolean isFolder(String path) {
+    return reading(path, () -> Files.isDirectory(root.resolve(path), LinkOption.NOFOLLOW_LINKS));
+  }
+
+  @Override
   public void rename(String from, String to) {
     Path target = root.resolve(to);
     writing(

@@ -67,7 +67,7 @@ final class FakeLeader implements Loop {
 
   static NodeInfo node(NodeId id, String machine, String zone, long incarnation) {
     return new NodeInfo(
-        id, "", "", machine, zone, 4, incarnation, 1, NodeInfo.Health.UP, false, false, null);
+        id, "", "", machine, zone, 4, incarnation, 1, NodeInfo.Health.UP, false, false, null, 0);
   }
 
   /** The node says that it holds all that the map gives it, but for the tiles that it lacks. */
@@ -111,7 +111,7 @@ final class FakeLeader implements Loop {
     long cut = context.view().cut() + 1;
     var draft = new Draft(context.map(), cut);
     policy.accept(draft);
-    byte[] entry = new Entry(SELF, List.of(), draft.build()).encode();
+    byte[] entry = Entry.next(context, List.of(), draft.build()).encode();
     context.feed().onEntries(SELF, new LedgerMessage.Entries(0, cut, List.of(entry)));
   }
 

@@ -92,7 +92,9 @@ class HeartbeatTrustTest {
         .context
         .feed()
         .onEntries(
-            A1, new LedgerMessage.Entries(0, 2, List.of(new Entry(A1, chunks, null).encode())));
+            A1,
+            new LedgerMessage.Entries(
+                0, 2, List.of(Entry.next(leader.context, chunks, null).encode())));
 
     beat(A1);
     beat(A2);

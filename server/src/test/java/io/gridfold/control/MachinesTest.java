@@ -18,7 +18,19 @@ class MachinesTest {
     Kernel kernel = bootId == null ? null : new Kernel(host, bootId);
     var node =
         new NodeInfo(
-            new NodeId(name), "", "", host, "", 1, 1, 1, NodeInfo.Health.UP, false, false, kernel);
+            new NodeId(name),
+            "",
+            "",
+            host,
+            "",
+            1,
+            1,
+            1,
+            NodeInfo.Health.UP,
+            false,
+            false,
+            kernel,
+            0);
     var changed = new ArrayList<>(List.of(node));
     Machines.name(nodes.values(), changed);
     changed.forEach(one -> nodes.put(one.id(), one));

@@ -68,7 +68,8 @@ class ReadersTest {
                 NodeInfo.Health.GIVEN_UP,
                 false,
                 false,
-                null)));
+                null,
+                0)));
     run(20, 0.1, 0, 0, 0);
     assertEquals(nodes.subList(0, 3), context.map().tile(1).holders());
     run(10, 0.6, 0, 0, 0);

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.NodeId;
-import io.gridfold.env.Stored;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Entry;
 import io.gridfold.ledger.Feature;
@@ -45,12 +44,10 @@ class UpgradeTest {
   }
 
   @Test
-  void anEntryThatRaisesTheLevelHasAVersionThatEarlierReleasesRefuse() {
+  void everyEntryHasAVersionThatEarlierReleasesRefuse() {
     var draft = new Draft(map, 2);
     draft.trim = 1;
-    assertEquals(Stored.FIRST_VERSION, new Entry(A, List.of(), draft.build()).encode()[0]);
-    draft.featureLevel = 1;
-    assertEquals(Stored.STRICT_VERSION, new Entry(A, List.of(), draft.build()).encode()[0]);
+    assertEquals(3, Entry.next(leader.context, List.of(), draft.build()).encode()[0]);
   }
 
   @Test

@@ -62,13 +62,13 @@ class LedgerStateTest {
     commit(chunk(0));
     var copy = new LedgerState(Stored.decode(state.image().encode(), LedgerState.Image.class));
     commit(chunk(1));
-    copy.apply(new Entry(A, List.of(chunk(1)), null));
+    copy.apply(new Entry(A, 0, null, List.of(chunk(1)), null).encode());
     assertArrayEquals(state.image().encode(), copy.image().encode());
     assertEquals(20, copy.cuts.bufferBytes());
   }
 
   private void commit(ChunkRef... chunks) {
-    state.apply(new Entry(A, List.of(chunks), null));
+    state.apply(new Entry(A, 0, null, List.of(chunks), null).encode());
   }
 
   private void change(
@@ -77,11 +77,14 @@ class LedgerStateTest {
         new Change.Header(7, Voters.NONE, new Change.NextIds(nextTile, 2, 2), trim, 0, 0, "", 0);
     state.apply(
         new Entry(
-            A,
-            List.of(),
-            new Change(
-                cut, header, List.of(), List.of(), streams, List.of(), List.of(), tiles,
-                List.of())));
+                A,
+                0,
+                null,
+                List.of(),
+                new Change(
+                    cut, header, List.of(), List.of(), streams, List.of(), List.of(), tiles,
+                    List.of()))
+            .encode());
   }
 
   private static ChunkRef chunk(long index) {

@@ -119,6 +119,11 @@ final class MemoryDisk implements Disk {
   }
 
   @Override
+  public boolean isFolder(String path) {
+    return !list(path).isEmpty();
+  }
+
+  @Override
   public synchronized void rename(String from, String to) {
     step();
     files.put(to, files.remove(from));

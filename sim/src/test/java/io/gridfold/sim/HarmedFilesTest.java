@@ -165,7 +165,7 @@ class HarmedFilesTest {
     var only = new OnlyDisk(rig, node);
     node.host().crash();
     harm(node, how, paths);
-    List<String> left = node.host().disk().paths();
+    List<String> left = ForkScene.paths(node, "(?!.*/(stamp-|chain-recent)).*");
     List<String> stops = only.await();
     assertTrue(stops.getFirst().contains(named), stops.toString());
     assertTrue(node.host().disk().paths().containsAll(left));

@@ -27,18 +27,6 @@ final class KnownDiskIssuesTest {
     assertShowsNoFewerThan(12, fork.founder);
   }
 
-  @Test
-  void onceThatNodeIsBackItShowsNoLessThoughItHasOutrunItAndRestarted() {
-    var fork = new LostHistory();
-    scene = fork.scene;
-    scene.nodes().forEach(node -> node.host().disk().allowStops(_ -> {}));
-    fork.goOnWithoutTheLateNode(100);
-    fork.founder.host().crash();
-    scene.world.runFor(5 * SECONDS);
-    scene.rig.cluster().release(fork.late);
-    assertShowsNoFewerThan(12, fork.founder);
-  }
-
   /** A refusal passes, and so does a stop. Each batch has a marker beside its readings. */
   private void assertShowsNoFewerThan(long readings, Member node) {
     scene.world.runFor(30 * SECONDS);

@@ -138,21 +138,6 @@ final class RevivalTest {
     assertTrue(stops.getFirst().contains("lost its newest entries: node "), stops::toString);
   }
 
-  /** The node that answers its start had missed the newest writes too. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 100})
-  void itStopsOnceALateNodeShowsAnotherHistory(int cutsMeanwhile) {
-    var fork = new LostHistory();
-    scene = fork.scene;
-    scene.nodes().forEach(node -> node.host().disk().allowStops(stops::add));
-    fork.goOnWithoutTheLateNode(cutsMeanwhile);
-    scene.rig.cluster().release(fork.late);
-    scene.world.runFor(5 * SECONDS);
-    assertTrue(fork.founder.host().disk().paths().contains("stopped"), "the founder goes on");
-    assertTrue(fork.late.host().disk().paths().contains("stopped"), "the late node goes on");
-    assertRefuse(scene.nodes());
-  }
-
   @Test
   void butNotForOneThatHasOnlyMissedItsRestart() {
     foundAlone();
@@ -175,8 +160,7 @@ final class RevivalTest {
         .network()
         .setWrapper((_, message) ->
             message instanceof TellSeen seen
-                ? new TellSeen(
-                    seen.clusterId(), 0, 0, false, false, false, seen.history(), seen.clockMillis())
+                ? new TellSeen(seen.clusterId(), 0, 0, false, false, false, seen.chain())
                 : message);
     founder.host().crash();
     assertRefuse(List.of(founder));

@@ -272,7 +272,7 @@ class SalvageTest {
     owners.put(folder, node.host().id());
     SimDisk disk = node.host().disk();
     for (String path : disk.paths()) {
-      if (naming.apply(path) instanceof String name) {
+      if (!path.endsWith("chain-recent") && naming.apply(path) instanceof String name) {
         Path file = dir.resolve(folder).resolve(name);
         Files.createDirectories(file.getParent());
         Files.write(file, disk.durable().read(path, 0, (int) disk.durable().size(path)));

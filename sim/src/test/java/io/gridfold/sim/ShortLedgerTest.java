@@ -65,7 +65,7 @@ class ShortLedgerTest {
           .flatMap(member -> {
             SimDisk held = member.host().disk();
             return held.paths().stream()
-                .filter(path -> path.matches("(tiles|intake)/.*|identity"))
+                .filter(path -> path.matches("(tiles|intake)/(?!stamp-).*|identity"))
                 .map(path -> member + " " + path + " " + held.sizeBytes(path));
           })
           .toList();

@@ -73,6 +73,11 @@ record FailingDisk(Disk disk) implements Disk {
   }
 
   @Override
+  public boolean isFolder(String path) {
+    return disk.isFolder(path);
+  }
+
+  @Override
   public void rename(String from, String to) {
     throw refused("rename", from);
   }

@@ -54,7 +54,11 @@ class SyncsIT {
         strace.waitFor();
       }
     }
-    calls = SystemCall.parse(Files.readAllLines(trace));
+    // A recent note is the one file that is never synced.
+    calls =
+        SystemCall.parse(Files.readAllLines(trace)).stream()
+            .filter(call -> !call.arguments().contains("/chain-recent"))
+            .toList();
   }
 
   /** The writes go one at a time, so what lies between two replies belongs to the second. */
@@ -70,14 +74,14 @@ class SyncsIT {
               previous,
               reply.began(),
               "a write of the chunk",
-              call -> call.isWrite() && isIn(call, folder.resolve("intake")) && !isHistory(call));
+              call -> call.isWrite() && isIn(call, folder.resolve("intake")) && !isNote(call));
       SystemCall stored = requireSync(chunk.path(), chunk.ended(), reply.began());
       SystemCall cut =
           require(
               stored.ended(),
               reply.began(),
               "a write of the cut",
-              call -> call.isWrite() && isIn(call, folder.resolve("ledger")) && !isHistory(call));
+              call -> call.isWrite() && isIn(call, folder.resolve("ledger")) && !isNote(call));
       requireSync(cut.path(), cut.ended(), reply.began());
       requireSync(
           folder.resolve("intake").toString(),
@@ -119,17 +123,16 @@ class SyncsIT {
   }
 
   /**
-   * This covers the manifests, the ledger's log, the identity and the history. A copy of the
-   * history and its neighbours are written by different threads, in no order, so each is held to
-   * its own kind. Nor may the thread that renamed write anywhere else before the sync.
+   * This covers the manifests, the ledger's log, the identity and the notes. A note and its
+   * neighbours are written by different threads, in no order, so each is held to its own kind. Nor
+   * may the thread that renamed write anywhere else before the sync.
    */
   @Test
   void aFileIsSyncedBeforeItsRenameAndItsFolderBeforeAnythingElseChangesThere() {
     List<SystemCall> renames = all(call -> call.isRename() && call.path().startsWith(folder + "/"));
     assertTrue(
-        renames.stream()
-            .anyMatch(call -> isIn(call, folder.resolve("ledger")) && !isHistory(call)));
-    assertTrue(renames.stream().anyMatch(SyncsIT::isHistory));
+        renames.stream().anyMatch(call -> isIn(call, folder.resolve("ledger")) && !isNote(call)));
+    assertTrue(renames.stream().anyMatch(SyncsIT::isNote));
     // The node was killed, perhaps just after the last.
     for (SystemCall rename : renames.subList(0, renames.size() - 1)) {
       requireWhole(rename.path(), rename);
@@ -139,7 +142,7 @@ class SyncsIT {
                   call.began() > rename.ended()
                       && (call.isUnlink() || call.isWrite())
                       && (call.thread().equals(rename.thread())
-                          || (isIn(call, parent) && isHistory(call) == isHistory(rename))))
+                          || (isIn(call, parent) && isNote(call) == isNote(rename))))
               .stream()
               .mapToInt(SystemCall::began)
               .min()
@@ -245,8 +248,8 @@ class SyncsIT {
     return parent.equals(Path.of(call.path()).getParent());
   }
 
-  private static boolean isHistory(SystemCall call) {
-    return call.path().endsWith("/history.new");
+  private static boolean isNote(SystemCall call) {
+    return call.path().endsWith("/chain.new");
   }
 
   private static List<SystemCall> all(Predicate<SystemCall> test) {

@@ -54,6 +54,11 @@ final class DurableDisk implements Disk {
   }
 
   @Override
+  public boolean isFolder(String path) {
+    return !list(path).isEmpty();
+  }
+
+  @Override
   public void rename(String from, String to) {}
 
   @Override

@@ -125,6 +125,10 @@ final class Names {
     return List.copyOf(names);
   }
 
+  boolean isFolder(String path) {
+    return folders.contains(path);
+  }
+
   void sync(String folder) {
     List<Change> synced = unsynced.stream().filter(change -> change.isSyncedWith(folder)).toList();
     List<String> replaced =

@@ -134,6 +134,11 @@ final class ProcessDisk implements Disk {
   }
 
   @Override
+  public boolean isFolder(String path) {
+    return step().isFolder(path);
+  }
+
+  @Override
   public void rename(String from, String to) {
     disk.names.link(from, to, existing(from));
   }

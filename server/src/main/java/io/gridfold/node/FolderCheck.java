@@ -1,0 +1,176 @@
+package io.gridfold.node;
+
+import static io.gridfold.node.FolderPart.INTAKE;
+import static io.gridfold.node.FolderPart.LEDGER;
+import static io.gridfold.node.FolderPart.TILES;
+
+import io.gridfold.env.Disk;
+import io.gridfold.env.DiskFullException;
+import io.gridfold.env.Tuning;
+import io.gridfold.intake.IntakeLog;
+import io.gridfold.intake.LogFile;
+import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
+import io.gridfold.node.FolderPart.Note;
+import io.gridfold.tile.TileFolders;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a folder against the ledger that has registered its start, before anything in it is
+ * deleted, overwritten or served. A part with the registration's stamp is the one that this ledger
+ * last knew. Of any other part, only what its note proves to be of this fork stays, and the rest is
+ * {@link SetAside set aside}. Owned by the main loop.
+ */
+final class FolderCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderCheck.class);
+  private static final String WHY = "These files lacked the stamp of the node's last start.";
+
+  private final Context context;
+  private final Inventory found;
+  private final FolderKeeper keeper;
+  private final StampKeeper stampKeeper;
+  private final IntakeLog log;
+  private @Nullable Long registeredStamp;
+
+  FolderCheck(
+      Context context,
+      Inventory found,
+      FolderKeeper keeper,
+      StampKeeper stampKeeper,
+      IntakeLog log) {
+    this.context = context;
+    this.found = found;
+    this.keeper = keeper;
+    this.stampKeeper = stampKeeper;
+    this.log = log;
+  }
+
+  /**
+   * The stamp to register with, after the registration that the view now shows. The new one vouches
+   * for every part, so it is used only if all have the previous one. Otherwise the previous one
+   * stays: a crash then changes no verdict, and a part that was merely not mounted still fits.
+   */
+  long stampToRegister() {
+    long own = context.view().bootNonce();
+    if (registeredStamp != null) {
+      return registeredStamp;
+    }
+    if (!(context.map().node(context.self()) instanceof NodeInfo last) || last.incarnation() == 0) {
+      // The ledger vouches for no part, so take one that no part has.
+      return ~own;
+    }
+    boolean whole =
+        Stream.of(FolderPart.values()).allMatch(part -> found.stamps().fits(part, last.stamp()));
+    return whole && found.stamped() ? own : last.stamp();
+  }
+
+  /**
+   * Call it whenever the view advances. Once the start has registered, the node either stops or is
+   * given the tiles that stay.
+   */
+  void wake(Consumer<List<TileFolders.Found>> then) {
+    if (registeredStamp != null
+        || context.view().registeredAt() == 0
+        || !(context.map().node(context.self()) instanceof NodeInfo self)) {
+      return;
+    }
+    long stamp = self.stamp();
+    registeredStamp = stamp;
+    boolean alone = context.map().header().voters().current().equals(List.of(context.self()));
+    Optional<String> unknown = found.beyond(context.view()).or(() -> otherCut(stamp));
+    List<TileFolders.Found> doubtfulTiles =
+        found.tiles().stream().filter(tile -> !fits(TILES, stamp) && !isProven(tile)).toList();
+    boolean doubtfulIntake = !fits(INTAKE, stamp) && !isIntakeProven();
+    if (!alone && !fits(LEDGER, stamp) && isOfOtherFork(LEDGER)) {
+      keeper.disown();
+    } else if (unknown.isPresent()) {
+      keeper.condemn("this folder has " + unknown.orElseThrow());
+    } else if (alone && (doubtfulIntake || !doubtfulTiles.isEmpty())) {
+      keeper.stop(
+          ("this folder is damaged, or has parts of two copies: '%s' lacks the stamp of the last start that the"
+                  + " ledger knows, and no other node has its readings. Put back one whole folder")
+              .formatted(
+                  doubtfulTiles.isEmpty() ? INTAKE.folder : doubtfulTiles.getFirst().folder()));
+    } else {
+      List<TileFolders.Found> kept =
+          found.tiles().stream().filter(tile -> fits(TILES, stamp) || isProven(tile)).toList();
+      setAside(
+          doubtfulTiles, doubtfulIntake, () -> stampKeeper.start(stamp, () -> then.accept(kept)));
+    }
+  }
+
+  private boolean fits(FolderPart part, long stamp) {
+    return stamp == context.view().bootNonce() || found.stamps().fits(part, stamp);
+  }
+
+  private boolean isOfOtherFork(FolderPart part) {
+    return found.stamps().chainOf(part).partsFrom(context.view().chain());
+  }
+
+  /** A start that this ledger registered was in no trial, so the ledger has lost what it saw. */
+  private Optional<String> otherCut(long stamp) {
+    return Stream.of(FolderPart.values())
+        .filter(part -> fits(part, stamp) && isOfOtherFork(part))
+        .map(part -> "another cut " + found.stamps().chainOf(part).cut())
+        .findFirst();
+  }
+
+  /** A tile at cut 0 has no manifest, which may be the first of its files to have been moved. */
+  private boolean isProven(TileFolders.Found tile) {
+    long cut = found.tileCuts().getOrDefault(tile, 0L);
+    return found.stamps().noteHeldBy(context.view().chain(), TILES) instanceof Note note
+        && cut > 0
+        && cut <= note.chain().cut();
+  }
+
+  /** One process writes all of a stream, so its chunks are the same in every fork that has it. */
+  private boolean isIntakeProven() {
+    return found.stream() == 0
+        || (found.stamps().noteHeldBy(context.view().chain(), INTAKE) instanceof Note note
+            && found.stream() < note.nextStream());
+  }
+
+  private void setAside(List<TileFolders.Found> tiles, boolean intake, Runnable then) {
+    context
+        .loop()
+        .offload(
+            context.env().io(),
+            () -> move(tiles, intake),
+            hadRoom -> {
+              if (!hadRoom) {
+                LOG.warn("Not ready: the disk has no room to set files aside.");
+                context.loop().schedule(Tuning.SECONDS, () -> setAside(tiles, intake, then));
+                return;
+              }
+              if (intake || !tiles.isEmpty()) {
+                LOG.warn(
+                    "{} has set aside {} tiles{}. {}",
+                    context.self(),
+                    tiles.size(),
+                    intake ? " and its intake buffer" : "",
+                    WHY);
+              }
+              if (intake) {
+                log.forgetFound();
+              }
+              then.run();
+            });
+  }
+
+  private boolean move(List<TileFolders.Found> tiles, boolean intake) {
+    Disk disk = context.env().disk();
+    try {
+      SetAside.move(disk, TILES, tiles.stream().map(TileFolders.Found::folder).toList(), WHY);
+      SetAside.move(disk, INTAKE, intake ? LogFile.list(disk) : List.of(), WHY);
+      return true;
+    } catch (DiskFullException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package io.gridfold.node;
+
+import io.gridfold.api.Export;
+import io.gridfold.api.Service;
+import io.gridfold.consensus.Group;
+import io.gridfold.env.Disk;
+import io.gridfold.env.Loss;
+import io.gridfold.env.NodeId;
+import io.gridfold.intake.Chunk;
+import io.gridfold.intake.LogFile;
+import io.gridfold.intake.LogScan;
+import io.gridfold.ledger.ChunkKey;
+import io.gridfold.ledger.Dataset;
+import io.gridfold.ledger.StoredLedger;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.RowsCodec;
+import io.gridfold.store.StoredTile;
+import io.gridfold.tile.TileFolders;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link Salvage} for folders of one fork of the ledger, so that an id means the same
+ * in each. Every method blocks on the disks.
+ */
+final class ForkSalvage {
+  private final Map<String, Disk> folders;
+  private final Map<String, NodeId> owners;
+  private final Set<String> taken;
+  private final Identity newest;
+  private final @Nullable StoredLedger ledger;
+
+  /** For each folder with a sound ledger, the members that it knows. */
+  private final Map<String, Group> groups = new HashMap<>();
+
+  private final Map<Integer, Dataset> datasets = new TreeMap<>();
+
+  /** The datasets of which the newest ledger keeps less than is known to be committed. */
+  private final Set<String> disputed = new TreeSet<>();
+
+  /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
+  private final Map<Integer, Long> checkpoints = new HashMap<>();
+
+  /** It gives a dataset whose name is lost none of those that are taken. */
+  ForkSalvage(Map<String, Disk> folders, Map<String, NodeId> owners, Set<String> taken) {
+    this.folders = folders;
+    this.owners = owners;
+    this.taken = taken;
+    var ledgers = new LinkedHashMap<String, StoredLedger>();
+    var filed = new ArrayList<Identity>();
+    var identities = new ArrayList<Identity>();
+    for (var folder : folders.entrySet()) {
+      Disk disk = folder.getValue();
+      var stored = new StoredLedger(disk);
+      Identity inFile = Identity.read(disk);
+      ledgers.put(folder.getKey(), stored);
+      if (stored.cut() > 0 && !stored.isDamaged()) {
+        groups.put(folder.getKey(), stored.group());
+      }
+      Stream.of(Identity.in(stored), inFile).filter(Objects::nonNull).forEach(identities::add);
+      if (inFile != null) {
+        filed.add(inFile);
+      }
+    }
+    // The start that condemned a ledger had first added other entries in place of the lost ones.
+    boolean condemned = folders.values().stream().anyMatch(Inventory::isCondemned);
+    newest =
+        (condemned && !filed.isEmpty() ? filed : identities)
+            .stream()
+                .max(Comparator.comparingLong(Identity::cut))
+                .orElse(new Identity(0, 0, 1, List.of()));
+    // One that is older than what the folders know would name tiles that are long replaced.
+    ledger =
+        ledgers.values().stream()
+            .filter(each -> !condemned && each.cut() > 0 && each.cut() >= newest.cut())
+            .max(
+                Comparator.comparingLong(StoredLedger::cut)
+                    .thenComparing(each -> !each.isDamaged()))
+            .orElse(null);
+    newest.datasets().forEach(dataset -> datasets.put(dataset.id(), dataset));
+    filed.stream()
+        .filter(file -> file.cut() >= newest.cut())
+        .forEach(committed -> committed.datasets().forEach(this::keep));
+    if (ledger != null
+        && filed.stream().noneMatch(file -> file.cut() >= newest.cut())
+        && !isWithMajority(ledger, ledgers)) {
+      ledger.datasetsBeforeLastEntry().forEach(this::keep);
+    }
+    for (Disk disk : folders.values()) {
+      for (TileFolders.Found tile : TileFolders.list(disk)) {
+        include(tile.dataset());
+        checkpoints.merge(tile.tile(), new StoredTile(disk, tile.folder()).cut(), Math::max);
+      }
+      readBuffer(
+          disk, (_, chunk) -> chunk.parts().forEach(part -> include(part.dataset())), _ -> {});
+    }
+  }
+
+  /**
+   * A ledger's last entry may never have been committed, while what surely was may be a moment
+   * behind. Where they differ, the one that keeps more counts.
+   */
+  private void keep(Dataset committed) {
+    Dataset logged = datasets.get(committed.id());
+    if (logged == null || outlasts(committed, logged)) {
+      disputed.add(committed.name());
+      datasets.put(committed.id(), committed);
+    }
+  }
+
+  /** Whether most voters' logs end like this one. */
+  private boolean isWithMajority(StoredLedger one, Map<String, StoredLedger> byFolder) {
+    List<Dataset> datasets = List.copyOf(one.map().datasets());
+    var others = new HashSet<>(one.group().voters());
+    byFolder.forEach((folder, each) -> {
+      if (each.cut() == one.cut() && List.copyOf(each.map().datasets()).equals(datasets)) {
+        others.remove(owners.get(folder));
+      }
+    });
+    return 2 * others.size() < one.group().voters().size();
+  }
+
+  private static boolean outlasts(Dataset one, Dataset other) {
+    return other.retentionMillis() != 0
+        && (one.retentionMillis() == 0 || one.retentionMillis() > other.retentionMillis());
+  }
+
+  /** A dataset that no identity knows gets a name. One that they know to be deleted stays out. */
+  private void include(int id) {
+    if (id >= newest.nextDataset()) {
+      String name = "unnamed-" + id;
+      while (taken.contains(name)) {
+        name += "-";
+      }
+      datasets.put(id, new Dataset(id, name, 0, 0));
+    }
+  }
+
+  /**
+   * The datasets as the best-informed folder last knew them, and any that it did not know, with the
+   * highest cut that any folder shows.
+   */
+  Service.Catalog catalog() {
+    return new Service.Catalog(
+        highestCut(), datasets.values().stream().map(Dataset::info).toList());
+  }
+
+  private long highestCut() {
+    return checkpoints.values().stream().reduce(newest.cut(), Math::max);
+  }
+
+  /** Hands over the readings, and each thing that had to be left out. */
+  void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
+    var chunks = new HashSet<ChunkKey>();
+    // Other horizons may be from before a longer retention, and would drop readings that count.
+    boolean current = doubt().isEmpty();
+    folders.forEach((name, disk) -> {
+      Consumer<Loss> named = loss -> losses.accept(new Loss(name + "/" + loss.what(), loss.rows()));
+      for (TileFolders.Found tile : TileFolders.list(disk)) {
+        if (datasets.get(tile.dataset()) instanceof Dataset dataset) {
+          Consumer<Rows> saved =
+              rows ->
+                  pages.accept(
+                      page(dataset, current ? dataset.horizonOfTile(tile.tile()) : 0, rows));
+          new StoredTile(disk, tile.folder()).salvage(saved, named);
+          // An unfinished copy vouches for nothing, so what it lacks is no further loss.
+          new StoredTile(disk, tile.incoming()).salvage(saved, _ -> {});
+        }
+      }
+      readBuffer(
+          disk,
+          (key, chunk) -> {
+            chunks.add(key);
+            for (Chunk.Part part : chunk.parts()) {
+              if (datasets.get(part.dataset()) instanceof Dataset dataset) {
+                pages.accept(
+                    page(
+                        dataset,
+                        current ? dataset.horizonOfStream(key.stream()) : 0,
+                        RowsCodec.decode(part.rows())));
+              }
+            }
+          },
+          named);
+    });
+    if (ledger != null) {
+      new Shortfall(ledger, checkpoints, chunks).report(losses);
+    }
+    doubt().map(Loss::uncounted).ifPresent(losses);
+  }
+
+  /** Why no ledger here is sound, and as new as the rest of the folders. */
+  private Optional<String> doubt() {
+    if (ledger == null || ledger.cut() < highestCut()) {
+      return Optional.of(
+          "none of these folders has a current ledger to say which tiles are missing");
+    }
+    if (ledger.isDamaged()) {
+      return Optional.of(
+          "the ledger is damaged after cut %d, so it cannot say which later writes are missing"
+              .formatted(ledger.cut()));
+    }
+    if (!disputed.isEmpty()) {
+      return Optional.of(
+          ("the ledger's last deletion or retention of %s may never have counted, so their readings"
+                  + " are saved, and it cannot say which are missing")
+              .formatted(disputed));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * What {@link #read} cannot see even by a sound ledger: the writes of a majority of members whose
+   * folders are not here.
+   */
+  Optional<Loss> unseen() {
+    if (ledger == null || doubt().isPresent()) {
+      return Optional.empty();
+    }
+    Group group = ledger.group();
+    var missing = new HashSet<>(group.voters());
+    groups.forEach((folder, known) -> {
+      if (known.equals(group)) {
+        missing.remove(owners.get(folder));
+      }
+    });
+    int voters = group.voters().size();
+    return voters > 1 && missing.size() > voters / 2
+        ? Optional.of(
+            Loss.uncounted(
+                "the ledger here ends at cut %d, and its %d other members may have gone on without it"
+                    .formatted(ledger.cut(), missing.size())))
+        : Optional.empty();
+  }
+
+  private static void readBuffer(
+      Disk disk, BiConsumer<ChunkKey, Chunk> chunks, Consumer<Loss> losses) {
+    for (String path : LogFile.list(disk)) {
+      LogScan scan = LogScan.of(disk, path);
+      for (LogScan.Gap gap : scan.gaps()) {
+        String bytes = (gap.until() - gap.from()) + " bytes from byte " + gap.from();
+        losses.accept(
+            Loss.uncounted(
+                gap.torn()
+                    ? path
+                        + " ends in half a record, "
+                        + bytes
+                        + ". If a power loss or a full disk left it so, it was not acknowledged"
+                    : path + " has damaged records, in " + bytes));
+      }
+      for (LogFile.Place place : scan.places()) {
+        if (LogFile.read(disk, place) instanceof Chunk chunk) {
+          chunks.accept(place.key(), chunk);
+        } else {
+          losses.accept(Loss.uncounted(path + " has a damaged record at byte " + place.offset()));
+        }
+      }
+    }
+  }
+
+  private static Export.Page page(Dataset dataset, long horizonMillis, Rows rows) {
+    var kept = new RowsBuilder(rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.timeMillis()[row] >= horizonMillis) {
+        kept.add(rows, row);
+      }
+    }
+    return new Export.Page(dataset.name(), kept.build());
+  }
+}
