@@ -52,6 +52,41 @@ whole groups of bins, which served only regions, now serves any filter.
 From segments, grids cost 0.73 and pieces 0.45, since each line is now compared once and coordinates are unpacked in vectors. Plain boxes cost 1.06 and polygons 1.11 while a
 waiting cell was located three times, and 1.04 and 0.94 once a batch kept what the walk had found.
 
+Roads over segments cost 1.1 to 1.3 until a slab's totals were recalled before its regions were judged, and a tail's unmarked rows were skipped; then 0.94. Taking a plain box's
+covered cells without entering them gave 1.06 for 1.10, which is within the noise.
+
+## The result
+
+Against 0.4.1 on a quiet AMD EPYC of 32 cores, alternately, three runs each. The tuning above was on an Intel Xeon. `RegionBench` ran three tiles of twelve with windows of ten minutes, and
+`-DhotBytes=0` for segments. The last row is `StoreBench` on one tile. Figures are mean µs of CPU, and ms for the last of five rounds of districts and roads. All digests were equal.
+
+| | 0.4.1 | the walk | ratio of medians |
+| --- | --- | --- | --- |
+| hot: boxes | 167; 150; 161 | 157; 153; 185 | 0.98 |
+| polygons | 843; 745; 796 | 638; 602; 629 | 0.79 |
+| corridors | 721; 723; 726 | 659; 674; 848 | 0.93 |
+| `min_value` | 585; 558; 582 | 483; 502; 526 | 0.86 |
+| its new boxes | 336; 326; 340 | 365; 369; 400 | 1.10 |
+| its series | 1,644; 1,592; 1,641 | 1,765; 1,916; 1,880 | 1.15 |
+| districts | 27; 20; 21 | 17; 17; 24 | 0.81 |
+| roads | 1,167; 1,155; 1,282 | 1,138; 1,269; 1,230 | 1.05 |
+| grids | 2,156; 2,285; 2,096 | 2,432; 2,376; 2,523 | 1.13 |
+| pieces that are not kept | 23,501; 22,340; 22,246 | 27,253; 27,275; 30,916 | 1.22 |
+| one minute of those | 7,802; 7,682; 7,701 | 8,662; 8,563; 9,211 | 1.12 |
+| segments: boxes | 411; 443; 423 | 484; 508; 675 | 1.20 |
+| polygons | 4,910; 3,458; 3,409 | 2,859; 2,925; 2,988 | 0.85 |
+| corridors | 2,559; 2,596; 2,656 | 2,629; 2,567; 2,680 | 1.01 |
+| `min_value` | 494; 518; 509 | 593; 601; 625 | 1.18 |
+| districts | 75; 76; 76 | 94; 148; 87 | 1.24 |
+| roads | 2,860; 3,225; 3,587 | 2,971; 3,421; 3,624 | 1.06 |
+| grids | 9,591; 9,491; 10,136 | 6,887; 7,085; 8,233 | 0.74 |
+| pieces | 184,640; 161,953; 170,452 | 101,290; 102,299; 103,967 | 0.60 |
+| boxes over 30 minutes | 445; 429; 444 | 411; 421; 507 | 0.95 |
+
+**The aim that nothing gets slower was missed.** Heat maps from the hot index cost 12 to 22% more, and boxes and ranges of values over ten minutes of segments about 20% more. The likely cause is what each chunk costs:
+marks are combined in plain loops between vector loops, and totals are decoded for each square of each chunk. That was not profiled on the EPYC. Two things are left to try: `Marks.combine` in vectors for long chunks,
+and the packed slabs' leaves, which make a quarter as many chunks.
+
 ## Wrong guesses
 
 - **That the vector loops were the cost.** Three steps went into them for little. A count then showed that 60 to 70% of a heat map's chunks have under 256 rows, since
@@ -59,7 +94,7 @@ waiting cell was located three times, and 1.04 and 0.94 once a batch kept what t
 - **That wider vectors of shorts would halve the sums.** Reducing a vector of shorts to its least and greatest lane took most of that loop's samples.
 - **That a range of values needed no path of its own.** Testing and adding in two passes, with marks for each of a series' 19 spans, cost 1.3 to 1.5 times one fused scan.
 - **That it would be less code.** It is about 470 lines more, or 120 without imports, comments and blank lines. Twelve classes of searches went, but the layer that replaces them can do what they could not: take a visitor or a
-  condition that it has never heard of. Each encoding also keeps its own loops, and the two caches of ranges stay, because nothing was to get slower.
+  condition that it has never heard of. Each encoding also keeps its own loops, and the two caches of ranges stay, for their speed.
   One chunk for heads and slabs would save about 110 lines more, and was left for the packed slabs, which replace one of the two.
 
 The new keys exposed an old weakness. The table of keys asked for lately had one way, so two keys of one question that shared a slot displaced each other for ever, and neither was
@@ -88,4 +123,4 @@ decline until they name the column. Give every cell bounds on the new column, or
 **Percentiles and distinct sensors** are each a `Visitor`, chosen in `Version.packed`. `WalkTest.Complements` is a whole one in 22 lines. To take cells whole, give `Cell` a method that returns false, as `addTotals` does, and
 override it where a structure has the summary. A sensor is no number, so chunks need a way to give codes and their dictionary. Kept pieces and the caches hold totals only.
 
-Not measured: AVX2, what a search allocates, and several searching threads.
+Not measured: old hours, exports, kept pieces, AVX2, what a search allocates, and several searching threads.
