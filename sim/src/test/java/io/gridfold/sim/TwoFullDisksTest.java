@@ -39,7 +39,7 @@ class TwoFullDisksTest {
     for (Member node : replicas.subList(0, 2)) {
       node.host().disk().fill(0);
       if (restarted) {
-        node.host().crash();
+        node.host().reboot();
       }
     }
     scene.feed(replicas.getLast(), 30 * SECONDS);

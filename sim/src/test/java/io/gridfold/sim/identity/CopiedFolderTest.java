@@ -52,7 +52,7 @@ class CopiedFolderTest {
     for (int starts = 0; starts < 2; starts++) {
       scene.world.runFor(15 * SECONDS);
       trial.forEach(node -> assertEquals(copied > 1, node.isReady()));
-      trial.forEach(node -> node.host().crash());
+      trial.forEach(node -> node.host().reboot());
     }
     assertEquals(List.of(), crossings.stream().limit(3).toList());
     scene.assertServe(scene.nodes);

@@ -52,7 +52,7 @@ final class MovedMembersTest {
     for (int starts = 0; starts < 2; starts++) {
       scene.world.runFor(15 * SECONDS);
       trial.forEach(node -> assertTrue(node.isReady(), node.host() + " is not ready"));
-      trial.forEach(node -> node.host().crash());
+      trial.forEach(node -> node.host().reboot());
     }
     assertEquals(List.of(), crossings.stream().limit(3).toList());
     scene.assertServe(scene.nodes);

@@ -60,7 +60,7 @@ class NamesakeTest {
     original.host().resume();
     scene.nodes.stream()
         .filter(node -> !node.equals(original))
-        .forEach(node -> node.host().crash());
+        .forEach(node -> node.host().reboot());
     scene.assertRefuse(List.of(clone), 5);
     scene.assertServe(scene.nodes);
     assertEquals(1, original.host().starts());
@@ -74,9 +74,11 @@ class NamesakeTest {
   void aRestartAfterACrashIsRegisteredInAboutASecond(int index) {
     var scene = new Scene(index, 4);
     Member node = scene.nodes.get(index);
-    node.host().crash();
-    scene.world.runUntil(node.host()::isUp, SECONDS);
-    assertTrue(scene.world.runUntil(node::isReady, 1_800 * MILLIS));
+    for (boolean reboots : List.of(true, false)) {
+      node.host().stop(reboots);
+      scene.world.runUntil(node.host()::isUp, SECONDS);
+      assertTrue(scene.world.runUntil(node::isReady, 1_800 * MILLIS));
+    }
   }
 
   @ParameterizedTest
@@ -177,8 +179,9 @@ class NamesakeTest {
   }
 
   /** The peer's new process may not know of this start, and so may still hear an earlier one. */
-  @Test
-  void aStartDoesNotCountOnTheAnswerOfAPeersEarlierProcess() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartDoesNotCountOnTheAnswerOfAPeersEarlierProcess(boolean reboots) {
     var scene = new Scene(1, 3);
     Host emptied = scene.nodes.get(0).host();
     Host restarted = scene.nodes.get(1).host();
@@ -196,7 +199,7 @@ class NamesakeTest {
     scene.world.runFor(3 * SECONDS);
 
     unheard.add(restarted);
-    restarted.crash();
+    restarted.stop(reboots);
     scene.world.runFor(3 * SECONDS);
     unheard.remove(steady);
     assertFalse(scene.world.runUntil(scene.nodes.getFirst()::isReady, 3 * SECONDS));
@@ -204,6 +207,37 @@ class NamesakeTest {
     unheard.clear();
     scene.rig.health().await();
     scene.assertServe(scene.nodes);
+  }
+
+  /**
+   * A limit of the guarantees: the replaced process and the emptied member see just what a pair
+   * with one empty disk sees. Of three, the third member knows better.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyInAPairDoesAReplacedProcessCountAsAnOldDisk(boolean pair) {
+    var scene = new Scene(1, 3);
+    Member original = scene.nodes.get(0);
+    Member emptied = scene.nodes.get(1);
+    Member third = scene.nodes.get(2);
+    if (pair) {
+      scene.stop(third);
+      scene.rig.health().awaitPair(scene.world.nowNanos());
+    }
+    scene.world.network().isolate(List.of(original.host()));
+    Member twin = scene.copy(original, "b", scene.contacts(""));
+    scene.assertServe(List.of(twin));
+    scene.call(twin, service -> service.create("newer")).join();
+
+    scene.nodes.forEach(scene.rig.cluster()::unwatch);
+    List.of(twin, third).forEach(scene::stop);
+    emptied.host().reboot();
+    emptied.host().disk().wipe();
+    scene.world.network().heal();
+    scene.world.runFor(30 * SECONDS);
+    var listed = scene.call(emptied, Service::datasets);
+    assertEquals(pair, !listed.isCompletedExceptionally());
+    assertTrue(!pair || listed.join().datasets().size() == 1);
   }
 
   static LongStream seeds() {
@@ -252,7 +286,8 @@ class NamesakeTest {
       case 3 -> {
         world.network().setWeather(world.chance(0.5) ? Weather.ROUGH : Weather.CALM);
         one.skewWallClock(world.random().nextLong(-100_000, 100_000));
-        one.crash();
+        // Only a start with no voucher takes its number from the clock.
+        one.reboot();
       }
       case 4 -> {
         world.network().isolate(List.of(one));
