@@ -19,6 +19,8 @@ What the types forced:
 
 - A `FLOAT` is spelt at its own shortest form. Widened first, 52.52 would become 52.5200005.
 - Java spells a double of 1.7096256E12 with an exponent, which the rule on rounded times refuses. A double holds such a time exactly, so large doubles are written out. A float does not, and stays refused.
+- Writing large doubles out was a mistake for sensors, which an independent check found. pandas makes doubles of a column of ids once it has held a NaN, and two ids of 19 digits then became one sensor, with no message.
+  A bound at 2^53 would still spell 17 as 17.0. So a column of floats is refused for the sensor.
 - `INT96` timestamps are UTC from some writers and local from others, so they need `--tz`.
 - The library's strings replace bad UTF-8, which could make two sensors one. The bytes are decoded strictly instead.
 - Other text columns are read too, for the rule that refuses hemispheres in columns of their own. `--hemispheres none` saves that.

@@ -50,6 +50,10 @@ public final class TypedTable {
     return fields[column] != 0 || (holdsText && checksHemispheres);
   }
 
+  public boolean holdsSensor(int column) {
+    return (fields[column] & Field.SENSOR.bit()) != 0;
+  }
+
   /**
    * Sets a cell.
    *

@@ -197,7 +197,7 @@ public final class ImportCommand implements Callable<Integer> {
       boolean stored = future || table.isExport();
       double rowBytes = (double) Files.size(file) / Math.max(1, table.rows());
       table.read(
-          options,
+          table.isExport() ? options.forStoredReadings() : options,
           stored ? () -> StoredReadings.CLOCK_MILLIS : System::currentTimeMillis,
           Uploader.BATCH_ROWS,
           batch -> {

@@ -7,6 +7,7 @@ import dev.hardwood.Validity;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
@@ -100,6 +101,9 @@ public final class ParquetInput implements AutoCloseable {
             .mapToObj(at -> new Column(at, all.get(at), ColumnText.of(all.get(at))))
             .toList();
     needed.forEach(this::requireKnownCodec);
+    needed.stream()
+        .filter(one -> table.holdsSensor(one.number))
+        .forEach(ParquetInput::requireExact);
     var projection =
         ColumnProjection.columns(needed.stream().map(Column::name).toArray(String[]::new));
     try (ColumnReaders readers = file.buildColumnReaders(projection).batchSize(batchRows).build()) {
@@ -110,6 +114,17 @@ public final class ParquetInput implements AutoCloseable {
       throw unreadable(e);
     }
     table.end();
+  }
+
+  /** Floats round long ids into one, and spell the sensor 17 as 17.0. */
+  private static void requireExact(Column sensors) {
+    PhysicalType type = sensors.schema.type();
+    if (type == PhysicalType.FLOAT || type == PhysicalType.DOUBLE) {
+      throw new BadInputException(
+          "the sensors' column "
+              + BadInputException.quote(sensors.name())
+              + " holds floating-point numbers, which may have lost digits; write it as text or integers");
+    }
   }
 
   /** Each group of rows names its own, so all are looked at before any row is stored. */

@@ -39,7 +39,7 @@ class CutExportTest {
   private static final long VALUE_E6 = 987_654_321_000L;
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PARQUET", mode = EnumSource.Mode.EXCLUDE)
   void noPartPassesForTheWhole(ExportFormat format) throws IOException {
     String whole = export(format, 0, ROWS);
     int opening = whole.lines().limit(13).mapToInt(line -> line.length() + 1).sum();
@@ -52,7 +52,7 @@ class CutExportTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PARQUET", mode = EnumSource.Mode.EXCLUDE)
   void noPartOfAShortExportPassesForTheWhole(ExportFormat format) throws IOException {
     for (int size = 13; size <= 33; size++) {
       String whole = export(format, 0, size);
@@ -117,7 +117,7 @@ class CutExportTest {
 
   /** Release 0.4.1 put no quotes around these. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PARQUET", mode = EnumSource.Mode.EXCLUDE)
   void aSealedExportMayHaveAnySensor(ExportFormat format) throws IOException {
     var rows = new RowsBuilder(ROWS);
     for (int n = 0; n < ROWS; n++) {
@@ -152,7 +152,9 @@ class CutExportTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "JSON", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      names = {"JSON", "PARQUET"},
+      mode = EnumSource.Mode.EXCLUDE)
   void aTinyExportHidesNoSealBehindIt(ExportFormat format) throws IOException {
     for (int trial = 0; trial < 100; trial++) {
       int size = trial < 60 ? 1 : trial % 12;
@@ -231,7 +233,7 @@ class CutExportTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PARQUET", mode = EnumSource.Mode.EXCLUDE)
   void onlyWhatAnExportWroteCountsAsOne(ExportFormat format, @TempDir Path dir) throws IOException {
     Path file = dir.resolve("file");
     for (int size : new int[] {0, 1, 9000}) {

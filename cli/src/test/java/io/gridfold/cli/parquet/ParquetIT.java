@@ -30,6 +30,13 @@ class ParquetIT {
       cluster.write(0, "second", csv);
       Samples.assertHolds(30_000, cluster, 0, "second");
 
+      Path odd =
+          Files.writeString(dir.resolve("odd.csv"), Samples.csv(0, 1).replace("car-0", "1.2E3"));
+      Gridfold.run("import", url, "--dataset=odd", "--exponents=exact", odd).succeeded();
+      Gridfold.run("export", url, "--dataset=odd", "-o", day).succeeded();
+      Gridfold.run("import", url, "--dataset=odd", day).succeeded();
+      Samples.assertHolds(1, cluster, 0, "odd");
+
       var piped = Gridfold.command("import", url, "--dataset=third", "-");
       piped.command().addAll(0, List.of("sh", "-c", "cat \"$0\" | \"$@\"", day.toString()));
       assertRefused("no pipe", Gridfold.run(piped, ""));

@@ -84,6 +84,8 @@ class ParquetTest {
           types  | time=float_time | may have lost its last digits
           types  | time=micros     | time_unit
           types  | sensor=latin    | row 2: sensor is not UTF-8
+          types  | sensor=float    | holds floating-point numbers
+          types  | sensor=holes    | holds floating-point numbers
           types  | value=list      | no column is named "list"
           types  | value=flag      | has the type BOOLEAN
           types  | constant=1      | leave constant= out
