@@ -6,7 +6,6 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Tile;
-import io.gridfold.sim.client.Client.Outcome;
 import io.gridfold.sim.client.Rig;
 import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
@@ -152,8 +151,21 @@ final class Trial {
   }
 
   private void drain(Member leaver) {
-    rig.client().drain(leaver, leaver, Outcome.IGNORE);
+    askToDrain(leaver);
     stopOnceDrained(leaver);
+  }
+
+  /** An unrelated step may come first, and its fault take the request with it. */
+  private void askToDrain(Member leaver) {
+    rig.client()
+        .drain(
+            leaver,
+            leaver,
+            done -> {
+              if (!done && isIn(leaver)) {
+                world.after(100 * MILLIS, () -> askToDrain(leaver));
+              }
+            });
   }
 
   private void stopOnceDrained(Member leaver) {
