@@ -26,10 +26,16 @@ new process may do nothing that the paused one could not.
 | One flag said "proven", and two loops wrote it | A crash between taking a higher number and clearing the flag left a proven start with that number | The log's part names the number under which it caught up. Taking a new one voids it in the same write |
 | It knew only the last registration that it had seen | A process that was registered and died before it heard so looked like a stranger to the next, which then waited for the absent voter | The voucher lists the last 14 processes |
 | A log behind the voucher was only unproven | Two such logs passed for a majority | It is blank, and that is stored, so a later reboot does not hide it |
-| It knew no cluster | An emptied folder, or another cluster's at the same path, stopped a lone node | Another cluster's id erases the log's part and the registration |
+| It knew no cluster | An emptied folder, or another cluster's at the same path, stopped a lone node | It counts only for the cluster that the node last served |
 
 At first any start left a voucher. A test with real processes then showed a lone node that rebooted on an old `ledger`, rightly stopped, and refused the newest folder too: the failed start had raised
 the old log's term. Now the voucher counts only once a process has served since the boot. Until then each start is like the first.
+
+The same test then found a wrong answer: one start on an empty folder erased the voucher, and an old copy served 100 readings of 300.
+Both had one cause, that a start which never served could change what counts as old. Now that is judged only against the log of the last process that served, which is kept apart.
+
+We hoped that this would also cure a third case: a lone node stops over lost tiles, and then calls the last whole copy of its folder older. It does not, since that node has joined before it meets the loss.
+Marking it later would leave a moment in which it acknowledges writes that no voucher covers. So the operator must create `ledger/trusted`, as the message says.
 
 The vote is not in it. A start casts none in the term that it finds, which costs at most one more election.
 
@@ -66,6 +72,16 @@ already stored. So it is a file, `ledger/trusted`, which a restoring script can 
 
 A majority with vouchers skips it. The first idea was to count proven logs. But members that reboot on old disks prove each other's logs in their roll call, and one more restart would then end the wait.
 So a member counts only if it has been registered since the boot, and its log has matched ever since. `butWaitForOneOfThoseIfMostHaveRebooted` restarts them for that reason.
+
+## Runs
+
+| what | result |
+| --- | --- |
+| 72,000 storms on fresh seeds, with 319,222 damaged disks | none failed |
+| 1,680 seeds of the simulation | none failed |
+| the steps drill, seed 51: 13,134 trials | none failed |
+| the same, seed 9173 | **30 failed**. An unrelated move of a tile was step 0, so the leaver was killed with the request for its drain, which the drill never repeated. Now it does |
+| `chaos`, seed 412, for four minutes of restarts and rollbacks | passed |
 
 ## Tests that had to change
 

@@ -81,6 +81,13 @@ final class Log {
     alone = standing.known().voters().equals(List.of(self));
     DamagedFileException damage = file.damage();
     boolean trusted = lastIndex() > 0 && file.isTrusted();
+    if (trusted) {
+      voucher.trust();
+    }
+    if (!standing.known().has(self)) {
+      // It may never write its log.
+      file.spendTrust();
+    }
     boolean outdated = voucher.isBehind() && !standing.blank() && !trusted;
     know(standing.known(), (standing.blank() && !trusted) || outdated);
     if (!alone) {

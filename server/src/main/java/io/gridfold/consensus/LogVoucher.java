@@ -3,6 +3,7 @@ package io.gridfold.consensus;
 import io.gridfold.env.Voucher;
 import io.gridfold.env.Voucher.Part;
 import java.nio.LongBuffer;
+import java.util.List;
 
 /**
  * Keeps in the {@link Voucher} how far a log has got, and holds the log against that when it is
@@ -43,19 +44,37 @@ final class LogVoucher {
     this.voucher = voucher;
     long[] start = voucher.read(Part.START);
     startNumber = start.length == 0 ? 0 : start[0];
-    synced = found;
-    var left = LongBuffer.wrap(voucher.read(Part.LOG));
-    if (left.hasRemaining()) {
-      boolean caughtUp = left.get() == startNumber;
-      Mark before = Mark.read(left);
-      boolean same = found.equals(before) || found.equals(Mark.read(left));
-      proven = same && caughtUp;
-      synced = !same && found.behind(before) ? before : found;
-      if (!same) {
-        voucher.erase(Part.REGISTRATION);
-      }
+    long[] left = voucher.read(Part.LOG);
+    boolean same = marks(left).contains(found);
+    proven = same && left[0] == startNumber;
+    if (left.length > 0 && !same) {
+      voucher.erase(Part.REGISTRATION);
     }
-    behind = found.behind(synced);
+    List<Mark> served = marks(lastServed());
+    behind = !served.isEmpty() && !served.contains(found) && found.behind(served.getFirst());
+    synced = behind ? served.getFirst() : found;
+  }
+
+  /** A start that has not served changes nothing, and another cluster's log is no older copy. */
+  private long[] lastServed() {
+    long[] clusters = voucher.read(Part.CLUSTER);
+    if (clusters.length < 2) {
+      return voucher.read(Part.LOG);
+    }
+    return clusters[0] == clusters[1] ? voucher.read(Part.SERVED_LOG) : new long[0];
+  }
+
+  private static List<Mark> marks(long[] part) {
+    if (part.length == 0) {
+      return List.of();
+    }
+    var in = LongBuffer.wrap(part).position(1);
+    return List.of(Mark.read(in), Mark.read(in));
+  }
+
+  /** Takes an operator's word that the log is the wanted one. */
+  void trust() {
+    voucher.erase(Part.SERVED_LOG);
   }
 
   /** Whether the log has lost something since this machine booted. */

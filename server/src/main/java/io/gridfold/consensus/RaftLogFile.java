@@ -109,6 +109,10 @@ final class RaftLogFile {
     return disk.list(FOLDER).contains(TRUSTED);
   }
 
+  void spendTrust() {
+    delete(TRUSTED);
+  }
+
   private void delete(String mark) {
     if (disk.list(FOLDER).contains(mark)) {
       disk.delete(FOLDER + "/" + mark);
@@ -130,7 +134,7 @@ final class RaftLogFile {
     reaching = false;
     log.replace(StoredBody.of(whole));
     firstFrameBytes = log.size();
-    delete(TRUSTED);
+    spendTrust();
     if (readError != null) {
       forgetReadErrors();
     }

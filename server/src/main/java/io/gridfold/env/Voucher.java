@@ -14,14 +14,19 @@ public interface Voucher {
 
   /** What is kept. New parts go last. */
   enum Part {
-    /** The cluster that the node has served. The log and the registration count only for that. */
+    /**
+     * The cluster that the node last served and, unless this process has served, the one that its
+     * folder names.
+     */
     CLUSTER,
     /** How far the ledger's log has got. */
     LOG,
     /** The process's rank among those of its name, which begins with its start's number. */
     START,
     /** The last registration that has counted in rounds. */
-    REGISTRATION
+    REGISTRATION,
+    /** What {@link #LOG} held when the last process that served had ended. */
+    SERVED_LOG
   }
 
   /** The numbers that were last written, or none. */

@@ -26,11 +26,16 @@ final class OwnCluster {
     id = folderId;
     joined = folderId == 0 ? null : show(folderId);
     Voucher voucher = context.env().voucher();
-    if (!Arrays.equals(voucher.read(Part.CLUSTER), new long[] {folderId})) {
-      // An empty folder, or another cluster's, is no older copy of the one that has served here.
+    long[] served = voucher.read(Part.CLUSTER);
+    if (served.length == 1) {
+      voucher.write(Part.SERVED_LOG, voucher.read(Part.LOG));
+    }
+    if (!Arrays.stream(served).allMatch(other -> other == folderId) || served.length == 0) {
       voucher.erase(Part.LOG);
       voucher.erase(Part.REGISTRATION);
-      voucher.erase(Part.CLUSTER);
+    }
+    if (served.length > 0) {
+      voucher.write(Part.CLUSTER, served[0], folderId);
     }
   }
 

@@ -95,6 +95,21 @@ final class VoucherTest {
   }
 
   @Test
+  void norDoesOneOnAnEmptyFolderEraseTheVoucher() {
+    SimDisk.Image newer = putOldFoldersBack(1, false).getFirst();
+    SimDisk disk = node(0).host().disk();
+    SimDisk.Image old = disk.snapshot();
+    disk.wipe();
+    assertEquals(REFUSED, count(node(0)));
+    node(0).host().crash();
+    disk.rollBack(old);
+    assertEquals(REFUSED, count(node(0)));
+    node(0).host().crash();
+    disk.rollBack(newer);
+    assertEquals(TWO_WRITES, count(node(0)));
+  }
+
+  @Test
   void anotherClustersFolderIsNoOldOne() {
     begin(2, 1);
     SimDisk.Image other = node(0).host().disk().snapshot();
