@@ -1,4 +1,4 @@
-"""An emptied lone founder must found no second cluster while its other nodes run, however soon after its start it is asked.
+"""An emptied founder with no seeds must found no second cluster while its other nodes run, however soon after its start it is asked.
 
 The control asks only after three seconds.
 """
@@ -14,6 +14,7 @@ def trial() -> Verdict:
     write(a, 1)
     a.stop()
     shutil.rmtree(a.dir)
+    a.seeds = []
     a.start()
     if CONTROL:
         require("the founder's port", lambda: a.call("GET", "/healthz").status == 200, 60)

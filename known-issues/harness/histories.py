@@ -11,7 +11,9 @@ _batches = itertools.count()
 
 
 def grown(names: str = "abc") -> Cluster:
-    return Cluster(names, memory="512m", founders=1)
+    cluster = Cluster(names, memory="512m", founders=1)
+    cluster.nodes[0].seeds = cluster.nodes[1:]
+    return cluster
 
 
 def await_ready(*nodes: Node) -> None:

@@ -33,7 +33,6 @@ class StoredFormatTest {
           "io.gridfold.node.Identity", "identity",
           "io.gridfold.node.FolderPart$Note", "note",
           "io.gridfold.identity.Start$Newest", "starts",
-          "io.gridfold.identity.SpareSeeds$Saved", "seeds",
           "io.gridfold.store.Manifest", "manifest",
           "io.gridfold.intake.Chunk", "chunk",
           "io.gridfold.consensus.RaftLogFile$Frame", "raft",

@@ -72,6 +72,7 @@ final class Participant implements Consensus {
       log = readLog();
     } catch (DataLossException found) {
       loss = found;
+      known = Group.founding(List.of(options.self()));
       stopUnlessSeedsMayHelp();
       return;
     }

@@ -35,6 +35,10 @@ final class Membership implements Policy {
   private final Consensus consensus;
   private final Supplier<List<NodeId>> raftVoters;
   private final Map<NodeId, Join> joins = new LinkedHashMap<>();
+
+  /** The joins of the nodes with which a ledger of one is about to grow. */
+  private final Map<NodeId, Join> waitingSeeds = new LinkedHashMap<>();
+
   private long invitedAtNanos;
 
   Membership(
@@ -61,7 +65,12 @@ final class Membership implements Policy {
   }
 
   void onJoin(Join join) {
-    joins.put(join.node().id(), join);
+    NodeId node = join.node().id();
+    if (raftVoters.get().size() > 1 || node.equals(context.self())) {
+      joins.put(node, join);
+    } else if (consensus.seeds().contains(node)) {
+      waitingSeeds.put(node, join);
+    }
   }
 
   @Override
@@ -72,7 +81,11 @@ final class Membership implements Policy {
       found(draft);
       return;
     }
+    if (!admit(draft)) {
+      return;
+    }
     joins.values().removeIf(join -> !register(draft, join));
+    addMissingVoters(draft);
     if (!joins.isEmpty()) {
       if (joins.get(context.self()) instanceof Join own && own.displaced()) {
         forgetAddresses(draft);
@@ -122,19 +135,36 @@ final class Membership implements Policy {
     }
   }
 
-  /**
-   * The founders are in the map from the start, so that no data is ever placed on too few nodes.
-   */
   private void found(Draft draft) {
     draft.clusterId = context.env().random().nextLong() | 1;
     draft.featureLevel = Feature.LEVEL;
     draft.voters = draft.voters.moved(raftVoters.get(), List.of(), draft.cut);
-    raftVoters
-        .get()
+    addMissingVoters(draft);
+  }
+
+  /** Voters are in the map before they register, so that no data is placed on too few nodes. */
+  private void addMissingVoters(Draft draft) {
+    raftVoters.get().stream()
+        .filter(id -> draft.map.node(id) == null)
+        .filter(id -> draft.nodes.stream().noneMatch(node -> node.id().equals(id)))
         .forEach(id ->
             draft.nodes.add(
                 new NodeInfo(
                     id, "", "", id.name(), "", 1, 0, 0, Health.DOWN, false, false, null, 0)));
+  }
+
+  /**
+   * Whether this entry may register starts and judge nodes. A ledger of one has no workers, since
+   * an old folder of its founder would give them a second history. If an earlier release left it
+   * some, not even the founder serves until the ledger has grown.
+   */
+  private boolean admit(Draft draft) {
+    if (raftVoters.get().size() == 1) {
+      return draft.map.nodes().size() == 1;
+    }
+    waitingSeeds.forEach(joins::putIfAbsent);
+    waitingSeeds.clear();
+    return true;
   }
 
   private boolean register(Draft draft, Join join) {

@@ -205,10 +205,6 @@ final class StatusBuilder {
               + (copies == 1 ? "a single copy" : "only two copies")
               + " of its data. Three nodes keep three.");
     }
-    if (copies > 1 && map.header().voters().current().size() == 1) {
-      warnings.add(
-          "The ledger has a single member, because the cluster had one founder. Move the data to a cluster of three founders with backup and restore.");
-    }
     if (areVotersChanging()) {
       warnings.add("The ledger's members are changing. Wait for that before you stop a node.");
     } else {
@@ -279,7 +275,7 @@ final class StatusBuilder {
     return raftVoters.stream()
         .filter(voter -> !map.isUp(voter))
         .map(
-            "Ledger member %s is away, and another that restarts would wait for it. Restart none while this warning stands."
+            "Ledger member %s is away, and another whose machine reboots would wait for it. Reboot none while this warning stands."
                 ::formatted)
         .toList();
   }

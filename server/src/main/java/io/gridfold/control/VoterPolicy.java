@@ -7,12 +7,13 @@ import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Voters;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps the ledger on three staying nodes of distinct machines, changing one at a time. Raft's
  * voters change first. The voters of the fresh-cut rounds then follow in two steps, the second once
  * both the old and the new know the first, so that a node that still asks the old voters learns of
- * the new.
+ * the new. A lone founder's ledger grows with its first two seeds, or with its only one.
  */
 final class VoterPolicy implements Policy {
   private final Context context;
@@ -48,8 +49,12 @@ final class VoterPolicy implements Policy {
       }
     } else if (!same(group.voters(), voters.current()) && !isGrowing(group)) {
       draft.voters = voters.moved(voters.current(), group.voters(), draft.cut);
-    } else if (voters.current().size() > 1) {
-      // A lone founder keeps its ledger to itself: with an empty disk it would found another.
+    } else if (group.isAlone(context.self())) {
+      consensus.changeVoters(
+          Stream.concat(Stream.of(context.self()), consensus.seeds().stream())
+              .limit(Placement.COPIES)
+              .toList());
+    } else {
       consensus.changeVoters(new VoterChoice(context, heartbeats, isLongGone, reach, group).next());
     }
   }

@@ -32,7 +32,7 @@ public final class Admission {
    *
    * @param clusterId 0 if it names none
    */
-  public record Remembered(long clusterId, List<Start> starts, SpareSeeds.Saved seeds) {}
+  public record Remembered(long clusterId, List<Start> starts) {}
 
   private final Context context;
   private final Contacts contacts;
@@ -44,6 +44,7 @@ public final class Admission {
   private final Sightings sightings;
   private final NameHolders holders;
   private final Founding founding;
+  private final Growth growth;
   private Network.Receiver roles = (_, _, _) -> {};
 
   /**
@@ -66,6 +67,7 @@ public final class Admission {
     sightings = new Sightings(context, contacts, cluster, name, addresses, fence::members);
     holders = new NameHolders(context, cluster, this::fromHolder, fence::onHolder);
     founding = new Founding(context, contacts, cluster, fence.consensus);
+    growth = new Growth(context, contacts, notices, fence.consensus);
     context.view().onAdvance(name::onAdvance);
     context.view().onAdvance(cluster::onAdvance);
     context.view().onAdvance(addresses::onAdvance);
@@ -86,7 +88,7 @@ public final class Admission {
     roles = receiver;
     context.env().network().listen(this::receive);
     sightings.start();
-    fence.consensus.setSeeds(List.of());
+    growth.start();
   }
 
   private void receive(NodeId from, long process, Message message) {
@@ -114,6 +116,9 @@ public final class Admission {
       case Greeting greeting -> fence.onGreeting(from, process, greeting);
       default -> {
         if (passes(from, message)) {
+          if (message instanceof Join join) {
+            growth.onJoin(join.node());
+          }
           roles.receive(from, process, message);
         }
       }
@@ -167,7 +172,7 @@ public final class Admission {
           .formatted(context.self(), address);
     }
     if (founding.knowsOfOne()) {
-      return null;
+      return growth.obstacle(addresses.own());
     }
     String waits = "this node's folder is empty, and it waits to hear of a cluster";
     List<NodeId> others =

@@ -97,13 +97,6 @@ public final class AdminCommands {
           ? null
           : Refusals.needsUpgrade("cancelling a drain");
     }
-    if (map.header().voters().current().equals(List.of(node.id()))) {
-      return new Refusal(
-          Reason.INVALID,
-          node.id()
-              + " is the ledger's only member, because the cluster had one founder; move the data"
-              + " to a cluster of three founders with backup and restore");
-    }
     return node.drain() != NodeInfo.Drain.NONE || map.canSpare(node, other -> !other.isLeaving())
         ? null
         : new Refusal(

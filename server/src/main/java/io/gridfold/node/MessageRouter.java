@@ -45,7 +45,10 @@ record MessageRouter(
           context.freshness().onTell(from, tell);
         }
       }
-      case LedgerMessage.Entries entries -> context.feed().onEntries(from, entries);
+      case LedgerMessage.Entries entries -> {
+        context.feed().onEntries(from, entries);
+        revival.onEntries(from);
+      }
       case LedgerMessage.Follow follow -> {
         context.feed().onFollow(from, follow);
         revival.onFollow(from, follow.afterCut());

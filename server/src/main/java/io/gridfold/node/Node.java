@@ -8,7 +8,6 @@ import io.gridfold.env.Message;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
 import io.gridfold.identity.IdentityMessage;
-import io.gridfold.identity.SpareSeeds;
 import io.gridfold.identity.Start;
 import io.gridfold.intake.IntakeMessage;
 import io.gridfold.ledger.LeaderMessage;
@@ -99,9 +98,7 @@ public final class Node {
   private Recalled remember() {
     SetAside.carryOutOrder(env.disk());
     return new Recalled(
-        new Admission.Remembered(
-            readClusterId(), Start.read(env.disk()), SpareSeeds.Saved.read(env.disk())),
-        new Stamps(env.disk()));
+        new Admission.Remembered(readClusterId(), Start.read(env.disk())), new Stamps(env.disk()));
   }
 
   private long readClusterId() {

@@ -89,7 +89,9 @@ final class Revival {
 
     if (!leads) {
       inquiry = null;
-    } else if (!led && !context.freshness().isInTouch() && !outsiders().isEmpty()) {
+    } else if (!led
+        && !context.freshness().isInTouch()
+        && !(outsiders().isEmpty() && seeds().isEmpty())) {
       inquiry = new Inquiry();
       asker.soon();
     }
@@ -112,6 +114,13 @@ final class Revival {
   /** A sole member's folder may be from before the others joined, and then they speak first. */
   void onFollow(NodeId from, long afterCut) {
     if (isSole() && afterCut > machine.appliedCut()) {
+      context.send(from, new AskSeen());
+    }
+  }
+
+  /** A sole member follows nobody, so the sender's ledger may have grown since this folder's. */
+  void onEntries(NodeId from) {
+    if (isSole()) {
       context.send(from, new AskSeen());
     }
   }
@@ -164,6 +173,11 @@ final class Revival {
     return leads && voters.size() == 1;
   }
 
+  /** A sole member's seeds are not in its map, but they follow its ledger while they wait. */
+  private List<NodeId> seeds() {
+    return isSole() && !isVouched() ? consensus.seeds() : List.of();
+  }
+
   private List<NodeInfo> outsiders() {
     return context.map().nodes().stream()
         .filter(node -> node.takesWork() && !voters.contains(node.id()))
@@ -181,6 +195,7 @@ final class Revival {
         context.peers().probe(node.id());
       }
     }
+    seeds().forEach(seed -> context.send(seed, new AskSeen()));
     open.patientAsks += mayDoWithoutTheRest(open) ? 1 : 0;
     if (++open.asks % (2 * PATIENT_ASKS) == 0 && open.patientAsks == 0 && open.reading.isEmpty()) {
       // The others may reach only another member, or have given their new addresses only to it.
@@ -226,7 +241,7 @@ final class Revival {
             || open.patientAsks > PATIENT_ASKS
             || outsiders().stream().allMatch(node -> open.answered.contains(node.id()));
     boolean outdated = open.knowsMore != null || context.view().cut() > machine.appliedCut();
-    if (enough && !outdated) {
+    if (enough && !outdated && open.answered.containsAll(seeds())) {
       inquiry = null;
       allAsks = 0;
       sequencer.onGroup(context.self(), voters);

@@ -8,7 +8,6 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Tuning;
 import io.gridfold.identity.Admission;
 import io.gridfold.identity.Contacts;
-import io.gridfold.identity.SpareSeeds;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.EntryFeed;
 import io.gridfold.ledger.Freshness;
@@ -48,7 +47,6 @@ final class RunningNode {
   private final Stamps stamps;
   private final StampKeeper stampKeeper;
   private final ForkWatch forks;
-  private final SpareSeeds spareSeeds;
   private final Revival revival;
   private final LongConsumer cutGauge;
   private final LongConsumer bufferGauge;
@@ -71,7 +69,7 @@ final class RunningNode {
     var view = new LedgerView(config.self(), env.network().process(), tuning);
     view.distrust();
     view.recall(stamps.chainOf(FolderPart.LEDGER));
-    Contacts contacts = remembered.seeds().addTo(config.contacts());
+    Contacts contacts = config.contacts();
     var relays = new Relays(peers, view, tuning.fanOut(), contacts.all());
     var feed = new EntryFeed(env, peers, view, relays);
     context =
@@ -102,7 +100,6 @@ final class RunningNode {
     keeper = new FolderKeeper(context, consensus);
     stampKeeper = new StampKeeper(context);
     forks = new ForkWatch(context, admission, keeper, stamps);
-    spareSeeds = new SpareSeeds(context, config.contacts(), remembered.seeds());
     witness = new Witness(context, consensus, machine);
     roles =
         new Roles(
@@ -221,9 +218,6 @@ final class RunningNode {
       context.freshness().fresh(_ -> {});
     } else if (check != null) {
       check.wake(this::onChecked);
-    }
-    if (serving) {
-      spareSeeds.wake();
     }
     witness.wake();
     if (registrar != null) {

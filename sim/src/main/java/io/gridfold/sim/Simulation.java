@@ -18,6 +18,7 @@ import io.gridfold.sim.fault.OnlyDisk;
 import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.steps.Blow;
 import io.gridfold.sim.steps.Striker;
+import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
 import java.util.List;
 
@@ -66,14 +67,31 @@ public final class Simulation {
     var faults = new Faults(cluster, rig.health(), rig.client());
     var counts = new Report();
     try {
+      Member first = cluster.members().getFirst();
+      SimDisk.Image whileAlone = null;
+      if (cluster.replicas() == 1 && world.chance(0.5)) {
+        world.runFor(world.random().nextLong(3 * SECONDS));
+        whileAlone = first.host().disk().snapshot();
+        faults.grow();
+      }
       world.runFor(world.random().nextLong(3 * SECONDS, (world.chance(0.1) ? 14 : 7) * SECONDS));
       world.meters().counts().forEach(counts::put);
       faults.stop();
       world.runFor(SECONDS);
       workload.stop();
       rig.health().await(faults::isDoneDraining, "a drain goes on");
+      if (whileAlone != null) {
+        rig.health().await(() -> cluster.replicas() > 1, "the cluster does not grow");
+      }
       rig.health().await();
       checkCopies(workload);
+      if (whileAlone != null) {
+        first.host().stop(world.chance(0.5));
+        first.host().disk().rollBack(whileAlone);
+        rig.health().await();
+        checkCopies(workload);
+        counts.put("fault founder's disk from before the growth, after healing", 1L);
+      }
       if (cluster.replicas() > 1 && world.chance(0.15)) {
         loseAMachine(workload);
         counts.put("fault machine lost for good, after healing", 1L);

@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.control.ControlMessage.AskSeen;
 import io.gridfold.control.ControlMessage.TellSeen;
+import io.gridfold.sim.cluster.Growing;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
 import java.util.ArrayList;
@@ -122,39 +122,23 @@ final class RevivalTest {
     scene.finish();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLoneFounderOnAnOldFolderStopsBeforeItAnswers(boolean allRestart) {
-    foundAlone();
-    grow();
-    SimDisk.Image old = founder.host().disk().snapshot();
-    scene.write(founder, scene.newReadings(5));
-    scene.awaitTrim();
-    scene.nodes().forEach(node -> node.host().disk().allowStops(stops::add));
-    (allRestart ? scene.nodes() : List.of(founder)).forEach(node -> node.host().reboot());
-    scene.rig.cluster().unwatch(founder);
-    founder.host().disk().rollBack(old);
-    assertRefuse(List.of(founder));
-    assertTrue(stops.getFirst().contains("lost its newest entries: node "), stops::toString);
-  }
-
   @Test
-  void butNotForOneThatHasOnlyMissedItsRestart() {
+  void aGrownFounderRestartsWhileOneOfTheOthersIsAway() {
     foundAlone();
     grow();
     Member late = scene.nodes().getLast();
     scene.passCuts(founder, 40);
     stop(late);
-    founder.host().losePower();
+    founder.host().crash();
     scene.export(founder);
     scene.passCuts(founder, 40);
     scene.finish();
   }
 
   @Test
-  void itWaitsWhileTheOthersReadTheirFolders() {
-    foundAlone();
-    grow();
+  void membersWaitWhileTheOthersReadTheirFolders() {
+    scene = new Scene(1, Scene.oneTile(), 5);
+    List<Member> members = scene.nodes().subList(0, 3);
     scene
         .world
         .network()
@@ -162,17 +146,18 @@ final class RevivalTest {
             message instanceof TellSeen seen
                 ? new TellSeen(seen.clusterId(), 0, 0, false, false, false, seen.chain())
                 : message);
-    founder.host().crash();
-    assertRefuse(List.of(founder));
+    members.forEach(node -> node.host().reboot());
+    assertRefuse(members);
     scene.finish();
   }
 
   @Test
-  void oneOnAFolderFromBeforeItsClusterGrewStopsOnceItHearsFromIt() {
+  void aLoneFounderOnAnOldFolderStopsOnceAWaitingJoinerSpeaks() {
     foundAlone();
     SimDisk.Image old = founder.host().disk().snapshot();
-    grow();
+    scene.rig.cluster().join("m1", List.of(founder.host().id()));
     scene.write(founder, scene.newReadings(5));
+    scene.passCuts(founder, 40);
     founder.host().disk().allowStops(stops::add);
     scene.rig.cluster().unwatch(founder);
     founder.host().reboot();
@@ -193,16 +178,6 @@ final class RevivalTest {
     assertRefuse(List.of(copy));
     scene.export(founder);
     scene.rig.history().check();
-  }
-
-  @Test
-  void aLoneFounderRestartsAmongNodesOfAnEarlierRelease() {
-    foundAlone();
-    grow();
-    scene.swallow((_, message) -> message instanceof AskSeen);
-    founder.host().losePower();
-    scene.export(founder);
-    scene.finish();
   }
 
   @Test
@@ -232,9 +207,8 @@ final class RevivalTest {
   }
 
   private void grow() {
-    for (int i = 1; i <= 2; i++) {
-      scene.rig.cluster().join("m" + i, List.of(founder.host().id()));
-    }
+    var _ = new Growing(scene.rig.cluster(), scene.rig.health());
+    founder.host().crash();
     scene.rig.health().await();
     scene.rig.health().await(() -> scene.replicas().size() == 3, "the tile is not copied");
   }

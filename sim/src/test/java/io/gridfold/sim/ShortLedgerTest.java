@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ShortLedgerTest {
   private static final String LOG = "ledger/log";
 
-  /** A sole founder under load, alone or with two nodes that have joined it. */
+  /** A sole founder under load, alone or with two nodes that wait to join it. */
   private static final class Run {
     final World world;
     final Rig rig;
@@ -41,7 +41,6 @@ class ShortLedgerTest {
       for (int i = 1; i <= joiners; i++) {
         rig.cluster().join("m" + i, List.of(founder.host().id())).host().disk().allowStops(_ -> {});
       }
-      rig.health().await();
       early = disk.snapshot();
       new Workload(rig.cluster(), rig.client(), rig.history());
       world.runFor(4 * SECONDS);

@@ -95,6 +95,10 @@ record Layout(LocalOptions options, Path dir, int nodes, Identity identity) {
         IntStream.range(0, identity.founders())
             .mapToObj(i -> (founder ? name(i) + "=" : "") + HOST + ":" + peer(i))
             .collect(joining(",")));
+    if (founder && identity.founders() == 1) {
+      IntStream.range(1, Math.min(3, nodes))
+          .forEach(other -> command.addAll(List.of("--seed", HOST + ":" + peer(other))));
+    }
     if (!options.cores.isEmpty()) {
       command.addAll(List.of("--cores", options.cores.get(node % options.cores.size())));
     }

@@ -56,7 +56,7 @@ final class LocalCluster implements AutoCloseable {
     int nodes = layout.nodes();
     checkPorts();
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "shutdown"));
-    if (layout.identity().founders() == 1) {
+    if (nodes == 1) {
       System.out.println("This cluster keeps a single copy of the data. Use it for development.");
     }
     // Starting more JVMs at once than there are cores would starve those that are up.

@@ -46,7 +46,8 @@ final class NodeOptions {
       names = "--seed",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "The peer port of a running node, through which this one joins.")
+      description =
+          "The peer port of a node through which this one joins, or with which a lone founder grows.")
   List<String> seeds = new ArrayList<>();
 
   @Option(names = "--cluster", description = "A name that all its nodes share. Default: gridfold.")
@@ -192,7 +193,7 @@ final class NodeOptions {
     if (warmUp != null) {
       return parseWarmUp(warmUp);
     }
-    if (founders.size() == 1 || (small && !firstStart)) {
+    if ((founders.size() == 1 && seeds.isEmpty()) || (small && !firstStart)) {
       return Duration.ZERO;
     }
     return small ? SMALL_WARM_UP : firstStart ? WARM_UP : RESTART_WARM_UP;

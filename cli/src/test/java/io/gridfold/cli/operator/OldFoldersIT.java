@@ -1,8 +1,10 @@
 package io.gridfold.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
+import io.gridfold.cli.fixture.ManualNodes;
 import io.gridfold.cli.fixture.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -15,6 +17,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -39,26 +43,22 @@ class OldFoldersIT {
 
   static List<Path> releases() throws IOException {
     try (var paths = Files.list(Path.of("src/test/folders"))) {
-      return paths.filter(Files::isDirectory).sorted().toList();
+      return paths.filter(path -> Files.exists(path.resolve("all.backup"))).sorted().toList();
     }
   }
 
   @ParameterizedTest
   @MethodSource("releases")
   void aClusterServesTheFoldersAndTakesWrites(Path release) throws Exception {
-    Path copy = dir.resolve("copy");
-    try (var paths = Files.walk(release)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, copy.resolve(release.relativize(path)));
-      }
-    }
-    try (var cluster = TestCluster.start(copy, 3)) {
-      for (int node = 0; node < 3; node++) {
+    int nodes =
+        (int) IntStream.range(0, 3).filter(i -> Files.exists(release.resolve("node-" + i))).count();
+    try (var cluster = TestCluster.start(copy(release), nodes)) {
+      for (int node = 0; node < nodes; node++) {
         assertHolds(release, cluster, node);
       }
       String old = Files.readString(release.resolve("speed.csv"));
       cluster.write(0, "speed", old + "new,2025-03-04T08:00:00Z,52,13,1\n");
-      assertEquals(rows(old).size() + 1, cluster.totals(1, "speed").get("count").asInt());
+      assertEquals(rows(old).size() + 1, cluster.totals(nodes / 2, "speed").get("count").asInt());
     }
   }
 
@@ -69,6 +69,78 @@ class OldFoldersIT {
       Gridfold.run("restore", release.resolve("all.backup"), "--url", cluster.urls()).succeeded();
       assertHolds(release, cluster, 0);
     }
+  }
+
+  @Test
+  void aLoneNodeGrowsToThreeAndMayThenLoseItsFolder() throws Exception {
+    Path release = Path.of("src/test/folders/0.4.1-alone");
+    try (var cluster = TestCluster.start(copy(release), 3)) {
+      Gridfold.await(
+          "three copies",
+          () -> {
+            JsonNode status = cluster.json(0, "/v1/status");
+            return status.get("fresh").asBoolean()
+                && status
+                    .get("warnings")
+                    .valueStream()
+                    .allMatch(warning -> warning.asString().contains("share"));
+          });
+      cluster.kill(0);
+      assertHolds(release, cluster, 1);
+      cluster.emptyFolder(0);
+      cluster.restart(0);
+      assertHolds(release, cluster, 0);
+    }
+  }
+
+  @Test
+  void aFounderWithAFollowerWaitsUntilItsOptionsNameThatAndBothSaySo() throws Exception {
+    Path release = Path.of("src/test/folders/0.4.1-one-follower");
+    try (var nodes = new ManualNodes(copy(release))) {
+      String founders = "--founders=node-0=" + nodes.address(0);
+      nodes.start(0, "node-0", "node-0", "--cluster=fixture", founders);
+      nodes.start(1, "node-1", "node-1", "--cluster=fixture", "--seed=" + nodes.address(0));
+      nodes.awaitUnready(0, "Restart it with --seed and the addresses of one or two of [node-1 at");
+      nodes.awaitUnready(1, "Restart node-0 with `--seed " + nodes.address(1));
+      assertEquals(503, nodes.send(0, "GET", "/v1/datasets/speed/aggregate", "").statusCode());
+      nodes.kill(0);
+      nodes.start(
+          0, "node-0", "node-0", "--cluster=fixture", founders, "--seed=" + nodes.address(1));
+      nodes.awaitReady(0, 1);
+      assertEquals(
+          rows(Files.readString(release.resolve("speed.csv"))),
+          rows(nodes.send(1, "GET", "/v1/datasets/speed/readings", "").body()));
+    }
+  }
+
+  /** Nothing shows that these are of two histories, so the upgrade's step is to recover them. */
+  @Test
+  void recoverSavesBothHistoriesOfAForkThatLeftNoRecord() throws Exception {
+    Path forked = Path.of("src/test/folders/0.4.1-forked");
+    Path saved = dir.resolve("saved.backup");
+    var result =
+        Gridfold.run(
+            "recover",
+            forked.resolve("node-0"),
+            forked.resolve("node-1"),
+            "--output",
+            saved,
+            "--yes");
+    assertTrue(Files.exists(saved), result::toString);
+    try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
+      Gridfold.run("restore", saved, "--url", cluster.urls()).succeeded();
+      assertHolds(forked, cluster, 0);
+    }
+  }
+
+  private Path copy(Path release) throws IOException {
+    Path copy = dir.resolve("copy");
+    try (var paths = Files.walk(release)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(release.relativize(path)));
+      }
+    }
+    return copy;
   }
 
   private static void assertHolds(Path release, TestCluster cluster, int node) throws Exception {

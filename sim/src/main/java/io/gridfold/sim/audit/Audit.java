@@ -37,7 +37,6 @@ public final class Audit implements Member.Watcher {
 
   private final Cluster cluster;
   private final Health health;
-  private final int copies;
   private final boolean spansMachines;
   private final Map<Host, Holder> byHost = new LinkedHashMap<>();
   private final Map<NodeId, List<Holder>> byName = new HashMap<>();
@@ -53,9 +52,8 @@ public final class Audit implements Member.Watcher {
   public Audit(Cluster cluster, Health health) {
     this.cluster = cluster;
     this.health = health;
-    copies = cluster.replicas() / 2 + 1;
     spansMachines = cluster.machines().size() >= 3;
-    ledgerAudit = new LedgerAudit(byHost.values(), copies);
+    ledgerAudit = new LedgerAudit(byHost.values(), this::copies);
   }
 
   /** Call it before any node has started. */
@@ -178,11 +176,15 @@ public final class Audit implements Member.Watcher {
   }
 
   private void check(CopyCount now, ChunkKey key) {
-    now.shortage(key, copies).ifPresent(why -> fail(Invariant.P1_CHUNKS_KEPT_TWICE, why));
+    now.shortage(key, copies()).ifPresent(why -> fail(Invariant.P1_CHUNKS_KEPT_TWICE, why));
   }
 
   private void check(CopyCount now, Tile tile) {
-    now.shortage(tile, copies).ifPresent(why -> fail(Invariant.P1_TILES_KEPT_TWICE, why));
+    now.shortage(tile, copies()).ifPresent(why -> fail(Invariant.P1_TILES_KEPT_TWICE, why));
+  }
+
+  private int copies() {
+    return cluster.replicas() / 2 + 1;
   }
 
   private void fail(Invariant invariant, String detail) {

@@ -8,6 +8,7 @@ import io.gridfold.consensus.Remembered;
 import io.gridfold.env.Message;
 import io.gridfold.env.NodeId;
 import java.util.Collection;
+import java.util.function.IntSupplier;
 
 /**
  * Holds what the ledger's members say against what their disks would remember. The world owns it.
@@ -17,11 +18,11 @@ final class LedgerAudit {
   private static final int MESSAGES_PER_CHECK = 13;
 
   private final Collection<Holder> holders;
-  private final int copies;
+  private final IntSupplier copies;
   private long messages;
 
   /** Takes a live view of all the disks, and how many of them must hold a committed entry. */
-  LedgerAudit(Collection<Holder> holders, int copies) {
+  LedgerAudit(Collection<Holder> holders, IntSupplier copies) {
     this.holders = holders;
     this.copies = copies;
   }
@@ -42,9 +43,9 @@ final class LedgerAudit {
                       .filter(each ->
                           each.isHarmed()
                               || Remembered.on(each.disk).lastIndex() >= append.commit())
-                      .limit(copies)
+                      .limit(copies.getAsInt())
                       .count()
-                  == copies;
+                  == copies.getAsInt();
           default -> true;
         };
   }

@@ -4,7 +4,9 @@ import static io.gridfold.env.Tuning.SECONDS;
 
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
+import io.gridfold.ledger.LedgerView;
 import io.gridfold.sim.check.Invariant;
+import io.gridfold.sim.cluster.Cluster;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * failure but a refusal, no success while cut off, and all successes from one cluster. The world
  * owns it.
  */
-final class Calls {
+final class Calls implements Member.Watcher {
   private static final long LIMIT_NANOS = 5 * SECONDS;
 
   /**
@@ -33,8 +35,18 @@ final class Calls {
   private long started;
   private @Nullable String clusterId;
 
-  Calls(World world) {
-    this.world = world;
+  /** Until then a lone founder is a majority by itself. */
+  private boolean hasSeveralVoters;
+
+  Calls(Cluster cluster) {
+    world = cluster.world();
+    hasSeveralVoters = cluster.replicas() > 1;
+    cluster.watch(this);
+  }
+
+  @Override
+  public void onLedger(LedgerView view) {
+    hasSeveralVoters |= view.map().header().voters().current().size() > 1;
   }
 
   /** A new request's name in the trace and in failures. */
@@ -100,7 +112,7 @@ final class Calls {
       this.onRefusal = onRefusal;
       process = host.starts();
       pausesEnded = host.pauses() - (host.isPaused() ? 1 : 0);
-      boolean cutOff = needsMajority && world.network().isMuted(host);
+      boolean cutOff = needsMajority && hasSeveralVoters && world.network().isMuted(host);
       cutOffAtOpening = cutOff ? world.network().openings() : -1;
     }
 

@@ -60,7 +60,7 @@ public final class Client {
     this.cluster = cluster;
     this.history = history;
     world = cluster.world();
-    calls = new Calls(world);
+    calls = new Calls(cluster);
   }
 
   public void write(Member node, Batch batch, Outcome outcome) {

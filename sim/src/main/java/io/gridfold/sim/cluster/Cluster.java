@@ -36,6 +36,7 @@ public final class Cluster {
   private final Set<Member> unwatched = new HashSet<>();
   private final Copies copies = new Copies();
   private final UnaryOperator<String> zoneOfMachine;
+  private boolean grown;
   private Member.Watcher watcher = Member.Watcher.NONE;
 
   /** Starts the nodes within a moment of each other. The first three are the founders. */
@@ -178,8 +179,12 @@ public final class Cluster {
     return members.stream().map(Member::machine).distinct().toList();
   }
 
-  /** How many copies the cluster keeps: three, or one if it has a lone founder. */
+  /** How many copies the cluster keeps: three, or one until a lone founder's has grown. */
   public int replicas() {
-    return founders.size();
+    return grown ? REPLICAS : founders.size();
+  }
+
+  void onGrown() {
+    grown = true;
   }
 }

@@ -7,6 +7,7 @@ import io.gridfold.ledger.LedgerView;
 import io.gridfold.node.Node;
 import io.gridfold.node.NodeConfig;
 import io.gridfold.sim.world.Host;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class Member {
   }
 
   private final Host host;
-  private final NodeConfig config;
+  private NodeConfig config;
   private Settings settings;
   private @Nullable Service service;
   private Consumer<Node> preparation = _ -> {};
@@ -67,6 +68,22 @@ public final class Member {
   /** From its next start on, it has these settings. */
   public void resize(Settings next) {
     settings = next;
+  }
+
+  /** From its next start on, its options name these seeds. */
+  public void setSeeds(List<Member> seeds) {
+    List<String> addresses = seeds.stream().map(seed -> seed.host.address()).toList();
+    config =
+        new NodeConfig(
+            config.self(),
+            config.address(),
+            config.url(),
+            config.machine(),
+            config.kernel(),
+            config.zone(),
+            config.cores(),
+            new Contacts(contacts().founders(), addresses),
+            config.absent());
   }
 
   void start(Watcher watcher) {

@@ -6,6 +6,7 @@ import static io.gridfold.env.Tuning.SECONDS;
 import io.gridfold.api.MergeStage;
 import io.gridfold.sim.client.Client;
 import io.gridfold.sim.cluster.Cluster;
+import io.gridfold.sim.cluster.Growing;
 import io.gridfold.sim.cluster.Health;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
@@ -74,6 +75,20 @@ public final class Faults {
     }
     gapNanos = world.pick(List.of(400L, 1_000L, 2_000L)) * MILLIS;
     world.after(world.random().nextLong(2 * SECONDS), this::tick);
+  }
+
+  /** Has a lone founder's cluster grow. Its disk is spared while that has the only copy. */
+  public void grow() {
+    Member founder = cluster.members().getFirst();
+    var _ = new Growing(cluster, health);
+    founder.host().stop(world.chance(0.5));
+    offer(
+        "disk loss",
+        () ->
+            victims().stream()
+                .filter(victim -> cluster.replicas() > 1 || !victim.equals(founder))
+                .limit(1)
+                .forEach(diskLoss::strike));
   }
 
   private void offer(String name, Runnable inject) {

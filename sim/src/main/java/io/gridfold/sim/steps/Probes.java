@@ -56,6 +56,10 @@ final class Probes {
     demanding = false;
   }
 
+  void demandAgain() {
+    demanding = true;
+  }
+
   void stop() {
     stopped = true;
   }

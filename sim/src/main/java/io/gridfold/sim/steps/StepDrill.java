@@ -52,7 +52,8 @@ public final class StepDrill {
    */
   public Report run(int threads) {
     try (var pool = new ForkJoinPool(threads)) {
-      Stream.concat(Trial.scenarios(), PairTrial.scenarios())
+      Stream.of(Trial.scenarios(), PairTrial.scenarios(), Stream.of(GrowthTrial.scenario()))
+          .flatMap(scenarios -> scenarios)
           .forEach(scenario -> pool.execute(() -> trials(scenario).forEach(pool::execute)));
       var _ = pool.awaitQuiescence(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
     }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All restart, and the nodes outside the ledger have new addresses and no member as a seed. */
 final class MovedOutsidersTest {
@@ -22,31 +22,35 @@ final class MovedOutsidersTest {
   private Member first;
   private Member second;
 
-  @Test
-  void theirSeedsHaveMovedToo() {
-    join();
-    stopAll();
-    assertServe(scene.copy(first, "m", seed("n4")), scene.copy(second, "m", seed("n3")));
-  }
-
-  @Test
-  void theirSeedHasLeftTheCluster() {
-    joinThroughANodeThatLeaves();
-    stopAll();
-    assertServe(scene.copy(first, "m", seed("n3")), scene.copy(second, "m", seed("n3")));
-  }
-
-  /** Their folders may be empty, or from a release that kept no spare seeds. */
+  /** They look just like the copies below, and the members cannot tell that their disks are new. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theirSeedIsDrained(boolean withoutSpareSeeds) {
+  @CsvSource({"n4, n3", "n4m, n3m"})
+  void ifTheyAreGivenOnlyEachOtherTheMembersWaitUntilOneIsGivenAMember(String one, String other) {
+    join();
+    assertWaitUntilOneIsGivenAMember(seed(one), seed(other));
+  }
+
+  @Test
+  void soTheyDoIfTheSeedHasLeftTheCluster() {
+    joinThroughANodeThatLeaves();
+    assertWaitUntilOneIsGivenAMember(seed("n3"), seed("n3"));
+  }
+
+  private void assertWaitUntilOneIsGivenAMember(Contacts ofFirst, Contacts ofSecond) {
+    stopAll();
+    Member moved = scene.copy(first, "m", ofFirst);
+    scene.copy(second, "m", ofSecond);
+    scene.assertRefuse(scene.founders, 10);
+    scene.rig.cluster().remove(moved);
+    assertServe(scene.rig.cluster().start(moved.host(), moved.machine(), seed("n0")));
+  }
+
+  @Test
+  void theirSeedIsDrained() {
     Member drained = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
     joinThrough(drained);
     drain(drained);
     stopAll();
-    if (withoutSpareSeeds) {
-      List.of(first, second).forEach(node -> node.host().disk().loseFile("spare-seeds"));
-    }
     scene.rig.cluster().release(drained);
     assertServe(scene.copy(first, "m", seed("n3")), scene.copy(second, "m", seed("n3")));
   }
@@ -68,9 +72,7 @@ final class MovedOutsidersTest {
     assertNeverReachTheLiveCluster(seed("n3"), seed("n3"));
   }
 
-  /** The copies cannot tell this from {@link #theirSeedHasLeftTheCluster}. */
   @Test
-  @ExpectedToFail("a copy reaches the live cluster")
   void norOneThatIsGivenASeedThatHasLeft() {
     joinThroughANodeThatLeaves();
     assertNeverReachTheLiveCluster(seed("n3"), seed("n3"));
@@ -93,7 +95,7 @@ final class MovedOutsidersTest {
         List.of(), crossings.stream().limit(3).toList(), "a copy reaches the live cluster");
   }
 
-  /** The two cannot tell this from the test above, nor the members from having old disks. */
+  /** The two cannot tell this from being copies, nor the members from having old disks. */
   @Test
   @ExpectedToFail("the members wait")
   void membersServeThoughTheOthersAreGivenOnlyEachOther() {
