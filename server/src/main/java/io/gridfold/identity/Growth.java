@@ -48,10 +48,10 @@ final class Growth {
   }
 
   private void ask() {
-    if (consensus.known().voters().size() > 1) {
+    if (context.view().isRegistered() && !isAlone()) {
       return;
     }
-    for (String seed : seeds) {
+    for (String seed : isAlone() ? seeds : List.<String>of()) {
       context
           .peers()
           .call(

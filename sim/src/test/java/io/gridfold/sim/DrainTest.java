@@ -133,7 +133,7 @@ class DrainTest {
     var drain = node(0).service().orElseThrow().drain(node(0).name());
     world.runFor(2 * SECONDS);
     assertTrue(drain.isCompletedExceptionally());
-    assertTrue(drain.exceptionNow().getMessage().contains("the ledger's only member"));
+    assertTrue(drain.exceptionNow().getMessage().contains("would leave too few nodes"));
   }
 
   private void start(int nodes, int machines) {
