@@ -30,6 +30,10 @@ class SlowCopyTest {
   private static final Settings SETTINGS =
       Scene.oneTile().with("copyBytesPerSecond", 131_072L).with("bufferBytes", 32_768L);
 
+  /** So slow that 25 late rows a second outrun a copy, which keeps a long run cheap. */
+  private static final Settings CRAWLING =
+      SETTINGS.with("copyBytesPerSecond", 4_096L).with("bufferBytes", 8_192L);
+
   private final Set<Host> senders = new LinkedHashSet<>();
 
   @Test
@@ -96,6 +100,48 @@ class SlowCopyTest {
     assertEquals(List.of(3, 3), healthyReplicas(scene));
     assertFalse(outcomes.contains(false));
     scene.finish();
+  }
+
+  @Test
+  @ExpectedToFail("the late rows outrun the copy")
+  void lateRowsInsideLiveRequestsDoNotOutrunIt() {
+    Scene scene = loseAReplica(CRAWLING, 1, 1L << 30);
+    Member gateway = scene.rig.anyNode();
+    boolean repaired =
+        isRepairedUnder(
+            scene,
+            () -> {
+              var readings = new ArrayList<>(scene.newReadings(20));
+              readings.addAll(lateReadings(scene));
+              scene.rig.client().write(gateway, scene.dataset.newBatch(readings), _ -> {});
+            });
+    assertTrue(isRepairedUnder(scene, () -> {}), "the copy does not end once the writes do");
+    // The lost replica stays until the others have verified their files, which is paced too.
+    for (int i = 0; i < 600 && scene.status().tiles().getFirst().replicas().size() > 3; i++) {
+      scene.world.runFor(SECONDS);
+    }
+    scene.finish();
+    assertTrue(repaired, "the late rows outrun the copy");
+  }
+
+  @Test
+  void theSameLateRowsInRequestsOfTheirOwnDoNotOutrunIt() {
+    Scene scene = loseAReplica(CRAWLING, 1, 1L << 30);
+    Member gateway = scene.rig.anyNode();
+    var live = new ArrayList<Boolean>();
+    var late = new ArrayList<Boolean>();
+    var client = scene.rig.client();
+    boolean repaired =
+        isRepairedUnder(
+            scene,
+            () -> {
+              client.write(gateway, scene.dataset.newBatch(scene.newReadings(20)), live::add);
+              client.write(gateway, scene.dataset.newBatch(lateReadings(scene)), late::add);
+            });
+    scene.finish();
+    assertTrue(repaired, "the late rows outrun the copy");
+    assertTrue(late.contains(false));
+    assertFalse(live.contains(false));
   }
 
   @ParameterizedTest
@@ -221,6 +267,16 @@ class SlowCopyTest {
 
   private static boolean isRepaired(Scene scene) {
     return healthyReplicas(scene).equals(List.of(3, 3));
+  }
+
+  /** Makes the writes every 400 ms, for two minutes at most. */
+  private static boolean isRepairedUnder(Scene scene, Runnable writes) {
+    scene.write(scene.rig.anyNode(), scene.newReadings(1));
+    for (int i = 0; i < 300 && !isRepaired(scene); i++) {
+      writes.run();
+      scene.world.runFor(400 * MILLIS);
+    }
+    return isRepaired(scene);
   }
 
   private static List<Reading> lateReadings(Scene scene) {
