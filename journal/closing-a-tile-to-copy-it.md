@@ -14,6 +14,7 @@ a disk that could not hold the tile twice, and a tile that grew at half the pace
 4. While it fetches those, the tile gives no credit to writes that are over five minutes late. They wait, and then get 429.
 
 If late rows come at r and the first pass takes T, the second takes rT / pace, and takes in none. So on average they are held under the pace, with no rate to measure or set.
+That holds only for late rows in requests of their own, and [not for those inside live requests](#late-rows-inside-live-requests).
 
 | option | why not |
 | --- | --- |
@@ -48,6 +49,35 @@ On three real nodes at 150 kB a second, one came back empty under a live feed an
 **What I had missed.** A batch that one writer gives up goes to another prefix, and a writer forgot an idle flow together with its debts. So one client that waited for each reply found fresh credit again and again.
 The simulated test did not show it, since its writes never pause. A flow that owes such a tile is now kept. Also, a copier's word now lapses a second after it was asked in vain, and not a second after it last spoke.
 
+## Late rows inside live requests
+
+A request is as urgent as the newest of its sampled rows, so step 4 never holds late rows that travel with current ones. Each pass must then be followed by another, for the rows that came meanwhile.
+This was at first only reasoned. The simulation shows it, and it is still open. It has not been run on real nodes, where the default pace is 200 MB a second.
+
+A tile of 100 rows lost a replica, with a pace of 4 KiB a second and a buffer of 8 KiB. A request of 20 current rows came every 400 ms. Each line is one run of one seed.
+
+| late rows each time | outcome | fetched | writes that failed |
+| --- | --- | --- | --- |
+| 1, in the same request | repaired after 53 s | 203 kB | none |
+| 10, in a request of their own | repaired after 70 s | 271 kB | 121 of 175 late ones, and no current one |
+| 10, in the same request | still on two copies after 240 s | 971 kB, at the full pace throughout | none of 600 |
+
+When such requests stopped after 120 s, the copy ended 85 s later, and every answer was exact. So the fault is a missing third copy, and no reading is lost by it alone.
+Below the pace, late rows only lengthen the copy. At 32 KiB a second under 400 current rows a second, 0.5, 20 and 80 late rows a second gave 31, 37 and 72 s.
+
+No small fix is safe. These were reasoned from the code, and none was built.
+
+| option | what stands against it |
+| --- | --- |
+| Give live writes no credit either, if they touch the tile | A flow earns its debts back in order, so one such debt would stop the dataset's writes of only current rows too |
+| Have the writer refuse a live batch that touches the tile | A batch joins many requests, and those of only current rows would be refused with it |
+| Judge a request by its oldest row | Every feed with stragglers would count as late under any load, with or without a copy |
+| Fetch the later passes with no pace | It breaks the operator's limit, and does nothing where the link or the peer is the limit |
+| Give mixed requests a flow of their own, which waits only once the passes stop shrinking | The likely cure. But it divides the credit of every live feed that has stragglers, so it needs the load drills |
+
+**Two wrong turns in the test.** A run with 200 late rows a second at 32 KiB was given up as too slow, so the test scales the pace and the feed down.
+Its first version then failed the final check of health, which allows 60 s. The lost replica is dropped only once the others have verified their files, and that is paced too: it took 93 s. The test now waits for it.
+
 ## What it replaced
 
 - Reusing the segments of an installed copy, which needed room for the tile twice.
@@ -56,7 +86,7 @@ The simulated test did not show it, since its writes never pause. A flow that ow
 
 ## What is left
 
-- Stragglers inside current requests are never refused. If they alone exceed the pace of copying, the copy does not end.
+- [Late rows inside live requests](#late-rows-inside-live-requests) can keep a copy from ending. It is a known issue, and `lateRowsInsideLiveRequestsDoNotOutrunIt` is expected to fail.
 - If a trim passes a late row just while the finished copy is verified, the copy begins again.
 - A node that can never keep up with the feed closes each of its live tiles once each time that it is outrun, which takes half a buffer at least.
 - [A tile with one copy left](bugs/one-tile-holds-the-buffer.md) still holds the buffer. I had hoped that closing would mend it. But the chunks that were written before are its second copy, and must stay until a copy has been made.
