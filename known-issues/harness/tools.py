@@ -42,7 +42,7 @@ class Step:
         return wrong + [f"{self.name}: the feed fell behind"] * (not self.held_feed)
 
     def slowness(self, figure: str = "p99") -> list[str]:
-        millis = self.query_millis[f"{figure}_ms"]
+        millis = self.query_millis[f"{figure}_ms"] if self.query_millis else 0  # A tiny drill can end before its first query.
         return [f"{self.name}: the queries' {figure} was {millis:.0f} ms"] * (millis > 200)
 
     def noted_over(self, limit: float, pattern: str) -> list[str]:
@@ -58,7 +58,7 @@ def bench(options: str) -> list[Step]:
     result = json.loads(file.read_text())
     if result["verdict"]["wrong"]:
         sys.exit(f"WRONG ANSWERS, which is no known issue: {result['verdict']}")
-    return [Step(step["name"], step["note"], step["counts"], step["latencies"]["all"], step["held_feed"])
+    return [Step(step["name"], step["note"], step["counts"], step["latencies"].get("all", {}), step["held_feed"])
             for step in result["steps"] + result["drills"]]
 
 
