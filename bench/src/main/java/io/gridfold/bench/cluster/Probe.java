@@ -71,7 +71,9 @@ public final class Probe implements Monitor {
       }
       var figures = new LinkedHashMap<String, Double>();
       addMergeLag(figures, byUrl.values());
-      addCosts(figures, byUrl.values(), seconds);
+      if (!byUrl.isEmpty()) {
+        addCosts(figures, byUrl.values(), seconds);
+      }
       status().ifPresent(status -> addStatus(figures, status, byUrl, seconds));
       if (byUrl.size() < after.size()) {
         figures.put("nodes_unmeasured", (double) after.size() - byUrl.size());

@@ -13,6 +13,7 @@ import java.util.Set;
 final class Subsets {
   private static final int MOST_STATES = 50_000;
   private static final int MOST_TOTALS = 500_000;
+  private static final long MOST_ADDITIONS = 50_000_000;
 
   enum Finding {
     EXACT,
@@ -31,6 +32,7 @@ final class Subsets {
       fromHereOn.addFirst(plus(request, fromHereOn.getFirst()));
     }
     Set<List<Totals>> states = new HashSet<>(List.of(certain));
+    long additions = 0;
     for (int i = 0; ; i++) {
       if (states.contains(answer)) {
         return Finding.EXACT;
@@ -40,7 +42,9 @@ final class Subsets {
       if (states.isEmpty() || i == doubtful.size()) {
         return Finding.WRONG;
       }
-      if (states.size() > Math.min(MOST_STATES, MOST_TOTALS / answer.size())) {
+      additions += (long) states.size() * answer.size();
+      if (states.size() > Math.min(MOST_STATES, MOST_TOTALS / answer.size())
+          || additions > MOST_ADDITIONS) {
         return Finding.WITHIN_BOUNDS;
       }
       for (List<Totals> state : List.copyOf(states)) {

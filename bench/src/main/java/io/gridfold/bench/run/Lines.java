@@ -19,7 +19,7 @@ public final class Lines {
   private static final List<String> KINDS =
       List.of("plain", "series", "street", "district", "city", "region", Tally.HEAT_MAPS);
   private static final List<String> COSTS =
-      List.of("cores", "memory_a_reading", "bytes_a_reading", "folders_a_copy");
+      List.of("cores", "memory_a_reading", "bytes_a_reading", "folders_a_copy", "nodes_unmeasured");
   private static final int WORST_NODES = 3;
   private static final int MOST_COLUMNS = 15;
 

@@ -104,4 +104,16 @@ class OracleTest {
     var tooMany = new Totals(41, 0xAA_AAAA_AAAAL, 5, 5);
     assertEquals(Subsets.Finding.WRONG, Subsets.explain(List.of(tooMany), none, doubtful));
   }
+
+  @Test
+  void theSameHoldsForFewChoicesAmongVeryManyRequests() {
+    List<List<Totals>> doubtful =
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> Collections.nCopies(100, new Totals(1, 9_000 + i, 5, 5)))
+            .toList();
+    List<Totals> none = Collections.nCopies(100, Totals.EMPTY);
+    assertEquals(
+        Subsets.Finding.WITHIN_BOUNDS, Subsets.explain(doubtful.getLast(), none, doubtful));
+    assertEquals(Subsets.Finding.EXACT, Subsets.explain(doubtful.get(50), none, doubtful));
+  }
 }
