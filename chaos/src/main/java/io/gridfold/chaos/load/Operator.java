@@ -9,6 +9,9 @@ import tools.jackson.databind.JsonNode;
 
 /** What an operator does to a running cluster, recorded. Any thread may call it. */
 public record Operator(Api api, History history) {
+  /** Another command came first. The reply has its admin cut, with which this one is sent again. */
+  private static final int OUTDATED = 409;
+
   /** Sets the retention, or with 0 turns it off, and says whether that worked. */
   boolean retain(Target node, String dataset, int seconds) {
     String body = "{\"retention\": " + (seconds == 0 ? "null" : "\"" + seconds + "s\"") + "}";
@@ -18,13 +21,13 @@ public record Operator(Api api, History history) {
             .PUT(BodyPublishers.ofString(body));
     Call call = api.json(node, request).call();
     history.add(new Event.Retain(call, dataset, seconds * 1_000L));
-    return call.ok();
+    return call.status() == OUTDATED ? retain(node, dataset, seconds) : call.ok();
   }
 
   Call delete(Target node, String dataset) {
     Call call = api.json(node, api.destructive(node, "/v1/datasets/" + dataset).DELETE()).call();
     history.add(new Event.Delete(call, dataset));
-    return call;
+    return call.status() == OUTDATED ? delete(node, dataset) : call;
   }
 
   public boolean drain(Target node, String name) {
