@@ -62,7 +62,8 @@ final class Addresses {
   }
 
   private void offer() {
-    displaced = !vouchedFor && !context.view().isRegistered() && !recognisesAny();
+    // The registration itself decides: the folder's check ends later, and changes no map.
+    displaced = !vouchedFor && context.view().registeredAt() == 0 && !recognisesAny();
     context.map().nodes().forEach(node -> offer(node.id()));
   }
 

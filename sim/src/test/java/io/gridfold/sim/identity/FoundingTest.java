@@ -11,9 +11,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.gridfold.api.Refusal;
 import io.gridfold.api.Service;
 import io.gridfold.identity.Contacts;
+import io.gridfold.ledger.LeaderMessage.Join;
 import io.gridfold.sim.ExpectedToFail;
 import io.gridfold.sim.client.Workload;
 import io.gridfold.sim.cluster.Member;
+import io.gridfold.sim.cluster.Settings;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimDisk;
 import java.util.HashSet;
@@ -211,5 +213,41 @@ class FoundingTest {
     String id = scene.call(first, Service::bootstrap).resultNow();
     assertTrue(scene.world.runUntil(joiner::isReady, 10 * SECONDS));
     assertEquals(id, Scene.service(joiner).clusterId());
+  }
+
+  /** Each is given host names and registers a number, so none knows an address in the map. */
+  @Test
+  void foundersThatAreGivenOtherNamesForTheirAddressesJoinAfterTheirLeader() {
+    var scene = new Scene(1, 3);
+    scene.founders.forEach(scene::stop);
+    List<Member> founders =
+        scene.founders.stream()
+            .map(old -> scene.twin(old, "b", null, scene.contacts("-alias")))
+            .toList();
+    for (Member founder : founders) {
+      scene.rig.cluster().unwatch(founder);
+      // Tiny settings would soon give a node up, and any change to the nodes ends the stall.
+      founder.resize(Settings.standard(256L << 20));
+      founder.host().configurePeers(scene.contacts("b").founders().values());
+    }
+    scene.world.runFor(SECONDS);
+    Member first = founders.getFirst();
+    first
+        .host()
+        .run(() -> {
+          var _ = Scene.service(first).bootstrap();
+        });
+    assertReadyAfterLateJoins(scene, founders);
+
+    founders.forEach(founder -> founder.host().reboot());
+    assertReadyAfterLateJoins(scene, founders);
+  }
+
+  private static void assertReadyAfterLateJoins(Scene scene, List<Member> founders) {
+    scene.world.network().setFilter((_, _, message) -> !(message instanceof Join));
+    scene.world.runFor(3 * SECONDS);
+    scene.world.network().setFilter((_, _, _) -> true);
+    assertTrue(
+        scene.world.runUntil(() -> founders.stream().allMatch(Member::isReady), 10 * SECONDS));
   }
 }
