@@ -3,7 +3,7 @@
 ## The problem
 
 The ledger could [swap one of three voters](swapping-a-voter.md), through a fifth voter that agreed to whatever the two stayers did.
-A ledger of one must grow to three, and one of three to five. One voter at a time does not get there: 3 to 5 passes through
+[A ledger of one must grow to three](growing-from-one.md), and one of three to five. One voter at a time does not get there: 3 to 5 passes through
 four, and MicroRaft commits on any two of four.
 
 ## Options

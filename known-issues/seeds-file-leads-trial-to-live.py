@@ -7,7 +7,7 @@ import time
 
 from harness.cluster import address
 from harness.histories import await_ready, grown, start, trial_copies, write
-from harness.trial import CONTROL, Verdict, run, until
+from harness.trial import CONTROL, Verdict, require, run, until
 
 
 def trial() -> Verdict:
@@ -27,7 +27,8 @@ def trial() -> Verdict:
     if not CONTROL:
         trial_a.host = former
     trial_c.start()
-    start(trial_a)
+    trial_a.start()
+    require("the trial's ports", lambda: all(node.call("GET", "/healthz").status == 200 for node in (trial_a, trial_c)), 60)
     seen = until(lambda: [warning for warning in a.must("GET", "/v1/status").json()["warnings"] if "Two processes" in warning], 18)
     return bool(seen), f"the live cluster's warnings of two processes are {seen}"
 

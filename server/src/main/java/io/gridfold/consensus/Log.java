@@ -64,7 +64,7 @@ final class Log {
           new Standing(
               founders, standing.term(), standing.votedFor(), standing.known(), standing.blank());
     }
-    voucher = new LogVoucher(left, mark());
+    voucher = new LogVoucher(left, mark(), standing.known().voters().size() == 1);
   }
 
   /**

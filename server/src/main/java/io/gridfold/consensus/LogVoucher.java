@@ -40,13 +40,16 @@ final class LogVoucher {
   private boolean proven;
   private Mark synced;
 
-  LogVoucher(Voucher voucher, Mark found) {
+  /**
+   * A sole voter's log is never proven: a copy may have gone on, and no peer shuts this one out.
+   */
+  LogVoucher(Voucher voucher, Mark found, boolean sole) {
     this.voucher = voucher;
     long[] start = voucher.read(Part.START);
     startNumber = start.length == 0 ? 0 : start[0];
     long[] left = voucher.read(Part.LOG);
     boolean same = marks(left).contains(found);
-    proven = same && left[0] == startNumber;
+    proven = same && left[0] == startNumber && !sole;
     if (left.length > 0 && !same) {
       voucher.erase(Part.REGISTRATION);
     }

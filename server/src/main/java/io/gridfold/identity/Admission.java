@@ -194,7 +194,12 @@ public final class Admission {
           + ". It was given none of the addresses that its folder remembers, so it dials only "
           + contacts.all();
     }
-    return context.map().nodes().isEmpty() ? waits + ", or give --seed with one of them" : waits;
+    return context.map().nodes().isEmpty()
+        ? waits
+            + ", or give --seed with one of them. A lone founder must also name a node to grow with, as in `--seed "
+            + addresses.own()
+            + "`"
+        : waits;
   }
 
   /** What an operator should look at, in sentences. */

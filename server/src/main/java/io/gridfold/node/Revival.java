@@ -175,7 +175,7 @@ final class Revival {
 
   /** A sole member's seeds are not in its map, but they follow its ledger while they wait. */
   private List<NodeId> seeds() {
-    return isSole() && !isVouched() ? consensus.seeds() : List.of();
+    return isSole() ? consensus.seeds() : List.of();
   }
 
   private List<NodeInfo> outsiders() {

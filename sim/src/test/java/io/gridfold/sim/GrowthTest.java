@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.gridfold.consensus.ConsensusMessage.RaftAppend;
+import io.gridfold.control.ControlMessage.TellSeen;
 import io.gridfold.sim.cluster.Growing;
 import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.SimDisk;
@@ -47,15 +47,14 @@ final class GrowthTest {
   }
 
   @Test
-  void itServesAloneUntilEverySeedRunsAndThenAnyNodeMayJoin() {
+  void itWaitsUntilEverySeedRunsAndThenAnyNodeMayJoin() {
     var growing = new Growing(scene.rig.cluster(), scene.rig.health());
     Member late = growing.joiners().getLast();
     Member unnamed = join("m3");
     stop(late);
     founder.host().crash();
-    assertRefuse(List.of(growing.joiners().getFirst(), unnamed));
-    write();
-    assertTrue(scene.rig.health().warns(late.host().address() + " does not answer"));
+    assertRefuse(List.of(founder, growing.joiners().getFirst(), unnamed));
+    assertSays(founder, "waits for its seeds [" + late.host().address() + "]");
     scene.rig.cluster().release(late);
     awaitThreeCopies();
     scene.finish();
@@ -130,10 +129,12 @@ final class GrowthTest {
     founder.setSeeds(List.of(join("m1"), join("m2")));
     write();
     scene.world.runFor(2 * SECONDS);
-    scene.swallow((_, message) -> message instanceof RaftAppend);
+    scene.swallow((_, message) -> message instanceof TellSeen);
     var stops = new ArrayList<String>();
     founder.host().disk().allowStops(stops::add);
     putBack(whileAlone, true);
+    assertRefuse(List.of(founder));
+    scene.swallow((_, _) -> false);
     assertRefuse(List.of(founder));
     assertTrue(stops.getFirst().contains("lost its newest entries"), stops::toString);
   }
@@ -152,6 +153,28 @@ final class GrowthTest {
     scene.write(joiners.getFirst(), scene.newReadings(5));
     joiners.forEach(scene::export);
     scene.rig.history().check();
+  }
+
+  @Test
+  void aFolderWhoseCopyHasGrownElsewhereAsksItsSeedsThoughItsVoucherMatches() {
+    stop(founder);
+    List<Member> joiners = List.of(join("m1"), join("m2"));
+    founder.setSeeds(joiners);
+    Member copy = scene.rig.cluster().startClone(founder);
+    scene
+        .rig
+        .health()
+        .await(
+            () -> scene.status().tiles().stream().anyMatch(tile -> tile.healthy().size() == 3),
+            "the copy does not grow");
+    awaitMembers(3);
+    scene.write(copy, scene.newReadings(5));
+    scene.awaitTrim();
+    scene.rig.cluster().remove(copy);
+    joiners.forEach(this::stop);
+    scene.rig.cluster().release(founder);
+    assertRefuse(List.of(founder));
+    scene.finish();
   }
 
   @Test

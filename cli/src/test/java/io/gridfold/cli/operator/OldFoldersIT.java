@@ -101,7 +101,7 @@ class OldFoldersIT {
       nodes.start(0, "node-0", "node-0", "--cluster=fixture", founders);
       nodes.start(1, "node-1", "node-1", "--cluster=fixture", "--seed=" + nodes.address(0));
       nodes.awaitUnready(0, "Restart it with --seed and the addresses of one or two of [node-1 at");
-      nodes.awaitUnready(1, "Restart node-0 with `--seed " + nodes.address(1));
+      nodes.awaitUnready(1, "to grow with, as in `--seed " + nodes.address(1));
       assertEquals(503, nodes.send(0, "GET", "/v1/datasets/speed/aggregate", "").statusCode());
       nodes.kill(0);
       nodes.start(

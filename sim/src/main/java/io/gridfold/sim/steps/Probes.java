@@ -56,8 +56,10 @@ final class Probes {
     demanding = false;
   }
 
+  /** Requests that are sent from now on must succeed again. */
   void demandAgain() {
     demanding = true;
+    acknowledgedNanos = world.nowNanos();
   }
 
   void stop() {
@@ -102,6 +104,7 @@ final class Probes {
   }
 
   private void send(Member node) {
+    boolean excused = !demanding;
     Batch batch = batches.newBatch();
     rig.client()
         .write(
@@ -120,7 +123,7 @@ final class Probes {
             _ -> {},
             answered -> {
               successes += answered ? 1 : 0;
-              demand(answered || !isSound.test(node), node + " failed a query");
+              demand(answered || excused || !isSound.test(node), node + " failed a query");
             });
   }
 
