@@ -6,7 +6,7 @@ This is an independent check, made by a model that wrote none of the code. It re
 
 | limit | verdict |
 | --- | --- |
-| A: old disks across a reboot | Holds. The two histories leave equal bytes, and one unnoticed disk of two is enough, since a power cut with one empty disk must heal. Two tests assert the stale answer. "Answers may lack readings" is mild: [for a moment](chained-cuts.md#what-is-left) they may also mix forks |
+| A: old disks across a reboot | Holds. The two histories leave equal bytes, and one unnoticed disk of two is enough, since a power cut with one empty disk must heal. Two tests assert the stale answer. The guarantees now also say that [for a moment](chained-cuts.md#what-is-left) answers may mix forks |
 | A: a founder that is restored with its old options | Holds. Nothing on it names another node. The test asserts that it stops once it is called |
 | A: a replaced process in a pair | Holds. The sentence is new, but 0.4.1 was no stronger: the added `onlyInAPairDoesAReplacedProcessCountAsAnOldDisk` gives the same stale answer in both releases, and three members refuse in both (**ran**) |
 | B: a reboot while a member is away | Holds. Each of the two histories has a test |
@@ -24,7 +24,7 @@ This is an independent check, made by a model that wrote none of the code. It re
 Every other row that left the known issues has its test, with no mark. `bad-log-on-full-disk-ends-member` is a script that CI does not run, and this check did not either.
 
 Two things are weaker than in 0.4.1. An old disk whose files are [set aside](stamped-folders.md) needs an operator if the new copies do not fit beside them, though the guarantees promise healing without one.
-And two ways of moving all nodes, which the spare seeds served, now wait for a seed. The known issues have the second.
+And two ways of moving all nodes, which the spare seeds served, now wait for a seed. The known issues have both.
 
 ## The changed tests
 
@@ -36,7 +36,7 @@ And two ways of moving all nodes, which the spare seeds served, now wait for a s
 | the storms, the simulation and `chaos` draw a crash or a reboot | Right, though each seed now has half as many hidden old disks |
 | the steps drill: three more blows, and a drain that is repeated | Stricter |
 | deletions and retentions name their cut in the simulation | As strict. The planted bugs of the admin commands are all caught (**ran**) |
-| the same in `chaos` | **Weaker.** A 409 is not sent again, so 1 deletion of 5 ran, and 13 retentions of 18 (**ran**) |
+| the same in `chaos` | Had become weaker: 1 deletion of 5 ran, and 13 retentions of 18 (**ran**). One that gets 409 is now sent again |
 | `SlowCopyTest` | Stricter: one copy, a bound on its bytes, and three slow peers |
 | a ready pair's sound copy, now `MayStopTest` and `PairTest` | As strict, under the new meaning of `/readyz`. The same damage, and the third copy is taken too |
 | `LooksWellTest`, the member whose disk was full | The old one had become wrong. The same assertions |
@@ -57,7 +57,7 @@ Of the 97 planted bugs of the ledger, the voucher, identity, forks and admin com
 
 | fault, each shown on real nodes | outcome |
 | --- | --- |
-| A founder's folder was copied, and the copy grew. The first then started with seeds, but trusted its voucher, asked nobody, and acknowledged a write that was lost | Open when this was written |
+| A founder's folder was copied, and the copy grew. The first then started with seeds, but trusted its voucher, asked nobody, and acknowledged a write that was lost | With the fix, it waits for its seeds and then catches up (**ran**) |
 | One start on an empty folder erased the voucher, so a lone node then served an old folder with no reboot | Fixed (**ran**) |
 | Parquet sensors in a column of doubles merged above 2^53, or differed from their CSV's | Refused now (**ran**) |
 | A Parquet export with the sensor `1.2E3` did not import | Fixed (**ran**) |
