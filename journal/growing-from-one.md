@@ -31,6 +31,7 @@ A founder with followers in its map takes the same way. It registers nobody, not
 **A fork that 0.4.0 began cannot be found.** That release recorded only cut numbers. Take a follower's folder with tile 5 saved at cut 40, beside a founder whose log is a snapshot at cut 90. Either the follower stopped at cut 40 of the founder's history, or at cut 40 of
 another that shared the first 30. The founder's folder is the same in both, and the follower's differs only in readings, of which the ledger holds no sum, and the founder need hold no copy. So no start can tell, and the changelog gives a step:
 whoever ran such a founder on an old folder recovers from all the folders. The test does that with two real histories of 0.4.1 whose records were deleted, and finds every reading of both.
+An independent check found that this is not enough if one history deleted a dataset: `recover` takes the folders for one history, and drops the other's readings too. So the step then has each history recovered by itself as well.
 
 ## The spare seeds
 
