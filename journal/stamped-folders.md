@@ -53,3 +53,22 @@ of that name has registered a stamp of its own since. That takes most voters' di
 
 **Tests.** `StampsTest` ends a start at each of its disk calls in turn, by a crash and by a power loss: on a lone node, on all of three at once, and while parts or a whole folder are being set aside.
 `OldFoldersIT` opens a cluster that the real 0.4.1 wrote, and `upgraded-founder-splices-histories` mixes its parts with upgraded ones.
+
+## A late node of an earlier release
+
+**The problem.** A part with no note fits a registration with no stamp, so only its numbers were compared. Under 0.4.1 a founder's folder was put back. It was upgraded with one follower, and the other,
+which had seen more, returned once the ledger had passed its cuts. All three served: two a sum of 101, and one of 111, at the same cut. 0.4.1 had stopped there.
+
+**The fix.** At its first chained entry the ledger's state keeps a `ChainBase`: the cut before, and the next stream's id. A part that fits, but whose stamps no part has a note of, holds only an earlier release's files,
+since no start writes a checkpoint or a chunk before all three notes are durable. If it has a later checkpoint or stream, the node stops for good, with its files untouched.
+The rule asks for notes and not for stamps, so a start that dies before or after its registration leaves the same verdict for the next.
+
+| option | why not |
+| --- | --- |
+| Take the cut from the chain's first reign | It is forgotten after 500 reigns, and says nothing of streams: a node with no checkpoint since the fork would pass |
+| Judge only while the previous registration has no stamp | The start registers its own, so a crash just after that would make the folder look sound |
+| Compare the cut in `identity` too | A start may write that file before it has found room for a note, so a sound folder could stop |
+| Set the part aside | The node would heal, and so hide that the ledger has lost acknowledged writes |
+
+**What is left.** In an upgraded cluster, a sound node that loses every note of all three parts but keeps its stamps stops too. Two forks that both ran under the earlier release pass, if the upgraded one had gone further by then.
+`OldFoldersIT` starts a late node on real 0.4.1 folders: one that is ahead, one whose buffer alone is, and a sound one.

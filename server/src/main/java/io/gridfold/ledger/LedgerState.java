@@ -1,5 +1,6 @@
 package io.gridfold.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Stored;
@@ -16,7 +17,9 @@ final class LedgerState {
       @JsonProperty("leader") @Nullable NodeId leader,
       @JsonProperty("map") Change map,
       @JsonProperty("cuts") CutLog.Image cuts,
-      @JsonProperty("chain") @Nullable Chain chain) {
+      @JsonProperty("chain") @Nullable Chain chain,
+      @JsonProperty("upgrade") @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable ChainBase upgrade) {
     byte[] encode() {
       return Stored.encode(this, Stored.CHAINED_VERSION);
     }
@@ -27,6 +30,7 @@ final class LedgerState {
   long cut;
   Chain chain = Chain.NONE;
   @Nullable NodeId leader;
+  @Nullable ChainBase upgrade;
 
   LedgerState() {
     cuts = new CutLog();
@@ -36,6 +40,7 @@ final class LedgerState {
     cut = image.cut;
     chain = image.chain != null ? image.chain : new Chain(cut, 0, List.of());
     leader = image.leader;
+    upgrade = image.upgrade;
     map.apply(image.map);
     cuts = new CutLog(image.cuts);
   }
@@ -45,6 +50,9 @@ final class LedgerState {
     Entry entry = Stored.decode(bytes, Entry.class);
     if (!entry.continues(chain)) {
       return null;
+    }
+    if (entry.after() != null && cut > 0 && chain.hash() == 0) {
+      upgrade = new ChainBase(cut, map.header().nextIds().stream());
     }
     cut++;
     chain =
@@ -63,6 +71,6 @@ final class LedgerState {
   }
 
   Image image() {
-    return new Image(cut, leader, map.image(), cuts.image(), chain);
+    return new Image(cut, leader, map.image(), cuts.image(), chain, upgrade);
   }
 }

@@ -38,6 +38,11 @@ public final class LedgerView {
     return state.chain;
   }
 
+  /** Null unless the chain continues entries of an earlier release. */
+  public @Nullable ChainBase upgrade() {
+    return state.upgrade;
+  }
+
   /** Takes how far an earlier start from this node's folder had followed the ledger. */
   public void recall(Chain chain) {
     recalled = chain;

@@ -9,6 +9,7 @@ import io.gridfold.env.DiskFullException;
 import io.gridfold.env.Tuning;
 import io.gridfold.intake.IntakeLog;
 import io.gridfold.intake.LogFile;
+import io.gridfold.ledger.ChainBase;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
 import io.gridfold.node.FolderPart.Note;
@@ -83,7 +84,8 @@ final class FolderCheck {
     long stamp = self.stamp();
     registeredStamp = stamp;
     boolean alone = context.map().header().voters().current().equals(List.of(context.self()));
-    Optional<String> unknown = found.beyond(context.view()).or(() -> otherCut(stamp));
+    Optional<String> unknown =
+        found.beyond(context.view()).or(() -> otherCut(stamp)).or(() -> beyondUpgrade(stamp));
     List<TileFolders.Found> doubtfulTiles =
         found.tiles().stream().filter(tile -> !fits(TILES, stamp) && !isProven(tile)).toList();
     boolean doubtfulIntake = !fits(INTAKE, stamp) && !isIntakeProven();
@@ -119,6 +121,25 @@ final class FolderCheck {
         .filter(part -> fits(part, stamp) && isOfOtherFork(part))
         .map(part -> "another cut " + found.stamps().chainOf(part).cut())
         .findFirst();
+  }
+
+  /** What an earlier release wrote here, under a number that the ledger only used afterwards. */
+  private Optional<String> beyondUpgrade(long stamp) {
+    if (!(context.view().upgrade() instanceof ChainBase upgrade)) {
+      return Optional.empty();
+    }
+    long cut = found.tileCuts().values().stream().reduce(0L, Math::max);
+    if (isOfEarlierRelease(TILES, stamp) && cut > upgrade.cut()) {
+      return Optional.of("another cut " + cut);
+    }
+    return isOfEarlierRelease(INTAKE, stamp) && found.stream() >= upgrade.nextStream()
+        ? Optional.of("readings of another stream " + found.stream())
+        : Optional.empty();
+  }
+
+  /** A start leaves its stamp before this check, but a note only once the folder has passed. */
+  private boolean isOfEarlierRelease(FolderPart part, long stamp) {
+    return fits(part, stamp) && found.stamps().chainOf(part).cut() == 0;
   }
 
   /** A tile at cut 0 has no manifest, which may be the first of its files to have been moved. */

@@ -64,10 +64,18 @@ class ChainTest {
   void itBeginsAlikeWhereverAnEarlierReleaseTookItsSnapshot() {
     LedgerState.Image image = ledger(0, 0).image();
     var restored =
-        new LedgerState(new LedgerState.Image(2, LEADER, image.map(), image.cuts(), null));
+        new LedgerState(new LedgerState.Image(2, LEADER, image.map(), image.cuts(), null, null));
     restored.apply(entry(0, restored.chain));
     restored.apply(entry(1, restored.chain));
     assertEquals(chain(0, 0, 0, 1), restored.chain);
+  }
+
+  @Test
+  void onlyAnUpgradedLedgerKeepsWhereItBegan() {
+    LedgerState upgraded = throughSnapshot(ledger(0, 0, 0, 1, 1, 2));
+    assertEquals(new ChainBase(3, upgraded.map.header().nextIds().stream()), upgraded.upgrade);
+    assertNull(throughSnapshot(ledger(0, 0)).upgrade);
+    assertNull(throughSnapshot(ledger(1, 1, 2)).upgrade);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.gridfold.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.cli.fixture.Gridfold;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
@@ -110,6 +112,57 @@ class OldFoldersIT {
       assertEquals(
           rows(Files.readString(release.resolve("speed.csv"))),
           rows(nodes.send(1, "GET", "/v1/datasets/speed/readings", "").body()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node-2, ''"})
+  void aLateNodeStopsOnlyIfItGoesBeyondTheLedgerThatWasUpgraded(String folder, String why)
+      throws Exception {
+    Path release = Path.of("src/test/folders/0.4.1-one-ahead");
+    Path copy = copy(release);
+    try (var nodes = new ManualNodes(copy)) {
+      String founders = "--founders=node-0=" + nodes.address(0);
+      String[] follower = {"--cluster=fixture", "--seed=" + nodes.address(0)};
+      nodes.start(
+          0, "node-0", "node-0", "--cluster=fixture", founders, "--seed=" + nodes.address(1));
+      nodes.start(1, "node-1", "node-1", follower);
+      nodes.awaitReady(0, 1);
+      // Until this fork has used all the streams and cuts that the other did.
+      for (int i = 0; i < 2; i++) {
+        nodes.kill(1);
+        nodes.start(1, "node-1", "node-1", follower);
+        nodes.awaitReady(0, 1);
+      }
+      for (int i = 0; i < 50; i++) {
+        String csv = "sensor,time,lat,lon,value\ns" + i + ",2025-03-04T08:00:00Z,52,13,1\n";
+        Gridfold.await(
+            "a write",
+            () ->
+                nodes.send(0, "POST", "/v1/datasets/temperature/readings", csv).statusCode()
+                    == 200);
+      }
+
+      nodes.copy("node-2", "mixed");
+      Files.move(copy.resolve("mixed/intake"), copy.resolve("unused"));
+      nodes.copy("ahead/intake", "mixed/intake");
+      if (why.isEmpty()) {
+        nodes.start(2, "node-2", folder, follower);
+        nodes.awaitReady(2);
+        assertEquals(
+            rows(Files.readString(release.resolve("speed.csv"))),
+            rows(nodes.send(2, "GET", "/v1/datasets/speed/readings", "").body()));
+        assertFalse(nodes.log(2).contains("set aside"), nodes.log(2));
+        return;
+      }
+      // The second is as after a crash between the registration and the verdict.
+      for (int start = 0; start < 2; start++) {
+        nodes.start(2, "node-2", folder, follower);
+        Gridfold.await("a stop", () -> !nodes.process(2).isAlive());
+        Path verdict = copy.resolve(folder).resolve("stopped");
+        assertTrue(Files.readString(verdict).contains(why), nodes.log(2));
+        Files.delete(verdict);
+      }
     }
   }
 
