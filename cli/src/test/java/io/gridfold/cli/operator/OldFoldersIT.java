@@ -116,7 +116,7 @@ class OldFoldersIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"node-2, ''"})
+  @CsvSource({"ahead, another cut", "mixed, another stream", "node-2, ''"})
   void aLateNodeStopsOnlyIfItGoesBeyondTheLedgerThatWasUpgraded(String folder, String why)
       throws Exception {
     Path release = Path.of("src/test/folders/0.4.1-one-ahead");
@@ -129,7 +129,7 @@ class OldFoldersIT {
       nodes.start(1, "node-1", "node-1", follower);
       nodes.awaitReady(0, 1);
       // Until this fork has used all the streams and cuts that the other did.
-      for (int i = 0; i < 2; i++) {
+      for (int i = 0; i < (why.isEmpty() ? 1 : 10); i++) {
         nodes.kill(1);
         nodes.start(1, "node-1", "node-1", follower);
         nodes.awaitReady(0, 1);
