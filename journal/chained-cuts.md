@@ -48,3 +48,6 @@ nobody lies here, and the JVM runs the CRCs in native code before it has compile
 **Tests.** `ChainTest`, `TwoForksTest`, the planted bugs of `forks.txt`, and six scripts on real nodes. One wrong turn: a running node took "I am registered" for
 "the voters registered me", so a node of the second fork blamed the live ledger and stopped for good. `aNodeOfTheSecondForkIsSetAsideOnceTheLiveOneIsPutBack` caught it.
 Another: a lone founder on a folder from before its cluster grew was "most voters", and had the nodes with the only newer copies set them aside. `RevivalTest` caught that, hence "at least two".
+
+Two of the 13 planted bugs escape `TwoForksTest`: `take-any-entry` and `count-a-cut-of-another-fork`. Probably other checks hide them: restarted voters have new processes, whose replies are dropped anyway.
+A scene with relays that outlive the fork did not catch them either. `ChainTest` asserts the first check directly; the second has no test that needs it.
