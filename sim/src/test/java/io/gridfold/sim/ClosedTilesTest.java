@@ -19,6 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a cluster does, and does not do, with the tiles that nobody writes any more. */
 class ClosedTilesTest {
@@ -133,13 +135,15 @@ class ClosedTilesTest {
     scene.finish();
   }
 
-  @Test
-  void noTileWaitsLongerThanOneRoundForItsNextTurn() {
+  /** An order that depends on the time can repeat with rounds of one length, but not of all. */
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 3_300, 3_700, 4_200, 5_000})
+  void noTileWaitsLongerThanOneRoundForItsNextTurn(long roundMillis) {
     Settings settings =
         Settings.tiny()
             .with("tileMaxRows", 30L)
             .with("copyBytesPerSecond", 10_000L)
-            .with("scrubNanos", 3 * SECONDS);
+            .with("scrubNanos", roundMillis * MILLIS);
     var scene = new Scene(1, settings, 3);
     scene.feed(scene.rig.anyNode(), 5 * SECONDS);
     scene.awaitTrim();
@@ -148,7 +152,7 @@ class ClosedTilesTest {
     for (int flips = 1; flips <= 12; flips++) {
       List<String> files = segments(node);
       node.host().disk().flipBit(files.get(scene.world.random().nextInt(files.size())));
-      scene.world.runFor(3 * SECONDS + 500 * MILLIS);
+      scene.world.runFor((roundMillis + 500) * MILLIS);
       assertEquals(flips, scene.world.meters().count("gridfold_damaged_tiles_total"));
       scene.rig.health().await();
     }
