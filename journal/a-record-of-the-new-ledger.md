@@ -15,16 +15,15 @@ This check was made apart from the writing of that code, through HTTP, the comma
 | A node without a majority refuses | No 200 or 404 from it while it is cut off |
 | Deletions and retentions happen at a cut, expired rows are counted, and a 404 is fresh | Two of three datasets are deleted or given retentions all the time |
 | A deletion or shorter retention without its admin cut gets 428 | Such requests go to the third dataset, which must lose nothing |
+| A backup holds every dataset at one cut | In one run, two backups were restored under a kill, exported and scanned |
 | `now` is right, or gets 503 | Each relative window ends within 2.5 s of the true time |
 | One cluster answers, replies are well formed, and a bad row is refused | Every reply |
 | No node exits, and the cluster heals with no operator | After each fault: all ready, all members back, every tile with all its copies |
-| With one machine at fault the others serve, and a refusal takes 5 s at most | Recorded but **not judged**: several clusters shared six cores, on a machine with a load of 17 to 82 on 32 |
-
-Backups, second processes under one name, full and slow disks, and drains are promised too, and were not tried.
+| With one machine at fault the others serve, and a refusal takes 5 s at most | Recorded but **not judged**: several clusters shared six cores, on a machine with a load of 17 to 99 on 32 |
 
 ## Method
 
-Each node has its own network namespace and 768 MiB, with the warm-up off. Clients send 1,500 to 3,000 rows a second, with uneven places, late and early times, and a fifth of the positions on lines that queries use as edges.
+Each node has its own network namespace and 768 MiB, with the warm-up off. Clients send 1,500 to 3,000 rows a second (two faster runs had 2 GiB), with uneven places, late and early times, and a fifth of the positions on lines that queries use as edges.
 Regions are polygons with holes or crossings, circles and corridors, up to 70 in a request, and each counts as an answer below. An answer is **bounded** if only its least and greatest figures are known,
 as beside a moving horizon or within the stated precision of a circle's edge. **Tiny** thresholds make tiles split, checkpoint and trim within seconds.
 With **power**, each disk is a file system that loses what was not synced, and goes off just before a chosen sync or rename. A reboot is the deletion of the stopped node's voucher.
@@ -34,6 +33,7 @@ With **power**, each disk is a file system that loses what was not synced, and g
 | ordinary | a kill, a pause, a partition, a kill or power loss of all |
 | a bad disk | the whole folder, or only `ledger`, `tiles` or `intake`, is emptied or replaced by a copy from this start or the one before. With and without a reboot, and with the others running or killed |
 | the trap | X is cut off while A and V write. Then A is cut off, V gets a bad disk, and V meets X |
+| early restart | one of three dies, and one or both others restart at once, with no reboot |
 | a pair | one of three is gone until it is dropped. One or both others restart and reboot, and at last one gets a bad disk |
 | `--may-stop` | the manual's rolling restart. Then, at each yes, that node's disk is spoiled, at times with another's `tiles`, and the next is asked about at once. No yes may come while another node is paused, cut off or dead |
 | growth | the manual's steps under the feed, with a fault while the joiners wait, two as their logs fill, and one once they are members |
@@ -45,7 +45,7 @@ a lost row, a row twice, a stale cut, a refused write that counted, a wrong coun
 
 ## Runs while the code was changing
 
-"Slow" means that some reply took over 5 s, or that a sound node refused requests. 9672a9b6 was the growth before it was merged.
+"Slow" means that some reply took over 5 s, or that a sound node refused requests. With seed 15 that was also because one of two nodes was away. 9672a9b6 was the growth before it was merged.
 
 | seed | commit | nodes, thresholds and faults | writes | exact | bounded | exports | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -70,8 +70,13 @@ a lost row, a row twice, a stale cut, a refused write that counted, a wrong coun
 | 19 | 9672a9b6 | the same | 1,044 | 1,116 | 19 | 344 | held; slow |
 | 20 | 9672a9b6 | the same | 659 | 924 | 15 | 286 | held |
 | 21 | 9672a9b6 | 5, tiny: a founder and four followers are upgraded with one seed, the founder's first folder | 1,222 | 1,628 | 29 | 536 | held |
+| 22 | 75ce8345 | 1, tiny, power: ten old or empty parts, power losses, a pause | 4,186 | 4,041 | 163 | 840 | find 4; slow |
+| 23 | 75ce8345 | 7, tiny: `--may-stop` | 5,335 | 6,797 | 311 | 1,575 | held |
+| 24 | 75ce8345 | 3, default, 6,000 rows a second: 10 drawn faults, with two backups and their restores | 5,460 | 12,287 | 489 | 1,950 | held |
+| 25 | 75ce8345 | 1 to 3, tiny, power: upgrade, growth with four faults, the founder's first folder and `tiles`, a pair | 1,875 | 2,467 | 46 | 792 | held |
+| 26 | 75ce8345 | 7, tiny, power: 16 drawn faults | 5,731 | 6,971 | 235 | 1,838 | held |
 
-Of those queries, 14,670 had regions, 6,741 were grids, 11,332 were pieces, and 16,238 had a range of values.
+Of those queries, 20,152 had regions, 9,271 were grids, 15,432 were pieces, and 22,233 had a range of values.
 
 ## Finds
 
@@ -82,5 +87,43 @@ Small scripts on idle clusters made most of them. Each write there has its own v
 | 1. A lone node reboots on an old `ledger` and stops. It then refuses the newest folder too | b30329d8 | the manual's step fails | fixed in 7d1915c5 |
 | 2. One start on an empty folder erases a lone node's voucher. An old copy then serves, with no reboot | 7d1915c5 | 100 readings of 300 | fixed in 86683fad |
 | 3. Nodes outside the ledger never delete `ledger/trusted` | 6f2ca050 | none seen | fixed in 86683fad |
-| 4. A lone node that has stopped over its `tiles` or `intake` refuses the newest whole folder, until a reboot | 7d1915c5 | the messages' steps fail; nothing is lost | open |
-| 5. A founder of 0.4.1 is upgraded on an older folder, with one seed that is behind too. A follower that knows more returns later, and is taken in | 9672a9b6 | at one cut, two nodes answer 101 and the third 111. 0.4.1 stops there | open |
+| 4. A lone node that has stopped over its `tiles` or `intake` refuses the newest whole folder, until a reboot | 7d1915c5 | the messages' steps fail; nothing is lost | **open** in 097b1853 |
+| 5. A founder of 0.4.1 is upgraded on an older folder, with one seed that is behind too. A follower that knows more returns later, and is taken in | 9672a9b6 | at one cut, two nodes answer 101 and the third 111. 0.4.1 stops there | fixed in 097b1853: the follower stops. The other two go on without its write, as limit A says, where 0.4.1 stopped the founder too |
+
+None of the runs under load found 2 or 5. Their faults came one at a time, and these need an operator's mistakes in a row.
+
+| script | runs | result |
+| --- | --- | --- |
+| Old folders are put back, by mistake and then with `ledger/trusted`. Then each part of the abandoned history is mixed in | 1, 3 and 7 nodes at 7d1915c5, before the stamps | finds 2 and 4. Three nodes answered from both histories, which was known. The run on seven broke off, since some folders had no `ledger` |
+| the same | 1, 3 and 7 at 6f2ca050 | finds 2, 3 and 4. No answer mixed the histories |
+| the same | 1 and 3 at 75ce8345 | held, and find 2 was gone. A folder of the other fork stopped once, and was then set aside |
+| A founder of 0.4.1 is upgraded with old, empty and absent folders | 9672a9b6 | find 5. With one seed that had been down, a sound founder waits for the other follower, and says so |
+| Growth is given up, goes by way of a pair, and meets an emptied founder | 9672a9b6 | held. A rebooted founder with its first folder **and** first options answered 100 readings of 400 until the cluster called it, which is the stated limit |
+| `gridfold local` grows from 1 to 2 to 3, and opens 0.4.1's folders of 2 and 3 | 75ce8345 | held |
+| Find 5 alone | 0.4.1, 75ce8345, 097b1853 | stops, mixes, stops the follower |
+
+Limits A, B and C behaved as the guarantees say. Members with old folders log why they wait, but their `/readyz` only says to check the other members.
+
+## Runs on the final code
+
+| seed | commit | nodes, thresholds and faults | writes | exact | bounded | exports | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | 097b1853 | 1, tiny, power: kill, pause, two power losses, an old folder, an old `ledger` | 3,979 | 2,553 | 73 | 297 | held; slow |
+| 32 | 097b1853 | 3, tiny, power: kill, pause, partition, four bad disks, the trap, all killed, all lose power, early restart | 8,533 | 11,187 | 535 | 1,873 | held; slow |
+| 33 | 097b1853 | 7, tiny: kill, pause, partition, eight bad disks, the trap, all killed, all reboot | 6,270 | 7,603 | 317 | 1,993 | held; slow |
+| 34 | 097b1853 | 3, tiny: a pair is upgraded, two bad disks from 0.4.1, a rolling restart by `--may-stop` | 3,215 | 4,306 | 148 | 1,090 | held; slow |
+| 35 | 097b1853 | 1 to 3, tiny, power: upgrade, growth with four faults, the founder's first folder | 2,005 | 2,409 | 72 | 599 | one false alarm; slow |
+| 36 | 097b1853 | 1, tiny: five old parts | 1,203 | 1,674 | 20 | 540 | find 4 |
+| 37 | 097b1853 | 3, tiny: four bad disks, a pair | 2,073 | 2,839 | 87 | 836 | held |
+| 38 | 097b1853 | 3, tiny: a founder and two followers are upgraded with one seed, all reboot | 798 | 990 | 48 | 285 | held |
+
+Of those queries, 5,474 had regions, 2,413 were grids, 4,128 were pieces, and 5,990 had a range of values.
+
+Seeds 31 and 32 reached their time limit before their last five faults, which 36 and 37 then took.
+With seed 35 the checker reported a stale 404 in the second second, still under 0.4.1. It assumes that the dataset was created beforehand, but that request had got 503, and the first reply that shows the dataset came half a second after the 404.
+
+## Not tried
+
+Real reboots and real machines; TLS; the warm-up; the full load, and so any promise of time; second processes under one name; full or slow disks; drains to their end; several nodes on one machine; five members;
+Parquet, Kafka and the other input formats; polygons and grids across the antimeridian. The faults of a growth were timed from outside, so they may have missed its shortest steps.
+Wrong clocks, spoiled disks after a yes from `--may-stop`, and the idle scripts other than find 5's were not repeated on the final code.
