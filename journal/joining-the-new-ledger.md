@@ -9,6 +9,14 @@ The voucher, growth from one node, the stamps, the closing of tiles and the rule
 | `CutExportTest` and `RoundTripTest` | They run over every value of an enum, which had gained Parquet |
 | Three cases of `SlowCopyTest`, and one of `WrongClockTest` | They passed again after the fix for the leader, which has nothing to do with them. So each was run on more seeds, as below |
 
+## The drills on the joined code
+
+| run | result |
+| --- | --- |
+| the steps drill on 097b1853, seed 7351, 12,387 trials | passed. The longest pause in writes was 895 ms |
+| the consensus storms on 097b1853, 2,000 seeds from 9,100,000 | passed |
+| all 277 planted bugs on 7e471b2e | 272 were caught. Four more are now, by stricter or other tests. `count-a-cut-of-another-fork` [still escapes](chained-cuts.md) |
+
 ## Two tests that rest on their seed
 
 **The bound on copied bytes.** In 20 seeds, the tile had three copies after a single copy every time. That copy took 1.29 to 1.69 MB, and the test's bound of 1.6 MB failed in 4.
