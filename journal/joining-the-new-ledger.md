@@ -17,6 +17,18 @@ The voucher, growth from one node, the stamps, the closing of tiles and the rule
 | the consensus storms on 097b1853, 2,000 seeds from 9,100,000 | passed |
 | all 277 planted bugs on 7e471b2e | 272 were caught. Four more are now, by stricter or other tests. `count-a-cut-of-another-fork` [still escapes](chained-cuts.md) |
 
+## What it costs the main job
+
+Nothing that three runs can show. 0.4.1 and 8b9b3871 ran alternately at 1 x on a quiet machine, with the newer `bench` driving both:
+`--cores 0-3,4-7,8-11 --load-cores 12-23 --memory 13g --preload 10m --warm-up 20s --duration 30s`, seeds 360201 to 360203, and 52 GiB in all. Every run held, with no wrong answer.
+
+| | 0.4.1 | 8b9b3871 |
+| --- | --- | --- |
+| query p99, ms | 13.7, 8.9, 8.3 | 11.1, 8.1, 8.3 |
+| acknowledgement p99, ms | 32.1, 20.9, 20.5 | 25.0, 19.8, 20.1 |
+| the nodes' cores | 4.50, 3.77, 3.53 | 4.14, 3.48, 3.73 |
+| preload, million readings a second | 2.96, 3.40, 3.71 | 3.24, 3.48, 3.72 |
+
 ## Two tests that rest on their seed
 
 **The bound on copied bytes.** In 20 seeds, the tile had three copies after a single copy every time. That copy took 1.29 to 1.69 MB, and the test's bound of 1.6 MB failed in 4.
