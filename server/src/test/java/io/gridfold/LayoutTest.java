@@ -42,7 +42,8 @@ class LayoutTest {
   private static final Map<String, List<String>> BELOW =
       Map.ofEntries(
           entry("env", List.of()),
-          entry("region", List.of("env")),
+          entry("kernel", List.of()),
+          entry("region", List.of("env", "kernel")),
           entry("reading", List.of("region")),
           entry("api", List.of("reading")),
           entry("input", List.of("api")),

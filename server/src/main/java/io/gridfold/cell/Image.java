@@ -1,14 +1,13 @@
 package io.gridfold.cell;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.kernel.Kernels;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,14 +135,7 @@ record Image(
    * high half down keeps flips of top bits from cancelling.
    */
   private static long check(int offset, int words, long[] block) {
-    LongVector sums = LongVector.zero(Planes.WORDS);
-    sums.intoArray(block, words);
-    for (int at = 0; at < words; at += Planes.WORDS.length()) {
-      LongVector some = LongVector.fromArray(Planes.WORDS, block, at);
-      some = some.lanewise(VectorOperators.XOR, some.lanewise(VectorOperators.LSHR, 32));
-      sums = sums.add(some.mul(LongVector.fromArray(Planes.WORDS, WEIGHTS, at)));
-    }
-    return seal(sums.reduceLanes(VectorOperators.ADD), offset, words);
+    return seal(Kernels.planes().weigh(block, words, WEIGHTS), offset, words);
   }
 
   private static long seal(long sum, int offset, int words) {

@@ -1,7 +1,9 @@
 package io.gridfold.cell;
 
+import io.gridfold.kernel.Kernels;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
+import io.gridfold.walk.Marks;
 
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
@@ -127,11 +129,11 @@ final class Leaf {
   /** See {@link io.gridfold.walk.RowChunk#markBelow}. */
   void markBelow(int column, long limit, long[] mask) {
     if (column == ordered) {
-      Planes.first(rowsBefore(limit), strips, mask);
+      Marks.setFirst(rowsBefore(limit), rows, mask);
     } else {
       long distance = limit - bases[column];
       long number = column == VALUE ? Math.ceilDiv(distance, valueStep()) : distance;
-      Planes.markBelow(planes(column), strips, bits[column], number, mask);
+      Kernels.planes().markBelow(planes(column), strips, bits[column], number, mask);
     }
   }
 
@@ -148,7 +150,8 @@ final class Leaf {
         coordinates[row] = (int) fields[row];
       }
     } else {
-      Planes.unpack(planes(column), strips, bits[column], (int) bases[column], coordinates);
+      Kernels.planes()
+          .unpack(planes(column), strips, bits[column], (int) bases[column], coordinates);
     }
   }
 
@@ -169,9 +172,9 @@ final class Leaf {
     long distance = field - bases[column];
     if (distance % step == 0) {
       long steps = distance / step;
-      Planes.keepEqual(planes(column), strips, bits[column], steps, mask);
+      Kernels.planes().keepEqual(planes(column), strips, bits[column], steps, mask);
     } else {
-      Planes.first(0, strips, mask);
+      Marks.setFirst(0, rows, mask);
     }
   }
 
@@ -193,7 +196,7 @@ final class Leaf {
       sensorsDecoded = true;
       return fields;
     }
-    Planes.unpack(planes(column), strips, bits[column], fields);
+    Planes.unpack(planes(column), strips, bits[column], Scratch.get().spare, fields);
     if (column == ordered) {
       Ascending.unpack(planes(column), bits[column] * strips, rows, bits[column], fields);
     }

@@ -4,8 +4,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
-import java.util.stream.LongStream;
-import jdk.incubator.vector.LongVector;
 
 /**
  * Brings blocks into the processor's cache together. Java has no prefetch instruction, but loads in
@@ -22,9 +20,8 @@ final class Prefetch {
   /** Reading a gap this long costs less than another request to the disk. */
   private static final int GAP_WORDS = 4_096;
 
-  /** Lines are listed a vector at a time. */
-  private static final long[] STEPS =
-      LongStream.range(0, Planes.PADDING).map(line -> LINE_BYTES * line).toArray();
+  /** Lines are listed so many at a time, so that the loop's end is seldom mispredicted. */
+  private static final int STEP = 8;
 
   private final long[] lines = new long[8192];
   private int size;
@@ -59,13 +56,13 @@ final class Prefetch {
     long first = (image.address() + (long) Long.BYTES * fromWord) & -LINE_BYTES;
     long until = image.address() + (long) Long.BYTES * untilWord;
     int count = (int) ((until - first + LINE_BYTES - 1) >> 6);
-    if (size + count + STEPS.length > lines.length) {
+    if (size + count + STEP > lines.length) {
       return;
     }
-    for (int line = 0; line < count; line += STEPS.length) {
-      LongVector.fromArray(Planes.WORDS, STEPS, 0)
-          .add(first + (long) LINE_BYTES * line)
-          .intoArray(lines, size + line);
+    for (int line = 0; line < count; line += STEP) {
+      for (int i = 0; i < STEP; i++) {
+        lines[size + line + i] = first + (long) LINE_BYTES * (line + i);
+      }
     }
     size += count;
     if (images.isEmpty() || images.getLast().address() != image.address()) {

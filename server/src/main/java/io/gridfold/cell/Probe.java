@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Work;
 import io.gridfold.reading.Rows;
+import io.gridfold.walk.Marks;
 import java.util.Arrays;
 
 /**
@@ -71,7 +72,7 @@ final class Probe {
     if (from == until) {
       return false;
     }
-    Planes.first(until, leaf.strips(), mask);
+    Marks.setFirst(until, Long.SIZE * leaf.strips(), mask);
     Arrays.fill(mask, 0, from >>> 6, 0);
     mask[from >>> 6] &= -1L << from;
     leaf.keepEqual(Leaf.VALUE, rows.valueE6()[row], mask);

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.kernel.Kernels;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
@@ -101,15 +102,15 @@ final class RunCell extends RowChunk {
     long min = totals.minE6(bucket);
     long max = totals.maxE6(bucket);
     if (first || least(Column.VALUE) < min) {
-      min = base + step * Planes.extreme(planes, strips, bits, marks, false);
+      min = base + step * Kernels.planes().extreme(planes, strips, bits, marks, false);
     }
     if (first || greatest(Column.VALUE) > max) {
-      max = base + step * Planes.extreme(planes, strips, bits, marks, true);
+      max = base + step * Kernels.planes().extreme(planes, strips, bits, marks, true);
     }
     var sum = new Summary();
     sum.add(count, Math.multiplyHigh(count, base), count * base);
     for (int bit = 0; bit < bits; bit += 32) {
-      long steps = Planes.sum(planes, strips, bit, Math.min(bits, bit + 32), marks);
+      long steps = Kernels.planes().sum(planes, strips, bit, Math.min(bits, bit + 32), marks);
       sum.add(0, Math.multiplyHigh(steps, step << bit), steps * (step << bit));
     }
     totals.add(bucket, count, sum.sumHigh, sum.sumLow, min, max);

@@ -12,7 +12,8 @@ final class Scratch {
   final Leaf leaf = new Leaf();
   final Dictionary.Reader sensor = new Dictionary.Reader();
   final long[] mask = Marks.create();
-  final int[] laneMasks = new int[RunShape.MAX_LEAF_ROWS / 2];
+  final long[] tailMarks = Marks.create();
+  final long[] spare = new long[RunShape.MAX_LEAF_ROWS];
   final long[] filterWords = new long[256];
   final int[] leafRows = new int[RunShape.MAX_LEAF_ROWS];
 

@@ -1,13 +1,8 @@
 package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
+import io.gridfold.kernel.Kernels;
 import java.util.Arrays;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShape;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Puts a draft's rows in k-d order. A range splits across its longer side; rows on one point split
@@ -15,13 +10,6 @@ import jdk.incubator.vector.VectorSpecies;
  * thread uses it.
  */
 final class Splitter {
-  private static final VectorSpecies<Long> KEYS = Planes.WORDS;
-  private static final VectorSpecies<Integer> ROWS =
-      VectorSpecies.of(int.class, VectorShape.forBitSize(KEYS.vectorBitSize() / 2));
-
-  /** Processors with narrower vectors lack {@code compress}, and Java's stand-in is very slow. */
-  private static final boolean COMPRESSES = KEYS.vectorBitSize() >= 256;
-
   private static final int SAMPLE = 63;
   private static final int TURN_ROWS = 1 << 15;
   private static final int LON = 0;
@@ -180,51 +168,20 @@ final class Splitter {
 
   /** Moves the rows below a pivot to the front, and returns where the others start. */
   private int partition(int from, int until, int half, long pivot) {
+    int right = half == WHOLE ? 0 : 32;
     int later = 0;
     for (int first = from; first < until; first += TURN_ROWS) {
       if (first > from) {
         Turn.giveWay();
       }
-      later = setAside(first, Math.min(until, first + TURN_ROWS), half, pivot, later);
+      int end = Math.min(until, first + TURN_ROWS);
+      later =
+          Kernels.rows()
+              .setAside(keys, rows, first, end, half, right, pivot, laterKeys, laterRows, later);
     }
     System.arraycopy(laterKeys, 0, keys, until - later, later);
     System.arraycopy(laterRows, 0, rows, until - later, later);
     return until - later;
-  }
-
-  /**
-   * Adds to the later rows, and returns how many they now are. It writes each row to both sides and
-   * keeps one. A branch would be mispredicted half of the time, and swapping in place would make
-   * each load wait for the last store.
-   */
-  private int setAside(int from, int until, int half, long pivot, int laterBefore) {
-    int later = laterBefore;
-    int i = from;
-    for (; COMPRESSES && i <= until - KEYS.length(); i += KEYS.length()) {
-      LongVector someKeys = LongVector.fromArray(KEYS, keys, i);
-      IntVector someRows = IntVector.fromArray(ROWS, rows, i);
-      VectorMask<Long> late =
-          someKeys
-              .lanewise(VectorOperators.LSHL, half)
-              .lanewise(VectorOperators.ASHR, half == WHOLE ? 0 : 32)
-              .compare(VectorOperators.GE, pivot);
-      VectorMask<Integer> lateRows = late.cast(ROWS);
-      someKeys.compress(late.not()).intoArray(keys, i - later);
-      someRows.compress(lateRows.not()).intoArray(rows, i - later);
-      someKeys.compress(late).intoArray(laterKeys, later);
-      someRows.compress(lateRows).intoArray(laterRows, later);
-      later += late.trueCount();
-    }
-    for (; i < until; i++) {
-      long key = keys[i];
-      int row = rows[i];
-      keys[i - later] = key;
-      rows[i - later] = row;
-      laterKeys[later] = key;
-      laterRows[later] = row;
-      later += (int) ((pivot - 1 - coordinate(key, half)) >>> 63);
-    }
-    return later;
   }
 
   private static long coordinate(long key, int half) {

@@ -2,18 +2,15 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
+import io.gridfold.kernel.Kernels;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
 import io.gridfold.walk.PlainBox;
 import io.gridfold.walk.Walk;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
+import java.util.Arrays;
 
 /** Offers a walk the rows that are not in cells. Any thread may call it. */
 final class TailScan {
-  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-
   private TailScan() {}
 
   /** Returns how many rows were in the box's place. */
@@ -73,26 +70,27 @@ final class TailScan {
   /** Lists the rows that are in the box's place. The comparing has no branch to mispredict. */
   private static int findInPlace(Rows rows, int from, int until, Box box, Scratch scratch) {
     int[] found = scratch.leafRows;
-    int[] masks = scratch.laneMasks;
-    int vectors = (until - from) / INTS.length();
-    for (int vector = 0; vector < vectors; vector++) {
-      IntVector lon = IntVector.fromArray(INTS, rows.lonE7(), from + vector * INTS.length());
-      IntVector lat = IntVector.fromArray(INTS, rows.latE7(), from + vector * INTS.length());
-      masks[vector] =
-          (int)
-              lon.compare(VectorOperators.GE, box.lonFromE7())
-                  .and(lon.lt(box.lonUntilE7()))
-                  .and(lat.compare(VectorOperators.GE, box.latFromE7()))
-                  .and(lat.lt(box.latUntilE7()))
-                  .toLong();
-    }
+    long[] marks = scratch.tailMarks;
+    int words = (until - from) / Long.SIZE;
+    Arrays.fill(marks, 0, words, -1);
+    Kernels.rows()
+        .keepWithin(
+            rows.lonE7(),
+            rows.latE7(),
+            from,
+            words,
+            box.lonFromE7(),
+            box.latFromE7(),
+            box.lonUntilE7() - 1,
+            box.latUntilE7() - 1,
+            marks);
     int count = 0;
-    for (int vector = 0; vector < vectors; vector++) {
-      for (int lanes = masks[vector]; lanes != 0; lanes &= lanes - 1) {
-        found[count++] = from + vector * INTS.length() + Integer.numberOfTrailingZeros(lanes);
+    for (int word = 0; word < words; word++) {
+      for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
+        found[count++] = from + Long.SIZE * word + Long.numberOfTrailingZeros(rest);
       }
     }
-    for (int row = from + vectors * INTS.length(); row < until; row++) {
+    for (int row = from + Long.SIZE * words; row < until; row++) {
       found[count] = row;
       count += box.contains(rows.lonE7()[row], rows.latE7()[row], box.fromMillis()) ? 1 : 0;
     }

@@ -1,11 +1,7 @@
 package io.gridfold.region;
 
-import static io.gridfold.region.Points.INTS;
-
+import io.gridfold.kernel.Kernels;
 import java.util.Arrays;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
 
 /**
  * The few edges of a ring that decide about the rows of one cell. A row's ray crosses an edge if
@@ -20,7 +16,6 @@ final class Crossings implements Ring.Chords {
   /** Eight times the rounding of a float. */
   private static final double ROUNDING = 0x1p-21;
 
-  private static final int ONE = Float.floatToRawIntBits(1);
   private static final int[] NO_LATS = {};
   private static final float[] NO_TERMS = {};
 
@@ -112,39 +107,20 @@ final class Crossings implements Ring.Chords {
   void keep(Points points, long[] mask, long[] doubtful) {
     for (int strip = 0; strip < points.strips(); strip++) {
       if (mask[strip] != 0) {
-        keep(points, strip, mask, doubtful);
+        Kernels.regions()
+            .keepInRing(
+                points.lonsE7,
+                points.latsE7,
+                strip,
+                cell.middleLon(),
+                cell.middleLat(),
+                lats,
+                terms,
+                size,
+                odd,
+                mask,
+                doubtful);
       }
     }
-  }
-
-  private void keep(Points points, int strip, long[] mask, long[] doubtful) {
-    int middleLon = cell.middleLon();
-    int middleLat = cell.middleLat();
-    long inside = 0;
-    long close = 0;
-    for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-      IntVector lon = IntVector.fromArray(INTS, points.lonsE7, Long.SIZE * strip + lane);
-      IntVector lat = IntVector.fromArray(INTS, points.latsE7, Long.SIZE * strip + lane);
-      var x = (FloatVector) lon.sub(middleLon).convert(VectorOperators.I2F, 0);
-      var y = (FloatVector) lat.sub(middleLat).convert(VectorOperators.I2F, 0);
-      // The parity is kept in the sign bit, and magnitudes compare as their bits do.
-      IntVector parity = IntVector.zero(INTS);
-      IntVector closest = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-      for (int edge = 0; edge < size; edge++) {
-        IntVector side =
-            x.mul(terms[3 * edge])
-                .add(y.mul(terms[3 * edge + 1]))
-                .add(terms[3 * edge + 2])
-                .reinterpretAsInts();
-        IntVector between =
-            lat.sub(lats[2 * edge]).lanewise(VectorOperators.XOR, lat.sub(lats[2 * edge + 1]));
-        parity = parity.lanewise(VectorOperators.XOR, between.and(side));
-        closest = closest.min(side.and(Integer.MAX_VALUE));
-      }
-      inside |= parity.lt(0).toLong() << lane;
-      close |= closest.lt(ONE).toLong() << lane;
-    }
-    doubtful[strip] = mask[strip] & close;
-    mask[strip] &= odd ? ~inside : inside;
   }
 }

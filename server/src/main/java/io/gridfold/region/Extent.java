@@ -1,9 +1,6 @@
 package io.gridfold.region;
 
-import static io.gridfold.region.Points.INTS;
-
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
+import io.gridfold.kernel.Kernels;
 import org.locationtech.jts.geom.Envelope;
 
 /** A rectangle of positions, in 1e-7 degrees, that includes its edges. */
@@ -84,23 +81,8 @@ public record Extent(int west, int south, int east, int north) {
 
   /** Drops the masked rows that lie outside, and says whether any is left. */
   public boolean keep(Points points, long[] mask) {
-    long left = 0;
-    for (int strip = 0; strip < points.strips(); strip++) {
-      long inside = 0;
-      for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-        IntVector lon = IntVector.fromArray(INTS, points.lonsE7, Long.SIZE * strip + lane);
-        IntVector lat = IntVector.fromArray(INTS, points.latsE7, Long.SIZE * strip + lane);
-        inside |=
-            lon.compare(VectorOperators.GE, west)
-                    .and(lon.compare(VectorOperators.LE, east))
-                    .and(lat.compare(VectorOperators.GE, south))
-                    .and(lat.compare(VectorOperators.LE, north))
-                    .toLong()
-                << lane;
-      }
-      mask[strip] &= inside;
-      left |= mask[strip];
-    }
-    return left != 0;
+    return Kernels.rows()
+        .keepWithin(
+            points.lonsE7, points.latsE7, 0, points.strips(), west, south, east, north, mask);
   }
 }

@@ -1,9 +1,6 @@
 package io.gridfold.region;
 
 import io.gridfold.env.Turn;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Some rows' positions, to be tested together. They come in strips of 64, and a mask has a word for
@@ -14,9 +11,6 @@ public final class Points {
   interface Exact {
     boolean holds(int lonE7, int latE7);
   }
-
-  static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-  static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
 
   public final int[] lonsE7;
   public final int[] latsE7;

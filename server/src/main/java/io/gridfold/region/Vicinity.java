@@ -1,12 +1,8 @@
 package io.gridfold.region;
 
-import static io.gridfold.region.Points.FLOATS;
-import static io.gridfold.region.Points.INTS;
-
+import io.gridfold.kernel.Kernels;
+import io.gridfold.kernel.RegionKernels;
 import java.util.Arrays;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
 
 /**
  * The chords of a corridor whose reach ends in one cell. They are seen from the cell's middle, with
@@ -31,8 +27,7 @@ final class Vicinity {
   /** With more chords than this, asking the tree for each row is quicker. */
   private static final int MOST_CHORDS = 1024;
 
-  private static final int TERMS = 7;
-  private static final int ONE = Float.floatToRawIntBits(1);
+  private static final int TERMS = RegionKernels.CHORD_TERMS;
   private static final float[] NO_CHORDS = {};
 
   private final Extent cell;
@@ -151,9 +146,23 @@ final class Vicinity {
     double margin = doubt + span * span * span + ROUNDING * reach + 4 * SLACK;
     int surelyIn = size > MOST_CHORDS ? 0 : square(Math.max(0, reach - margin));
     int maybeIn = size > MOST_CHORDS ? Integer.MAX_VALUE : square(reach + margin);
+    float[] frame = {(float) Vector3.RADIANS_A_UNIT, (float) sinLat, (float) cosLat};
     for (int strip = 0; strip < points.strips(); strip++) {
       if (mask[strip] != 0) {
-        keep(points, strip, surelyIn, maybeIn, mask, doubtful);
+        Kernels.regions()
+            .keepNearChords(
+                points.lonsE7,
+                points.latsE7,
+                strip,
+                cell.middleLon(),
+                cell.middleLat(),
+                frame,
+                chords,
+                size,
+                surelyIn,
+                maybeIn,
+                mask,
+                doubtful);
       }
     }
   }
@@ -161,45 +170,5 @@ final class Vicinity {
   /** As bits, which compare as the floats do. */
   private static int square(double distance) {
     return Float.floatToRawIntBits((float) (distance * distance));
-  }
-
-  private void keep(
-      Points points, int strip, int surelyIn, int maybeIn, long[] mask, long[] doubtful) {
-    int middleLon = cell.middleLon();
-    int middleLat = cell.middleLat();
-    float cos = (float) cosLat;
-    float sin = (float) sinLat;
-    float unit = (float) Vector3.RADIANS_A_UNIT;
-    long inside = 0;
-    long near = 0;
-    for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-      IntVector lon = IntVector.fromArray(INTS, points.lonsE7, Long.SIZE * strip + lane);
-      IntVector lat = IntVector.fromArray(INTS, points.latsE7, Long.SIZE * strip + lane);
-      var across = ((FloatVector) lon.sub(middleLon).convert(VectorOperators.I2F, 0)).mul(unit);
-      var up = ((FloatVector) lat.sub(middleLat).convert(VectorOperators.I2F, 0)).mul(unit);
-      FloatVector bent = across.mul(across).mul(cos / 2);
-      FloatVector x = up.mul(-sin).add(cos).mul(across);
-      FloatVector y = bent.mul(sin).add(up);
-      FloatVector z = up.mul(up).mul(-0.5f).sub(bent.mul(cos));
-      IntVector least = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-      for (int at = 0; at < TERMS * size; at += TERMS) {
-        FloatVector dx = x.sub(chords[at]);
-        FloatVector dy = y.sub(chords[at + 1]);
-        FloatVector dz = z.sub(chords[at + 2]);
-        FloatVector wayX = FloatVector.broadcast(FLOATS, chords[at + 3]);
-        FloatVector wayY = FloatVector.broadcast(FLOATS, chords[at + 4]);
-        FloatVector wayZ = FloatVector.broadcast(FLOATS, chords[at + 5]);
-        FloatVector ahead = dx.mul(wayX).add(dy.mul(wayY)).add(dz.mul(wayZ)).mul(chords[at + 6]);
-        FloatVector share = ahead.reinterpretAsInts().max(0).min(ONE).reinterpretAsFloats();
-        dx = dx.sub(share.mul(wayX));
-        dy = dy.sub(share.mul(wayY));
-        dz = dz.sub(share.mul(wayZ));
-        least = least.min(dx.mul(dx).add(dy.mul(dy)).add(dz.mul(dz)).reinterpretAsInts());
-      }
-      inside |= least.lt(surelyIn).toLong() << lane;
-      near |= least.compare(VectorOperators.LE, maybeIn).toLong() << lane;
-    }
-    doubtful[strip] = mask[strip] & near & ~inside;
-    mask[strip] &= inside;
   }
 }

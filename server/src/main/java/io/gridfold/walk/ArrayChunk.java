@@ -1,28 +1,20 @@
 package io.gridfold.walk;
 
+import io.gridfold.kernel.Kernels;
+import io.gridfold.kernel.RowKernels;
 import io.gridfold.reading.Totals;
 import io.gridfold.region.Points;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /** A chunk whose columns are ranges of plain arrays. One thread uses it at a time. */
 public abstract class ArrayChunk extends RowChunk {
   /** A vector may reach this far past the rows, so the arrays must too. */
-  public static final int SPARE_ROWS = 16;
-
-  private static final VectorSpecies<Integer> INTS =
-      IntVector.SPECIES_PREFERRED.length() > SPARE_ROWS
-          ? IntVector.SPECIES_512
-          : IntVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
+  public static final int SPARE_ROWS = RowKernels.PADDING;
 
   protected final int[] lonsE7;
   protected final int[] latsE7;
   protected final long[] timesMillis;
   protected final long[] valuesE6;
+  private final long[] found = new long[4];
   private int start;
 
   protected ArrayChunk(int[] lonsE7, int[] latsE7, long[] timesMillis, long[] valuesE6) {
@@ -41,9 +33,9 @@ public abstract class ArrayChunk extends RowChunk {
   @Override
   protected final void markBelow(int column, long limit, long[] marks) {
     switch (column) {
-      case Column.LON -> markInts(lonsE7, (int) limit, marks);
-      case Column.LAT -> markInts(latsE7, (int) limit, marks);
-      default -> markLongs(longs(column), limit, marks);
+      case Column.LON -> Kernels.rows().markBelow(lonsE7, start, rows(), (int) limit, marks);
+      case Column.LAT -> Kernels.rows().markBelow(latsE7, start, rows(), (int) limit, marks);
+      default -> Kernels.rows().markBelow(longs(column), start, rows(), limit, marks);
     }
   }
 
@@ -53,24 +45,6 @@ public abstract class ArrayChunk extends RowChunk {
       case Column.VALUE -> valuesE6;
       default -> throw new IllegalArgumentException("it has no column " + column);
     };
-  }
-
-  private void markInts(int[] fields, int limit, long[] marks) {
-    long word = 0;
-    for (int row = 0; row < rows(); row += INTS.length()) {
-      long below = IntVector.fromArray(INTS, fields, start + row).lt(limit).toLong();
-      word = Marks.append(word, row, below);
-      marks[row >>> 6] = word;
-    }
-  }
-
-  private void markLongs(long[] fields, long limit, long[] marks) {
-    long word = 0;
-    for (int row = 0; row < rows(); row += LONGS.length()) {
-      long below = LongVector.fromArray(LONGS, fields, start + row).lt(limit).toLong();
-      word = Marks.append(word, row, below);
-      marks[row >>> 6] = word;
-    }
   }
 
   @Override
@@ -95,28 +69,8 @@ public abstract class ArrayChunk extends RowChunk {
 
   @Override
   public final void addMarked(long[] marks, Totals totals, int bucket) {
-    LongVector sums = LongVector.zero(LONGS);
-    LongVector highs = sums;
-    LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
-    LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
-    for (int row = 0; row < rows(); row += LONGS.length()) {
-      // A small region holds few of a tail's rows.
-      if (marks[row >>> 6] == 0) {
-        row += Long.SIZE - LONGS.length();
-        continue;
-      }
-      VectorMask<Long> in = VectorMask.fromLong(LONGS, marks[row >>> 6] >>> row);
-      LongVector value = LongVector.fromArray(LONGS, valuesE6, start + row);
-      sums = sums.add(value, in);
-      highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
-      mins = mins.lanewise(VectorOperators.MIN, value, in);
-      maxes = maxes.lanewise(VectorOperators.MAX, value, in);
-    }
-    long sum = sums.reduceLanes(VectorOperators.ADD);
-    long highHalves = highs.reduceLanes(VectorOperators.ADD);
-    long min = mins.reduceLanes(VectorOperators.MIN);
-    long max = maxes.reduceLanes(VectorOperators.MAX);
-    totals.addHalves(bucket, Marks.count(marks, rows()), sum, highHalves, min, max);
+    Kernels.rows().total(valuesE6, start, rows(), marks, found);
+    totals.addHalves(bucket, Marks.count(marks, rows()), found[0], found[1], found[2], found[3]);
   }
 
   @Override

@@ -4,12 +4,10 @@ import static io.gridfold.walk.Column.LAT;
 import static io.gridfold.walk.Column.LON;
 import static io.gridfold.walk.Column.TIME;
 
+import io.gridfold.kernel.Kernels;
 import io.gridfold.region.Points;
 import java.util.Arrays;
 import java.util.stream.Stream;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * worked out once for all the places. One thread uses it.
  */
 final class Division {
-  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-
   /** With more lines than this across a chunk, each row looks its interval up. */
   private static final int MOST_LINES = 64;
 
@@ -130,16 +126,7 @@ final class Division {
       return;
     }
     for (int line = first + 1; line < first + chunk.counts[axis]; line++) {
-      cross(coordinates, (int) lines.edge(line), rows, stride);
-    }
-  }
-
-  private void cross(int[] coordinates, int line, int rows, int stride) {
-    for (int row = 0; row < rows; row += INTS.length()) {
-      IntVector coordinate = IntVector.fromArray(INTS, coordinates, row);
-      IntVector.fromArray(INTS, offsets, row)
-          .add(stride, coordinate.compare(VectorOperators.GE, line))
-          .intoArray(offsets, row);
+      Kernels.rows().stepPast(coordinates, rows, (int) lines.edge(line), stride, offsets);
     }
   }
 }

@@ -1,0 +1,139 @@
+package io.gridfold.kernel;
+
+import static io.gridfold.kernel.Species.INTS;
+import static io.gridfold.kernel.Species.LONGS;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The vector form, which takes a row in each lane. */
+final class VectorRowKernels implements RowKernels {
+  /** As many lanes as there are of longs. */
+  private static final VectorSpecies<Integer> ROWS =
+      VectorSpecies.of(int.class, VectorShape.forBitSize(LONGS.vectorBitSize() / 2));
+
+  /** Processors with narrower vectors lack {@code compress}, and Java's stand-in is very slow. */
+  private static final boolean COMPRESSES = LONGS.vectorBitSize() >= 256;
+
+  @Override
+  public void markBelow(int[] fields, int from, int rows, int limit, long[] marks) {
+    long word = 0;
+    for (int row = 0; row < rows; row += INTS.length()) {
+      long below = IntVector.fromArray(INTS, fields, from + row).lt(limit).toLong();
+      word = (word & ~(-1L << row)) | below << row;
+      marks[row >>> 6] = word;
+    }
+  }
+
+  @Override
+  public void markBelow(long[] fields, int from, int rows, long limit, long[] marks) {
+    long word = 0;
+    for (int row = 0; row < rows; row += LONGS.length()) {
+      long below = LongVector.fromArray(LONGS, fields, from + row).lt(limit).toLong();
+      word = (word & ~(-1L << row)) | below << row;
+      marks[row >>> 6] = word;
+    }
+  }
+
+  @Override
+  public boolean keepWithin(
+      int[] lons,
+      int[] lats,
+      int from,
+      int words,
+      int west,
+      int south,
+      int east,
+      int north,
+      long[] marks) {
+    long left = 0;
+    for (int word = 0; word < words; word++) {
+      long inside = 0;
+      for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+        IntVector lon = IntVector.fromArray(INTS, lons, from + Long.SIZE * word + lane);
+        IntVector lat = IntVector.fromArray(INTS, lats, from + Long.SIZE * word + lane);
+        inside |=
+            lon.compare(VectorOperators.GE, west)
+                    .and(lon.compare(VectorOperators.LE, east))
+                    .and(lat.compare(VectorOperators.GE, south))
+                    .and(lat.compare(VectorOperators.LE, north))
+                    .toLong()
+                << lane;
+      }
+      marks[word] &= inside;
+      left |= marks[word];
+    }
+    return left != 0;
+  }
+
+  @Override
+  public void total(long[] values, int from, int rows, long[] marks, long[] totals) {
+    LongVector sums = LongVector.zero(LONGS);
+    LongVector highs = sums;
+    LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    for (int row = 0; row < rows; row += LONGS.length()) {
+      // A small region holds few of a tail's rows.
+      if (marks[row >>> 6] == 0) {
+        row += Long.SIZE - LONGS.length();
+        continue;
+      }
+      VectorMask<Long> in = VectorMask.fromLong(LONGS, marks[row >>> 6] >>> row);
+      LongVector value = LongVector.fromArray(LONGS, values, from + row);
+      sums = sums.add(value, in);
+      highs = highs.add(value.lanewise(VectorOperators.ASHR, 32), in);
+      mins = mins.lanewise(VectorOperators.MIN, value, in);
+      maxes = maxes.lanewise(VectorOperators.MAX, value, in);
+    }
+    totals[0] = sums.reduceLanes(VectorOperators.ADD);
+    totals[1] = highs.reduceLanes(VectorOperators.ADD);
+    totals[2] = mins.reduceLanes(VectorOperators.MIN);
+    totals[3] = maxes.reduceLanes(VectorOperators.MAX);
+  }
+
+  @Override
+  public void stepPast(int[] fields, int rows, int line, int stride, int[] offsets) {
+    for (int row = 0; row < rows; row += INTS.length()) {
+      IntVector field = IntVector.fromArray(INTS, fields, row);
+      IntVector.fromArray(INTS, offsets, row)
+          .add(stride, field.compare(VectorOperators.GE, line))
+          .intoArray(offsets, row);
+    }
+  }
+
+  @Override
+  public int setAside(
+      long[] keys,
+      int[] rows,
+      int from,
+      int until,
+      int left,
+      int right,
+      long pivot,
+      long[] laterKeys,
+      int[] laterRows,
+      int later) {
+    int i = from;
+    for (; COMPRESSES && i <= until - LONGS.length(); i += LONGS.length()) {
+      LongVector someKeys = LongVector.fromArray(LONGS, keys, i);
+      IntVector someRows = IntVector.fromArray(ROWS, rows, i);
+      VectorMask<Long> late =
+          someKeys
+              .lanewise(VectorOperators.LSHL, left)
+              .lanewise(VectorOperators.ASHR, right)
+              .compare(VectorOperators.GE, pivot);
+      VectorMask<Integer> lateRows = late.cast(ROWS);
+      someKeys.compress(late.not()).intoArray(keys, i - later);
+      someRows.compress(lateRows.not()).intoArray(rows, i - later);
+      someKeys.compress(late).intoArray(laterKeys, later);
+      someRows.compress(lateRows).intoArray(laterRows, later);
+      later += late.trueCount();
+    }
+    return ScalarRowKernels.setEachAside(
+        keys, rows, i, until, left, right, pivot, laterKeys, laterRows, later);
+  }
+}
