@@ -54,6 +54,12 @@ of that name has registered a stamp of its own since. That takes most voters' di
 **Tests.** `StampsTest` ends a start at each of its disk calls in turn, by a crash and by a power loss: on a lone node, on all of three at once, and while parts or a whole folder are being set aside.
 `OldFoldersIT` opens a cluster that the real 0.4.1 wrote, and `upgraded-founder-splices-histories` mixes its parts with upgraded ones.
 
+## Recovering a fork of an earlier release
+
+Folders of 0.4.0 have no chain, so a folder that missed a deletion looks exactly like one of a fork that never made it. `recover` applied the deletion to both and exited with 0, which a checker showed on two real forks.
+Saving the dataset would bring back every deleted one whenever an old folder is given, and that was itself a bug once (`recover-revives-deleted-dataset`). Since no file can settle it, `recover` now names the folder and the dataset, and exits with 1.
+`OldFoldersIT` follows the advice in that message on folders that 0.4.1 wrote. It cannot see a retention that one fork shortened and then put back to the same finite length, since horizons differ between any two cuts.
+
 ## A late node of an earlier release
 
 **The problem.** A part with no note fits a registration with no stamp, so only its numbers were compared. Under 0.4.1 a founder's folder was put back. It was upgraded with one follower, and the other,

@@ -53,6 +53,9 @@ final class ForkSalvage {
   /** The datasets of which the newest ledger keeps less than is known to be committed. */
   private final Set<String> disputed = new TreeSet<>();
 
+  /** What each folder's ledger and identity file say. */
+  private final Map<String, List<Identity>> known = new HashMap<>();
+
   /** For each tile that has a folder, the cut of its newest checkpoint, or 0. */
   private final Map<Integer, Long> checkpoints = new HashMap<>();
 
@@ -72,7 +75,9 @@ final class ForkSalvage {
       if (stored.cut() > 0 && !stored.isDamaged()) {
         groups.put(folder.getKey(), stored.group());
       }
-      Stream.of(Identity.in(stored), inFile).filter(Objects::nonNull).forEach(identities::add);
+      List<Identity> its = Stream.of(Identity.in(stored), inFile).filter(Objects::nonNull).toList();
+      known.put(folder.getKey(), its);
+      identities.addAll(its);
       if (inFile != null) {
         filed.add(inFile);
       }
@@ -138,6 +143,24 @@ final class ForkSalvage {
   private static boolean outlasts(Dataset one, Dataset other) {
     return other.retentionMillis() != 0
         && (one.retentionMillis() == 0 || one.retentionMillis() > other.retentionMillis());
+  }
+
+  /**
+   * The datasets of which a folder would save more by itself, since only other folders know of
+   * their deletion or of a shorter retention.
+   */
+  Set<String> overruledIn(String folder) {
+    var names = new TreeSet<String>();
+    for (Identity identity : known.getOrDefault(folder, List.of())) {
+      for (Dataset own : identity.datasets()) {
+        if (!(datasets.get(own.id()) instanceof Dataset saved)
+            || outlasts(own, saved)
+            || (own.retentionMillis() == 0 && own.horizonMillis() < saved.horizonMillis())) {
+          names.add(own.name());
+        }
+      }
+    }
+    return names;
   }
 
   /** A dataset that no identity knows gets a name. One that they know to be deleted stays out. */

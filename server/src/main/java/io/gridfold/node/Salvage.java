@@ -57,6 +57,7 @@ public final class Salvage {
   private final List<String> setAside = new ArrayList<>();
   private final List<List<String>> folderNames = new ArrayList<>();
   private final List<ForkSalvage> forks = new ArrayList<>();
+  private final List<Loss> overruled = new ArrayList<>();
 
   /**
    * Takes the folders by the names that its messages give them.
@@ -84,6 +85,23 @@ public final class Salvage {
       fork.catalog().datasets().forEach(dataset -> taken.add(dataset.name()));
       forks.add(fork);
       folderNames.add(List.copyOf(disks.keySet()));
+      if (group.size() > 1) {
+        group.stream()
+            .filter(each -> each.chain.cut() == 0)
+            .forEach(each -> noteOverruled(each.name, fork.overruledIn(each.name)));
+      }
+    }
+  }
+
+  /** A folder with no chain may be of another fork, to which this one's deletions mean nothing. */
+  private void noteOverruled(String folder, Set<String> datasets) {
+    if (!datasets.isEmpty()) {
+      overruled.add(
+          Loss.uncounted(
+              ("%s holds %s, which another folder has deleted or keeps for less time, and it is too"
+                      + " old to show that they share one history. If they do not, recover it by"
+                      + " itself, and add that file with 'restore --merge'")
+                  .formatted(folder, datasets)));
     }
   }
 
@@ -127,6 +145,7 @@ public final class Salvage {
   /** Hands over the readings, and each thing that had to be left out. */
   public void read(Consumer<Export.Page> pages, Consumer<Loss> losses) {
     forks.forEach(fork -> fork.read(pages, losses));
+    overruled.forEach(losses);
     setAside.forEach(batch ->
         losses.accept(
             Loss.uncounted(

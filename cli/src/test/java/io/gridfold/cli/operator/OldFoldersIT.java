@@ -186,6 +186,25 @@ class OldFoldersIT {
     }
   }
 
+  @Test
+  void recoverNamesWhatOnlyOneSuchHistoryDroppedAndEachByItselfSavesIt() throws Exception {
+    Path forked = Path.of("src/test/folders/0.4.1-forked-deleting");
+    Path deleting = forked.resolve("node-0");
+    Path keeping = forked.resolve("node-1");
+    var both = Gridfold.run("recover", deleting, keeping, "--output", dir.resolve("both"), "--yes");
+    assertEquals(1, both.status(), both::toString);
+    assertTrue(both.out().contains("node-1 holds [speed, temperature]"), both::toString);
+
+    Gridfold.run("recover", keeping, "--output", dir.resolve("keeping"), "--yes");
+    Gridfold.run("recover", deleting, "--output", dir.resolve("deleting"), "--yes");
+    try (var cluster = TestCluster.start(dir.resolve("new"), 1)) {
+      Gridfold.run("restore", dir.resolve("keeping"), "--url", cluster.urls()).succeeded();
+      Gridfold.run("restore", dir.resolve("deleting"), "--merge", "--url", cluster.urls())
+          .succeeded();
+      assertHolds(forked, cluster, 0);
+    }
+  }
+
   private Path copy(Path release) throws IOException {
     Path copy = dir.resolve("copy");
     try (var paths = Files.walk(release)) {
