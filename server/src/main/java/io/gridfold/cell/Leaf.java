@@ -4,14 +4,16 @@ import io.gridfold.kernel.Kernels;
 import io.gridfold.region.Points;
 import io.gridfold.walk.Column;
 import io.gridfold.walk.Marks;
+import java.util.Arrays;
 
 /**
  * Reads a leaf's rows, which are in order of time and then hash. Each column is a block of {@link
  * Planes}, counted from the cell's minimum and only as wide as its bounds need, and is fetched on
  * first use. Values count in steps of their common divisor, which follows their planes. The planes
  * of time hold only its low bits, and its high ones follow as {@link Ascending}. An overview's leaf
- * has one instant and no sensors, and its wider coordinate is so ordered and stored instead. One
- * thread uses it at a time.
+ * has one instant and no sensors, and its wider coordinate is so ordered and stored instead. Tags
+ * are there only if the run has any. So are {@link Layers}, after a block with their size, if it
+ * has several. One thread uses it at a time.
  */
 final class Leaf {
   static final int LON = 0;
@@ -19,7 +21,9 @@ final class Leaf {
   static final int VALUE = 2;
   static final int TIME = 3;
   static final int SENSOR = 4;
-  static final int COLUMNS = 5;
+  static final int TAG = 5;
+  static final int LAYER = 6;
+  static final int COLUMNS = 7;
 
   private final long[][] planes = new long[COLUMNS][0];
   private final long[][] numbers = new long[COLUMNS][0];
@@ -37,6 +41,7 @@ final class Leaf {
   private long span;
   private boolean packedSensors;
   private boolean sensorsDecoded;
+  private int layers;
 
   static int widerColumn(long width, long height) {
     return width >= height ? LON : LAT;
@@ -59,8 +64,10 @@ final class Leaf {
     packedSensors = cells.sensorWords(cell) > 0;
     sensorsDecoded = false;
     if (packedSensors) {
-      offsets[COLUMNS] = offsets[SENSOR] + cells.sensorWords(cell) + 1;
+      offsets[TAG] = offsets[SENSOR] + cells.sensorWords(cell) + 1;
     }
+    place(TAG, 0, run.tagBits(), 0);
+    layers = run.layers();
   }
 
   private void placeRange(int column, long base, long range) {
@@ -185,6 +192,17 @@ final class Leaf {
     return (int) Planes.get(planes(SENSOR), strips, bits[SENSOR], row);
   }
 
+  private long[] packedLayers() {
+    if (planes[LAYER].length <= rows + Planes.PADDING) {
+      planes[LAYER] = Image.buffer(rows);
+    }
+    long[] block = planes[LAYER];
+    int offset = offsets[bits[TAG] == 0 ? TAG : LAYER];
+    image.read(offset, 1, block);
+    image.read(offset + 2, (int) block[0], block);
+    return block;
+  }
+
   /** Every row's field, valid until this column is next decoded. */
   long[] decode(int column) {
     if (numbers[column].length < 64 * strips) {
@@ -194,6 +212,14 @@ final class Leaf {
     if (column == SENSOR && packedSensors) {
       SensorCodes.unpack(planes(SENSOR), rows, bits[SENSOR], fields);
       sensorsDecoded = true;
+      return fields;
+    }
+    if ((column == TAG && bits[TAG] == 0) || (column == LAYER && layers == 1)) {
+      Arrays.fill(fields, 0);
+      return fields;
+    }
+    if (column == LAYER) {
+      Layers.unpack(packedLayers(), rows, layers, fields);
       return fields;
     }
     Planes.unpack(planes(column), strips, bits[column], Scratch.get().spare, fields);

@@ -18,6 +18,7 @@ final class LeafWriter {
   private final long[] numbers;
   private final long[] spare;
   private final long[] planes;
+  private final long[] size = Image.buffer(1);
 
   /** The column by which the present leaf's rows are sorted. */
   private int ordered = Leaf.TIME;
@@ -43,6 +44,7 @@ final class LeafWriter {
     int offset = out.offset();
     int valueBits = allButSensors(order, rows, summary);
     column(Leaf.SENSOR, order, rows, 0, (1L << sensorBits) - 1, Step.ONE);
+    tagsAndLayers(order, rows);
     siblings.addLeaf(summary, offset, valueBits);
     if (timeline != null) {
       timeline.add(fields[Leaf.TIME], fields[Leaf.VALUE], rows);
@@ -57,11 +59,9 @@ final class LeafWriter {
     int[] order = sortInTime(rows, summary);
     int offset = out.offset();
     int valueBits = allButSensors(order, rows, summary);
-    for (int row = 0; row < rows; row++) {
-      numbers[row] = fields[Leaf.SENSOR][order[row]];
-    }
-    int sensorWords = codes.pack(numbers, rows, planes);
+    int sensorWords = codes.pack(inOrder(Leaf.SENSOR, order, rows), rows, planes);
     out.block(planes, sensorWords);
+    tagsAndLayers(order, rows);
     siblings.addOldLeaf(summary, offset, valueBits, sensorWords);
   }
 
@@ -81,6 +81,25 @@ final class LeafWriter {
     int offset = out.offset();
     siblings.addOverviewLeaf(summary, offset, allButSensors(order, rows, summary));
     ordered = Leaf.TIME;
+  }
+
+  private void tagsAndLayers(int[] order, int rows) {
+    if (draft.tagBits() > 0) {
+      column(Leaf.TAG, order, rows, 0, (1L << draft.tagBits()) - 1, Step.ONE);
+    }
+    if (draft.layers().size() > 1) {
+      int words = draft.layers().pack(inOrder(Leaf.LAYER, order, rows), rows, planes);
+      size[0] = words;
+      out.block(size, 1);
+      out.block(planes, words);
+    }
+  }
+
+  private long[] inOrder(int column, int[] order, int rows) {
+    for (int row = 0; row < rows; row++) {
+      numbers[row] = fields[column][order[row]];
+    }
+    return numbers;
   }
 
   private Summary summarize(int rows) {
@@ -130,6 +149,8 @@ final class LeafWriter {
     long[] times = fields[Leaf.TIME];
     long[] values = fields[Leaf.VALUE];
     long[] codes = fields[Leaf.SENSOR];
+    long[] tags = fields[Leaf.TAG];
+    long[] layers = fields[Leaf.LAYER];
     // A short loop of its own lets many cache misses overlap.
     for (int row = 0; row < rows; row++) {
       times[row] = draft.time(draftRows[from + row]);
@@ -141,6 +162,8 @@ final class LeafWriter {
       lats[row] = Pairs.low(draft.place(source));
       values[row] = draft.value(source);
       codes[row] = draft.sensorCode(source);
+      tags[row] = draft.tag(source);
+      layers[row] = draft.layer(source);
     }
   }
 

@@ -1,7 +1,8 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Rows;
+import io.gridfold.reading.Cuts;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.walk.RowFilter;
 import java.util.Iterator;
 
@@ -26,6 +27,15 @@ public sealed interface Part permits Run, Tail {
   /** The smallest box that holds the rows. */
   Box bounds();
 
+  /** No row was first stored after this cut. */
+  long lastCut();
+
+  /** How many rows have each cut. Only a tail has them in the order of its rows. */
+  Cuts cuts();
+
+  /** No row's tags are wider. */
+  int tagBits();
+
   /** Takes readings without their sensors. */
   interface Visitor {
     void visit(int lonE7, int latE7, long timeMillis, long valueE6);
@@ -34,12 +44,14 @@ public sealed interface Part permits Run, Tail {
   /** Hands on the rows in a box, in no order. */
   void forEach(Box box, Visitor visitor);
 
-  /** The rows in a box, in small batches, some of which may be empty. */
-  Iterator<Rows> scan(Box box);
+  /**
+   * The rows in a box whose cuts are after one, in small batches, some of which may be empty. It
+   * may leave out rows that the filter does not take.
+   */
+  Iterator<StoredRows> scan(Box box, RowFilter filter, long sinceCut);
 
-  /** As {@link #scan}, but it may leave out rows that a filter does not take. */
-  default Iterator<Rows> scanNear(Box box, RowFilter filter) {
-    return scan(box);
+  default Iterator<StoredRows> scan(Box box) {
+    return scan(box, RowFilter.NONE, Cuts.EVER);
   }
 
   /** Marks the arrivals that this part holds. Only the tile's writer calls it. */

@@ -1,5 +1,6 @@
 package io.gridfold.cell;
 
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ public final class RowSet {
   final TailCells cells = new TailCells();
 
   private final RowsBuilder rows;
+  private final Cuts.Builder cuts = new Cuts.Builder();
   private final Summary extent = new Summary();
 
   /** For each chain, the number of its newest row plus one. */
@@ -32,7 +34,7 @@ public final class RowSet {
   }
 
   /** Adds the arrivals that are neither marked nor here already. They have met the sieve. */
-  public void addNew(Arrivals arrivals) {
+  public void addNew(Arrivals arrivals, Cuts theirCuts) {
     int seen = 0;
     for (int hash : arrivals.hashes()) {
       seen += heads[chain(hash)];
@@ -42,14 +44,14 @@ public final class RowSet {
     int from = 0;
     for (int row = 0; row < arrivals.size(); row++) {
       if (arrivals.isHeld(row) || arrivals.isLikely(row)) {
-        append(arrivals, from, row);
+        append(arrivals, theirCuts, from, row);
         from = arrivals.isHeld(row) || holds(arrivals, row) ? row + 1 : row;
       }
     }
-    append(arrivals, from, arrivals.size());
+    append(arrivals, theirCuts, from, arrivals.size());
   }
 
-  private void append(Arrivals arrivals, int from, int until) {
+  private void append(Arrivals arrivals, Cuts theirCuts, int from, int until) {
     if (from == until) {
       return;
     }
@@ -62,6 +64,7 @@ public final class RowSet {
       link(first + row - from, hashes[row]);
     }
     rows.add(arrivals.rows(), from, until);
+    cuts.add(theirCuts, from, until);
     extent.cover(arrivals.rows(), from, until);
   }
 
@@ -96,7 +99,7 @@ public final class RowSet {
   /** The rows so far. */
   public Tail tail() {
     long indexBytes = (long) Integer.BYTES * heads.length + (long) Long.BYTES * links.length;
-    return new Tail(rows.build(), links, extent.bounds(), indexBytes, this);
+    return new Tail(rows.build(), cuts.build(), links, extent.bounds(), indexBytes, this);
   }
 
   boolean holds(Arrivals arrivals, int row) {

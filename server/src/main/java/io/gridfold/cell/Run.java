@@ -4,13 +4,15 @@ import io.gridfold.env.Turn;
 import io.gridfold.env.Work;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
-import io.gridfold.reading.Rows;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import io.gridfold.walk.RowFilter;
 import io.gridfold.walk.Walk;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -29,12 +31,14 @@ import org.jspecify.annotations.Nullable;
  * read a run.
  */
 public final class Run implements Part {
-  /** "GFRUN", then the format version. */
-  private static final long PLAIN = 0x02_00_00_4E_55_52_46_47L;
+  /** "GFRUN". Then come a byte each for the width of tags, the layers but one, and the format. */
+  private static final long MAGIC = 0x4E_55_52_46_47L;
 
-  private static final long WITH_TIMELINES = 0x03_00_00_4E_55_52_46_47L;
-
-  private static final long WITH_PERIOD = 0x04_00_00_4E_55_52_46_47L;
+  private static final int TAG_BITS_AT = 40;
+  private static final int LAYERS_AT = 48;
+  private static final int FORMAT_AT = 56;
+  private static final int FIRST_FORMAT = 2;
+  private static final int FORMAT = 5;
 
   private static final int TRAILER_WORDS = 3;
 
@@ -46,7 +50,9 @@ public final class Run implements Part {
   private final int sensorCount;
   private final long sensorBytes;
   private final int rows;
-  private final boolean timelines;
+  private final int tagBits;
+  private final int layers;
+  private final long lastCut;
   private final Box bounds;
   private final Source source;
 
@@ -88,11 +94,13 @@ public final class Run implements Part {
     }
   }
 
-  private Run(long[] outline, Source source) {
+  private Run(long[] outline, long lastCut, Source source) {
+    this.lastCut = lastCut;
     this.outline = outline;
     this.source = source;
     int trailer = outline.length - OUTLINE_WORDS;
-    timelines = outline[trailer] == WITH_TIMELINES;
+    tagBits = (byte) (outline[trailer] >>> TAG_BITS_AT);
+    layers = 1 + (byte) (outline[trailer] >>> LAYERS_AT);
     slabs = Cells.over(outline, Pairs.low(outline[trailer + 1]));
     sensorCount = Pairs.low(outline[trailer + 2]);
     sensorBytes = outline[trailer + TRAILER_WORDS];
@@ -101,28 +109,34 @@ public final class Run implements Part {
     bounds = all.bounds();
   }
 
-  private Run(Image image) {
-    this(withSensorBytes(readOutline(image), image), new Fixed(image.name(), image.bytes()));
+  private Run(Image image, long lastCut) {
+    this(
+        withSensorBytes(readOutline(image), image),
+        lastCut,
+        new Fixed(image.name(), image.bytes()));
     sensors = dictionary(image, outline[outline.length - OUTLINE_WORDS + 2]);
   }
 
-  /** Reads what {@link #bytes} gave. The name is for errors. */
+  /** Reads what {@link #bytes} gave. The name is for errors. Only a manifest knows its last cut. */
   public static Run open(String name, MemorySegment bytes) {
-    return new Run(new Image(name, bytes));
+    return new Run(new Image(name, bytes), Long.MAX_VALUE);
   }
 
   /** The run that has this {@link #outline}. Its bytes are mapped when they are first read. */
-  public static Run outlined(long[] outline, Source source) {
-    return new Run(outline, source);
+  public static Run outlined(long[] outline, long lastCut, Source source) {
+    return new Run(outline, lastCut, source);
   }
 
   /** All but the last word, which only serves for estimates. */
   private static long[] readOutline(Image image) {
     long[] trailer = Image.buffer(TRAILER_WORDS);
     image.read(image.words() - TRAILER_WORDS - 1, TRAILER_WORDS, trailer);
-    if (trailer[0] != WITH_TIMELINES && trailer[0] != PLAIN && trailer[0] != WITH_PERIOD) {
+    long format = trailer[0] >>> FORMAT_AT;
+    if ((trailer[0] & ((1L << TAG_BITS_AT) - 1)) != MAGIC
+        || format < FIRST_FORMAT
+        || format > FORMAT) {
       throw image.damaged(
-          "expected format %x to %x but got %x".formatted(PLAIN, WITH_PERIOD, trailer[0]));
+          "expected format %d to %d but got %x".formatted(FIRST_FORMAT, FORMAT, trailer[0]));
     }
     int slabCount = Pairs.low(trailer[1]);
     long[] outline =
@@ -178,18 +192,25 @@ public final class Run implements Part {
       long slabs = image.unchecked(trailer + 1);
       Cells.mend(image, Pairs.high(slabs), Pairs.low(slabs));
     }
-    return new Run(image);
+    return new Run(image, Long.MAX_VALUE);
   }
 
   /** Ends an image whose trees have been written. */
-  static Run finish(Image.Writer out, Cells slabs, Sensors sensors, boolean timelines) {
+  static Run finish(Image.Writer out, Cells slabs, UnpackedRows draft) {
+    Sensors sensors = draft.sensors();
+    Layers layers = draft.layers();
     long[] trailer = Image.buffer(TRAILER_WORDS);
-    trailer[0] = slabs.period() >= 0 ? WITH_PERIOD : timelines ? WITH_TIMELINES : PLAIN;
+    trailer[0] =
+        MAGIC
+            | (long) draft.tagBits() << TAG_BITS_AT
+            | (layers.size() - 1L) << LAYERS_AT
+            | (long) FORMAT << FORMAT_AT;
     trailer[2] = Pairs.of(Dictionary.write(sensors, out), sensors.size());
+    layers.write(out);
     trailer[1] = Pairs.of(out.offset(), slabs.size());
     slabs.write(out);
     out.block(trailer, TRAILER_WORDS);
-    return new Run(out.finish());
+    return new Run(out.finish(), layers.lastCut());
   }
 
   public MemorySegment bytes() {
@@ -223,6 +244,37 @@ public final class Run implements Part {
     return bounds;
   }
 
+  @Override
+  public long lastCut() {
+    return lastCut;
+  }
+
+  @Override
+  public Cuts cuts() {
+    long[] table = layerTable();
+    var cuts = new Cuts.Builder();
+    for (int layer = 0; layer < layers; layer++) {
+      cuts.add(table[layer], (int) table[layers + layer]);
+    }
+    return cuts.build();
+  }
+
+  /** Each layer's cut, and then each one's number of rows. */
+  long[] layerTable() {
+    return layers == 1
+        ? new long[] {lastCut, rows}
+        : Layers.read(image(), Pairs.high(outline[outline.length - OUTLINE_WORDS + 1]), layers);
+  }
+
+  int layers() {
+    return layers;
+  }
+
+  @Override
+  public int tagBits() {
+    return tagBits;
+  }
+
   /** How many of its rows lie in a box. */
   public int rowsIn(Box box) {
     var inside = new Totals(1);
@@ -239,9 +291,9 @@ public final class Run implements Part {
     return slabs.timeMin(fullest);
   }
 
-  /** Whether it has timelines, or several slabs beyond those of early and late stragglers. */
+  /** Whether it has several slabs beyond those of early and late stragglers. */
   public boolean suitsShortWindows() {
-    return timelines || slabs.size() > 3;
+    return slabs.size() > 3;
   }
 
   public @Nullable Filter filter() {
@@ -293,20 +345,17 @@ public final class Run implements Part {
   }
 
   @Override
-  public Iterator<Rows> scan(Box box) {
-    return scanNear(box, RowFilter.NONE);
-  }
-
-  @Override
-  public Iterator<Rows> scanNear(Box box, RowFilter rowFilter) {
+  public Iterator<StoredRows> scan(Box box, RowFilter rowFilter, long sinceCut) {
     var leaves = new Leaves(this, box, rowFilter);
     var sensor = new Dictionary.Reader();
-    if (!leaves.isDone()) {
-      sensors().announce();
+    if (leaves.isDone() || lastCut <= sinceCut) {
+      return Collections.emptyIterator();
     }
+    sensors().announce();
+    long[] cuts = layerTable();
     return Stream.generate(leaves::next)
         .takeWhile(Objects::nonNull)
-        .map(leaf -> rowsIn(Objects.requireNonNull(leaf), box, sensor))
+        .map(leaf -> rowsIn(Objects.requireNonNull(leaf), box, cuts, sinceCut, sensor))
         .iterator();
   }
 
@@ -327,23 +376,30 @@ public final class Run implements Part {
     }
   }
 
-  private Rows rowsIn(Leaf leaf, Box box, Dictionary.Reader sensor) {
+  private StoredRows rowsIn(
+      Leaf leaf, Box box, long[] cuts, long sinceCut, Dictionary.Reader sensor) {
     long[] lons = leaf.decode(Leaf.LON);
     long[] values = leaf.decode(Leaf.VALUE);
     long[] lats = leaf.decode(Leaf.LAT);
     long[] times = leaf.decode(Leaf.TIME);
     long[] codes = leaf.decode(Leaf.SENSOR);
+    long[] tags = leaf.decode(Leaf.TAG);
+    long[] layerOf = leaf.decode(Leaf.LAYER);
     var found = new RowsBuilder(leaf.rows());
+    var foundCuts = new Cuts.Builder();
     for (int row = 0; row < leaf.rows(); row++) {
       int lon = (int) lons[row];
       int lat = (int) lats[row];
-      if (box.contains(lon, lat, times[row])) {
+      long cut = cuts[(int) layerOf[row]];
+      if (cut > sinceCut && box.contains(lon, lat, times[row])) {
         sensor.seek(sensors(), (int) codes[row]);
         found.add(
             sensor.bytes(), sensor.from(), sensor.length(), times[row], lat, lon, values[row]);
+        found.tagLast((int) tags[row]);
+        foundCuts.add(cut, 1);
       }
     }
-    return found.build();
+    return new StoredRows(found.build(), foundCuts.build());
   }
 
   long firstSlabNumber() {

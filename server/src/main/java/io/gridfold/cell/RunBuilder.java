@@ -26,7 +26,6 @@ public final class RunBuilder {
   private final Image.Writer out;
   private final LeafWriter leaves;
   private final @Nullable Timeline timeline;
-  private boolean anyTimeline;
 
   private RunBuilder(Workspace space, RunShape shape) {
     this.shape = shape;
@@ -79,7 +78,7 @@ public final class RunBuilder {
         draft.keep(splitter.rows(), carried);
       }
     }
-    Run run = Run.finish(out, slabs, draft.sensors(), anyTimeline);
+    Run run = Run.finish(out, slabs, draft);
     run.setFilter(filter);
     return run;
   }
@@ -131,7 +130,6 @@ public final class RunBuilder {
     children.write(out);
     if (own != null) {
       pieces.write(out);
-      anyTimeline = true;
     }
   }
 }

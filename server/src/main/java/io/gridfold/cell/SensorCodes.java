@@ -32,14 +32,12 @@ final class SensorCodes {
       int earlier = latest[(int) codes[row]] - 1 - rowsBefore;
       latest[(int) codes[row]] = rowsBefore + row + 1;
       int distance = earlier > named ? earlier - named : earlier - named + row;
-      int zeros = Planes.bits(distance) - 1;
-      if (earlier >= 0 && 2 * zeros < codeBits) {
-        long gamma = ((long) distance ^ (1L << zeros)) << (zeros + 1) | 1L << zeros;
-        put(gamma << 1 | 1, block, at);
-        at += 2 + 2 * zeros;
+      if (earlier >= 0 && BitStream.gammaBits(distance) <= codeBits) {
+        BitStream.put(BitStream.gamma(distance) << 1 | 1, block, at);
+        at += 1 + BitStream.gammaBits(distance);
         named = earlier;
       } else {
-        put(codes[row] << 1, block, at);
+        BitStream.put(codes[row] << 1, block, at);
         at += 1 + codeBits;
       }
     }
@@ -49,22 +47,17 @@ final class SensorCodes {
 
   static void unpack(long[] block, int rows, int codeBits, long[] codes) {
     for (int row = 0, named = -1, at = 0; row < rows; row++) {
-      long bits = block[at >>> 6] >>> at | block[(at >>> 6) + 1] << 1 << ~at;
+      long bits = BitStream.get(block, at);
       if ((bits & 1) == 0) {
         codes[row] = bits >>> 1 & ((1L << codeBits) - 1);
         at += 1 + codeBits;
       } else {
-        int zeros = Long.numberOfTrailingZeros(bits >>> 1);
-        named += (int) (1L << zeros | (bits >>> (zeros + 2) & ((1L << zeros) - 1)));
+        int distance = BitStream.ofGamma(bits >>> 1);
+        named += distance;
         named -= named < row ? 0 : row;
         codes[row] = codes[named];
-        at += 2 + 2 * zeros;
+        at += 1 + BitStream.gammaBits(distance);
       }
     }
-  }
-
-  private static void put(long bits, long[] block, int at) {
-    block[at >>> 6] |= bits << at;
-    block[(at >>> 6) + 1] |= bits >>> 1 >>> ~at;
   }
 }

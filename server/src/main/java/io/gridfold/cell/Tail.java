@@ -1,8 +1,11 @@
 package io.gridfold.cell;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.StoredRows;
+import io.gridfold.walk.RowFilter;
 import io.gridfold.walk.Walk;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -13,6 +16,7 @@ public final class Tail implements Part {
   private static final int BATCH_ROWS = 1024;
 
   private final Rows rows;
+  private final Cuts cuts;
 
   /** Each has a row's hash in its high half. */
   private final long[] links;
@@ -21,9 +25,10 @@ public final class Tail implements Part {
   private final long indexBytes;
   private final RowSet source;
 
-  Tail(Rows rows, long[] links, Box bounds, long indexBytes, RowSet source) {
+  Tail(Rows rows, Cuts cuts, long[] links, Box bounds, long indexBytes, RowSet source) {
     this.links = links;
     this.rows = rows;
+    this.cuts = cuts;
     this.bounds = bounds;
     this.indexBytes = indexBytes;
     this.source = source;
@@ -49,8 +54,31 @@ public final class Tail implements Part {
     return bounds;
   }
 
+  @Override
+  public long lastCut() {
+    return cuts.last();
+  }
+
+  @Override
+  public Cuts cuts() {
+    return cuts;
+  }
+
+  @Override
+  public int tagBits() {
+    int any = 0;
+    for (int row = 0; row < Math.min(rows(), rows.tags().length); row++) {
+      any |= rows.tags()[row];
+    }
+    return Planes.bits(any);
+  }
+
   public long memoryBytes() {
-    return 28L * rows.timeMillis().length + rows.sensorBytes().length + indexBytes;
+    return 28L * rows.timeMillis().length
+        + rows.sensorBytes().length
+        + 2L * rows.tags().length
+        + cuts.heapBytes()
+        + indexBytes;
   }
 
   public Rows contents() {
@@ -65,7 +93,7 @@ public final class Tail implements Part {
     return source.cells;
   }
 
-  /** The rows from one on, each with an empty sensor, to build from. */
+  /** The rows from one on, each with an empty sensor and no tags, to build from. */
   Tail withoutSensors(int from) {
     int until = rows.size();
     var nameless =
@@ -77,13 +105,19 @@ public final class Tail implements Part {
             Arrays.copyOfRange(rows.valueE6(), from, until),
             new int[until - from + 1],
             new byte[0]);
-    return new Tail(nameless, Arrays.copyOfRange(links, from, until), bounds, 0, source);
+    return new Tail(
+        nameless,
+        Cuts.of(lastCut(), until - from),
+        Arrays.copyOfRange(links, from, until),
+        bounds,
+        0,
+        source);
   }
 
   @Override
-  public Iterator<Rows> scan(Box box) {
+  public Iterator<StoredRows> scan(Box box, RowFilter filter, long sinceCut) {
     return IntStream.range(0, box.overlaps(bounds) ? Math.ceilDiv(rows(), BATCH_ROWS) : 0)
-        .mapToObj(batch -> rowsIn(box, batch * BATCH_ROWS))
+        .mapToObj(batch -> rowsIn(box, sinceCut, batch * BATCH_ROWS))
         .iterator();
   }
 
@@ -104,14 +138,21 @@ public final class Tail implements Part {
     }
   }
 
-  private Rows rowsIn(Box box, int from) {
+  private StoredRows rowsIn(Box box, long sinceCut, int from) {
     var found = new RowsBuilder(0);
-    for (int row = from; row < Math.min(rows(), from + BATCH_ROWS); row++) {
-      if (box.contains(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row])) {
-        found.add(rows, row);
+    var foundCuts = new Cuts.Builder();
+    Cuts some = cuts.range(from, Math.min(rows(), from + BATCH_ROWS));
+    for (int stretch = 0; stretch < some.stretches(); stretch++) {
+      long cut = some.cut(stretch);
+      for (int row = from + some.from(stretch); row < from + some.until(stretch); row++) {
+        if (cut > sinceCut
+            && box.contains(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row])) {
+          found.add(rows, row);
+          foundCuts.add(cut, 1);
+        }
       }
     }
-    return found.build();
+    return new StoredRows(found.build(), foundCuts.build());
   }
 
   @Override

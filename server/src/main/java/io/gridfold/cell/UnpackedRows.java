@@ -2,6 +2,7 @@ package io.gridfold.cell;
 
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.walk.RowFilter;
 import java.util.ArrayList;
@@ -28,8 +29,11 @@ final class UnpackedRows {
   private static final int VALUE = TIME + 2;
   private static final int HASH_AND_SENSOR = TIME + 3;
 
-  /** A slab, and for each sensor of its run the pair of a hash and a new code. */
-  private record Packed(Run run, int slab, long[] renamed) {
+  /** A row's layer lies above its sensor's code. */
+  private static final int CODE_BITS = Integer.SIZE - Layers.MOST_BITS;
+
+  /** A slab, with a pair of a hash and a new code for each of its run's sensors, and new layers. */
+  private record Packed(Run run, int slab, long[] renamed, int[] relayered) {
     int rows() {
       return run.slabs().count(slab);
     }
@@ -38,6 +42,12 @@ final class UnpackedRows {
   private final Sensors sensors;
   private final List<Packed> packed = new ArrayList<>();
   private long[] words = {};
+  private Layers layers = new Layers(List.of());
+  private int tagBits;
+
+  /** Used only if {@link #tagBits} is not 0. */
+  private char[] tags = {};
+
   private int size;
 
   UnpackedRows(Sensors sensors) {
@@ -48,6 +58,8 @@ final class UnpackedRows {
   void begin(List<? extends Part> parts, Box kept) {
     size = 0;
     sensors.begin(parts);
+    layers = new Layers(parts.stream().map(Part::cuts).toList());
+    tagBits = parts.stream().mapToInt(Part::tagBits).max().orElse(0);
     int loose = 0;
     for (Part part : parts) {
       loose +=
@@ -61,23 +73,32 @@ final class UnpackedRows {
         switch (part) {
           case Tail tail ->
               tail.scan(kept)
-                  .forEachRemaining(rows ->
-                      add(rows, row -> Hashes.reading(Hashes.sensor(rows, row), rows, row)));
+                  .forEachRemaining(some ->
+                      add(
+                          some.rows(),
+                          some.cuts(),
+                          row ->
+                              Hashes.reading(Hashes.sensor(some.rows(), row), some.rows(), row)));
           case Run run -> addPartOf(run, kept);
         }
         continue;
       }
       switch (part) {
-        case Tail tail -> add(tail.contents(), tail::hash);
+        case Tail tail -> add(tail.contents(), tail.cuts(), tail::hash);
         case Run run -> {
           long[] renamed = run.sensors().addTo(sensors);
+          int[] relayered = relayer(run);
           for (int slab = 0; slab < run.slabs().size(); slab++) {
-            packed.add(new Packed(run, slab, renamed));
+            packed.add(new Packed(run, slab, renamed, relayered));
           }
         }
       }
     }
     packed.sort(Comparator.comparingLong(one -> one.run.slabs().timeMax(one.slab)));
+  }
+
+  private int[] relayer(Run run) {
+    return Arrays.stream(run.layerTable(), 0, run.layers()).mapToInt(layers::of).toArray();
   }
 
   /** The rows that are unpacked, and those to come. */
@@ -96,7 +117,7 @@ final class UnpackedRows {
       var leaves = new Leaves(next.run, next.slab);
       for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
         Turn.giveWay();
-        add(leaf, next.renamed);
+        add(leaf, next.renamed, next.relayered);
       }
     }
   }
@@ -109,6 +130,9 @@ final class UnpackedRows {
     }
     size = 0;
     for (int row = kept.nextSetBit(0); row >= 0; row = kept.nextSetBit(row + 1)) {
+      if (tagBits > 0) {
+        tags[size] = tags[row];
+      }
       System.arraycopy(words, WORDS * row + TIME, words, WORDS * size++ + TIME, WORDS);
     }
   }
@@ -119,18 +143,28 @@ final class UnpackedRows {
       words =
           Arrays.copyOf(words, SKIPPED_WORDS + WORDS * Math.max(rows, capacity() + capacity() / 4));
     }
+    if (tagBits > 0 && tags.length < capacity()) {
+      tags = Arrays.copyOf(tags, capacity());
+    }
   }
 
   int capacity() {
     return words.length / WORDS;
   }
 
-  private void add(Rows rows, IntUnaryOperator hashes) {
+  private void add(Rows rows, Cuts cuts, IntUnaryOperator hashes) {
+    int stretch = 0;
+    int layer = 0;
+    int layerUntil = 0;
     for (int from = 0; from < rows.size(); from += Sensors.BATCH) {
       Turn.giveWay();
       int until = Math.min(rows.size(), from + Sensors.BATCH);
       int[] codes = sensors.number(rows.sensorBytes(), rows.sensorOffsets(), from, until);
       for (int row = from; row < until; row++) {
+        if (row == layerUntil) {
+          layer = layers.of(cuts.cut(stretch));
+          layerUntil = cuts.until(stretch++);
+        }
         long place = Pairs.of(rows.lonE7()[row], rows.latE7()[row]);
         put(
             hashes.applyAsInt(row),
@@ -138,28 +172,33 @@ final class UnpackedRows {
             rows.timeMillis()[row],
             place,
             rows.valueE6()[row]);
+        labelLast(rows.tag(row), layer);
       }
     }
   }
 
-  private void add(Leaf leaf, long[] renamed) {
+  private void add(Leaf leaf, long[] renamed, int[] relayered) {
     long[] lons = leaf.decode(Leaf.LON);
     long[] values = leaf.decode(Leaf.VALUE);
     long[] lats = leaf.decode(Leaf.LAT);
     long[] times = leaf.decode(Leaf.TIME);
     long[] codes = leaf.decode(Leaf.SENSOR);
+    long[] tagOf = leaf.decode(Leaf.TAG);
+    long[] layerOf = leaf.decode(Leaf.LAYER);
     for (int row = 0; row < leaf.rows(); row++) {
       codes[row] = renamed[(int) codes[row]];
     }
     for (int row = 0; row < leaf.rows(); row++) {
       long place = Pairs.of((int) lons[row], (int) lats[row]);
       add(codes[row], times[row], place, values[row]);
+      labelLast((int) tagOf[row], relayered[(int) layerOf[row]]);
     }
   }
 
   /** Unpacks a run's rows in a box, and numbers only the sensors that those have. */
   private void addPartOf(Run run, Box box) {
     long[] renamed = new long[run.sensorCount()];
+    int[] relayered = relayer(run);
     var known = new BitSet(renamed.length);
     var sensor = new Dictionary.Reader();
     var leaves = new Leaves(run, box, RowFilter.NONE);
@@ -170,6 +209,8 @@ final class UnpackedRows {
       long[] lats = leaf.decode(Leaf.LAT);
       long[] times = leaf.decode(Leaf.TIME);
       long[] codes = leaf.decode(Leaf.SENSOR);
+      long[] tagOf = leaf.decode(Leaf.TAG);
+      long[] layerOf = leaf.decode(Leaf.LAYER);
       for (int row = 0; row < leaf.rows(); row++) {
         if (box.contains((int) lons[row], (int) lats[row], times[row])) {
           int code = (int) codes[row];
@@ -180,6 +221,7 @@ final class UnpackedRows {
             sensors.add(sensor.bytes(), ends, 1, renamed, code);
           }
           add(renamed[code], times[row], Pairs.of((int) lons[row], (int) lats[row]), values[row]);
+          labelLast((int) tagOf[row], relayered[(int) layerOf[row]]);
         }
       }
     }
@@ -196,6 +238,21 @@ final class UnpackedRows {
     words[at + PLACE] = place;
     words[at + VALUE] = value;
     words[at + HASH_AND_SENSOR] = Pairs.of(hash, code);
+  }
+
+  private void labelLast(int tag, int layer) {
+    words[WORDS * (size - 1) + HASH_AND_SENSOR] |= (long) layer << CODE_BITS;
+    if (tagBits > 0) {
+      tags[size - 1] = (char) tag;
+    }
+  }
+
+  Layers layers() {
+    return layers;
+  }
+
+  int tagBits() {
+    return tagBits;
   }
 
   int size() {
@@ -227,6 +284,14 @@ final class UnpackedRows {
   }
 
   int sensorCode(int row) {
-    return Pairs.low(words[WORDS * row + HASH_AND_SENSOR]);
+    return Pairs.low(words[WORDS * row + HASH_AND_SENSOR]) & ((1 << CODE_BITS) - 1);
+  }
+
+  int layer(int row) {
+    return Pairs.low(words[WORDS * row + HASH_AND_SENSOR]) >>> CODE_BITS;
+  }
+
+  int tag(int row) {
+    return tagBits == 0 ? 0 : tags[row];
   }
 }

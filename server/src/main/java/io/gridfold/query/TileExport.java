@@ -9,7 +9,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
 import io.gridfold.peer.BulkCalls;
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.tile.TileMessage.EndRead;
 import io.gridfold.tile.TileMessage.KeepRead;
 import io.gridfold.tile.TileMessage.NextPage;
@@ -152,7 +152,7 @@ final class TileExport implements Export {
           .loop()
           .offload(
               context.env().heavy(),
-              () -> RowsCodec.decode(reply.rows()),
+              () -> StoredRows.decode(reply.rows()),
               rows -> future.complete(Optional.of(new Page(scan.dataset, rows))));
     }
   }

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param sensorOffsets row {@code i}'s sensor is the UTF-8 text in {@code sensorBytes} from {@code
  *     sensorOffsets[i]} up to {@code sensorOffsets[i + 1]}; the first offset is 0
+ * @param tags each row's tags in 16 bits, which are no part of its identity; empty if all are 0
  */
 public record Rows(
     int size,
@@ -16,9 +17,23 @@ public record Rows(
     int[] lonE7,
     long[] valueE6,
     int[] sensorOffsets,
-    byte[] sensorBytes) {
+    byte[] sensorBytes,
+    char[] tags) {
   public static final int MAX_SENSOR_BYTES = 64;
+  static final char[] NO_TAGS = {};
   public static final Rows NONE = new RowsBuilder(0).build();
+
+  /** Rows with no tags. */
+  public Rows(
+      int size,
+      long[] timeMillis,
+      int[] latE7,
+      int[] lonE7,
+      long[] valueE6,
+      int[] sensorOffsets,
+      byte[] sensorBytes) {
+    this(size, timeMillis, latE7, lonE7, valueE6, sensorOffsets, sensorBytes, NO_TAGS);
+  }
 
   /**
    * The rows for a batch that is kept: just under a power of two. The collector gives an array of
@@ -49,12 +64,16 @@ public record Rows(
     return sensorOffsets[row + 1] - sensorOffsets[row];
   }
 
+  public int tag(int row) {
+    return tags.length == 0 ? 0 : tags[row];
+  }
+
   public String sensor(int row) {
     return new String(sensorBytes, sensorOffsets[row], sensorLength(row), StandardCharsets.UTF_8);
   }
 
   /** About how much memory the rows take. */
   public int heapBytes() {
-    return 28 * size + sensorOffsets[size];
+    return (tags.length == 0 ? 28 : 30) * size + sensorOffsets[size];
   }
 }

@@ -12,6 +12,7 @@ public final class RowsBuilder {
   private long[] valueE6;
   private int[] sensorOffsets;
   private byte[] sensorBytes;
+  private char[] tags = Rows.NO_TAGS;
 
   public RowsBuilder(int expectedRows) {
     this(expectedRows, expectedRows * 18);
@@ -57,6 +58,21 @@ public final class RowsBuilder {
         rows.latE7()[row],
         rows.lonE7()[row],
         rows.valueE6()[row]);
+    tagLast(rows.tag(row));
+  }
+
+  /** Gives the row that was just added its tags. */
+  public void tagLast(int tag) {
+    if (tag != 0) {
+      tags()[size - 1] = (char) tag;
+    }
+  }
+
+  private char[] tags() {
+    if (tags.length == 0) {
+      tags = new char[timeMillis.length];
+    }
+    return tags;
   }
 
   /** Adds a range of rows, a column at a time. */
@@ -70,6 +86,9 @@ public final class RowsBuilder {
     System.arraycopy(rows.lonE7(), from, lonE7, size, count);
     System.arraycopy(rows.valueE6(), from, valueE6, size, count);
     System.arraycopy(rows.sensorBytes(), offsets[from], sensorBytes, sensorOffsets[size], length);
+    if (rows.tags().length > 0) {
+      System.arraycopy(rows.tags(), from, tags(), size, count);
+    }
     int shift = sensorOffsets[size] - offsets[from];
     for (int i = 1; i <= count; i++) {
       sensorOffsets[size + i] = offsets[from + i] + shift;
@@ -79,7 +98,7 @@ public final class RowsBuilder {
 
   /** The rows so far, without a copy. Adding more does not change them. */
   public Rows build() {
-    return new Rows(size, timeMillis, latE7, lonE7, valueE6, sensorOffsets, sensorBytes);
+    return new Rows(size, timeMillis, latE7, lonE7, valueE6, sensorOffsets, sensorBytes, tags);
   }
 
   private void makeRoom(int moreRows, int moreBytes) {
@@ -99,5 +118,6 @@ public final class RowsBuilder {
     lonE7 = Arrays.copyOf(lonE7, capacity);
     valueE6 = Arrays.copyOf(valueE6, capacity);
     sensorOffsets = Arrays.copyOf(sensorOffsets, capacity + 1);
+    tags = tags.length == 0 ? tags : Arrays.copyOf(tags, capacity);
   }
 }

@@ -12,6 +12,7 @@ import io.gridfold.env.Work;
 import io.gridfold.hot.HotVersion;
 import io.gridfold.piece.TilePieces;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayDeque;
@@ -108,7 +109,8 @@ final class Contents {
     return !retained.equals(before);
   }
 
-  Version add(long newCut, boolean ends, List<Rows> offered) {
+  /** The cuts are those of the offered rows, in order. */
+  Version add(long newCut, boolean ends, List<Rows> offered, Cuts cuts) {
     int offeredRows = offered.stream().mapToInt(Rows::size).sum();
     Work.ROW_ADDED.count(offeredRows);
     Before before = beginAdd(newCut, offeredRows);
@@ -125,8 +127,8 @@ final class Contents {
       var closed = new ArrayList<Tail>();
       int newRows = 0;
       // Each batch is let go once it is copied, or a large add would hold its rows three times.
-      while (!batches.isEmpty()) {
-        newRows += append(batches.removeFirst(), before.version, closed);
+      for (int from = 0; batches.poll() instanceof Arrivals batch; from += batch.size()) {
+        newRows += append(batch, cuts.range(from, from + batch.size()), before.version, closed);
       }
       Tail tail = open == null ? null : open.tail();
       synchronized (this) {
@@ -178,7 +180,7 @@ final class Contents {
   }
 
   /** Returns how many of the rows were new. */
-  private int append(Arrivals batch, Version before, List<Tail> closed) {
+  private int append(Arrivals batch, Cuts cuts, Version before, List<Tail> closed) {
     int tailRows = node.settings.tailRows();
     if (open != null && open.size() + batch.size() > tailRows) {
       closed.add(open.tail());
@@ -192,7 +194,7 @@ final class Contents {
     }
     RowSet rows = open != null ? open : new RowSet(Math.max(spareRows(before), batch.size()));
     int held = rows.size();
-    rows.addNew(batch);
+    rows.addNew(batch, cuts);
     node.repeatedRows.accept(batch.size() - (rows.size() - held));
     open = rows;
     return rows.size() - held;

@@ -194,7 +194,8 @@ final class Folder {
     String name = Manifest.Entry.name(number);
     long bytes = run.bytes().byteSize();
     int crc = new Checkpoint.File(name, bytes, run).writeTo(disk, path);
-    Segment segment = open(new Manifest.Entry(number, bytes, crc, run.outline(), byPlace));
+    Segment segment =
+        open(new Manifest.Entry(number, bytes, crc, run.outline(), byPlace, run.lastCut()));
     segment.run().setFilter(run.filter());
     // Reads its end back, and spares the first query the wait.
     DamagedFileException.whileMapped(segment.run()::bytes);
@@ -208,7 +209,7 @@ final class Folder {
 
   private Segment open(Manifest.Entry file) {
     MappedFile mapped = mappings.file(path, file.number());
-    var segment = new Segment(file, Run.outlined(outline(file), mapped), mapped);
+    var segment = new Segment(file, Run.outlined(outline(file), file.lastCut(), mapped), mapped);
     opened.put(file.number(), segment);
     return segment;
   }

@@ -19,15 +19,22 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
    *
    * @param outline see {@link io.gridfold.cell.Run#outline}; null in a manifest from before 0.4.0
    * @param byPlace whether a {@link Regrouping} wrote it, so that it is merged no more
+   * @param lastCut no row in it was first stored after this cut
    */
   record Entry(
       @JsonProperty("number") long number,
       @JsonProperty("bytes") long bytes,
       @JsonProperty("crc32c") int crc32c,
       @JsonProperty("outline") @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] outline,
-      @JsonProperty("byPlace") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPlace) {
+      @JsonProperty("byPlace") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPlace,
+      @JsonProperty("lastCut") long lastCut) {
     Entry with(long newNumber, long @Nullable [] newOutline) {
-      return new Entry(newNumber, bytes, crc32c, newOutline, byPlace);
+      return new Entry(newNumber, bytes, crc32c, newOutline, byPlace, lastCut);
+    }
+
+    /** An entry from before 0.5.0 has no last cut, and takes its manifest's. */
+    private Entry storedBy(long cut) {
+      return lastCut != 0 ? this : new Entry(number, bytes, crc32c, outline, byPlace, cut);
     }
 
     String name() {
@@ -52,6 +59,8 @@ record Manifest(@JsonProperty("cut") long cut, @JsonProperty("segments") List<En
     if (body.length == 0 || ByteBuffer.wrap(bytes).getInt(body.length) != Checksums.crc32c(body)) {
       throw new DamagedFileException(path, "it fails its checksum");
     }
-    return Stored.decode(body, Manifest.class);
+    Manifest stored = Stored.decode(body, Manifest.class);
+    return new Manifest(
+        stored.cut, stored.segments.stream().map(file -> file.storedBy(stored.cut)).toList());
   }
 }

@@ -3,8 +3,9 @@ package io.gridfold.store;
 import io.gridfold.cell.Part;
 import io.gridfold.env.Turn;
 import io.gridfold.reading.Box;
-import io.gridfold.reading.Rows;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.RowsBuilder;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.walk.RowFilter;
 import java.util.Collections;
 import java.util.Iterator;
@@ -19,11 +20,17 @@ final class PartsCursor implements TileVersion.Cursor {
   private final Iterator<Part> parts;
   private final Box box;
   private final RowFilter filter;
-  private Iterator<Rows> batches = Collections.emptyIterator();
-  private Rows batch = Rows.NONE;
-  private int row;
+  private final long sinceCut;
+  private Iterator<StoredRows> batches = Collections.emptyIterator();
+  private StoredRows batch = StoredRows.NONE;
 
-  PartsCursor(Version version, Box box, RowFilter filter) {
+  /** The batch's rows that the filter takes, and how many of them have been given out. */
+  private int[] taken = {};
+
+  private int given;
+
+  PartsCursor(Version version, Box box, RowFilter filter, long sinceCut) {
+    this.sinceCut = sinceCut;
     this.filter = filter;
     segments = version.segments();
     parts = version.parts().iterator();
@@ -31,30 +38,32 @@ final class PartsCursor implements TileVersion.Cursor {
   }
 
   @Override
-  public @Nullable Rows next(int maxRows) {
-    return segments.<@Nullable Rows>read(() -> read(maxRows));
+  public @Nullable StoredRows nextStored(int maxRows) {
+    return segments.<@Nullable StoredRows>read(() -> read(maxRows));
   }
 
-  private @Nullable Rows read(int maxRows) {
+  private @Nullable StoredRows read(int maxRows) {
     var page = new RowsBuilder(0);
+    var cuts = new Cuts.Builder();
     long leftOut = 0;
     while (page.size() < Math.max(1, maxRows)) {
-      if (row < batch.size()) {
-        page.add(batch, row++);
+      if (given < taken.length) {
+        cuts.add(batch.cuts().ofRow(taken[given]), 1);
+        page.add(batch.rows(), taken[given++]);
       } else if (leftOut > (long) MOST_LEFT_OUT * maxRows) {
-        return page.build();
+        return new StoredRows(page.build(), cuts.build());
       } else if (batches.hasNext()) {
         Turn.giveWay();
-        Rows near = batches.next();
-        batch = filter.select(near);
-        leftOut += near.size() - batch.size();
-        row = 0;
+        batch = batches.next();
+        taken = filter.select(batch.rows());
+        leftOut += batch.rows().size() - taken.length;
+        given = 0;
       } else if (parts.hasNext()) {
-        batches = parts.next().scanNear(box, filter);
+        batches = parts.next().scan(box, filter, sinceCut);
       } else {
         break;
       }
     }
-    return page.size() == 0 ? null : page.build();
+    return page.size() == 0 ? null : new StoredRows(page.build(), cuts.build());
   }
 }

@@ -2,7 +2,9 @@ package io.gridfold.store;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.StoredRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,9 +42,18 @@ final class Store implements TileStore {
     add(cut, false, rows);
   }
 
+  @Override
+  public void takeOver(StoredRows rows) {
+    add(0, true, List.of(rows.rows()), rows.cuts());
+  }
+
   private TileVersion add(long cut, boolean ends, List<Rows> rows) {
+    return add(cut, ends, rows, Cuts.of(cut, rows.stream().mapToInt(Rows::size).sum()));
+  }
+
+  private TileVersion add(long cut, boolean ends, List<Rows> rows, Cuts cuts) {
     try {
-      return contents.add(cut, ends, rows);
+      return contents.add(cut, ends, rows, cuts);
     } finally {
       Contents.Snapshot now = contents.snapshot();
       if ((now.mark() != null && !now.mark().settled())

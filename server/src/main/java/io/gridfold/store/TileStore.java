@@ -2,6 +2,7 @@ package io.gridfold.store;
 
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.StoredRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,12 @@ public interface TileStore {
    * by writing segments that no manifest names, and gives the durable state as it was.
    */
   void addSome(long cut, List<Rows> rows);
+
+  /**
+   * Adds rows from another store, which keep their cuts, before any others are added. The store
+   * stays at cut 0, so a checkpoint of a part is never taken for the whole.
+   */
+  void takeOver(StoredRows rows);
 
   /** Whether some segments wait for a checkpoint between cuts. Until then none are merged. */
   boolean hasSpilled();

@@ -3,9 +3,11 @@ package io.gridfold.store;
 import io.gridfold.env.Hold;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Cuts;
 import io.gridfold.reading.PieceCells;
 import io.gridfold.reading.Rows;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.reading.Totals;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,12 @@ public interface TileVersion {
   /** Pages through readings. One thread uses it at a time. */
   interface Cursor {
     /** About this many more rows, or null after the last. Under a selection, there may be none. */
-    @Nullable Rows next(int maxRows);
+    @Nullable StoredRows nextStored(int maxRows);
+
+    /** The same, without their cuts. */
+    default @Nullable Rows next(int maxRows) {
+      return nextStored(maxRows) instanceof StoredRows page ? page.rows() : null;
+    }
   }
 
   /** Keeps it whole. Throws {@link OutdatedException} if it is too late. */
@@ -36,8 +43,15 @@ public interface TileVersion {
     return false;
   }
 
-  /** The selection has one region at most. */
-  Cursor scan(Box box, Selection selection);
+  /**
+   * Every such reading that was first stored after a cut, and perhaps some older ones. The
+   * selection has one region at most.
+   */
+  Cursor scan(Box box, Selection selection, long sinceCut);
+
+  default Cursor scan(Box box, Selection selection) {
+    return scan(box, selection, Cuts.EVER);
+  }
 
   default Cursor scan(Box box) {
     return scan(box, Selection.ALL);

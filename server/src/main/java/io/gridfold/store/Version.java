@@ -153,8 +153,8 @@ record Version(
   }
 
   @Override
-  public Cursor scan(Box box, Selection selection) {
-    return new PartsCursor(this, box, RowFilter.of(selection));
+  public Cursor scan(Box box, Selection selection, long sinceCut) {
+    return new PartsCursor(this, box, RowFilter.of(selection), sinceCut);
   }
 
   @Override

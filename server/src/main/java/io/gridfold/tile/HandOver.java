@@ -7,7 +7,7 @@ import io.gridfold.env.DiskFullException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Tile;
-import io.gridfold.reading.Rows;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.store.TileStore;
 import java.util.List;
 
@@ -48,7 +48,7 @@ final class HandOver {
             export.next(),
             page -> {
               if (page.isPresent()) {
-                add(export, store, page.get().rows());
+                add(export, store, page.get().stored());
                 return;
               }
               export.close();
@@ -63,13 +63,14 @@ final class HandOver {
             this::fail);
   }
 
-  /** Rows go in at cut 0, so a checkpoint of a part is never taken for the whole. */
-  private void add(Export export, TileStore store, Rows rows) {
+  private void add(Export export, TileStore store, StoredRows rows) {
     attempt.onDisk(
-        () -> store.add(0, List.of(rows)),
-        _ -> {
-          if (store.size().memoryBytes()
-              > context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 12) {
+        () -> {
+          store.takeOver(rows);
+          return store.size();
+        },
+        size -> {
+          if (size.memoryBytes() > context.tuning().bytesFor(HeapShare.UNSEALED_ROWS) / 12) {
             context.loop().after(store.checkpoint(), _ -> next(export, store), this::fail);
           } else {
             next(export, store);

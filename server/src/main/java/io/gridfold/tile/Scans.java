@@ -9,9 +9,8 @@ import io.gridfold.env.Tuning;
 import io.gridfold.env.Turn;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
-import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsCodec;
 import io.gridfold.reading.Selection;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.store.OutdatedException;
 import io.gridfold.store.TileVersion;
 import io.gridfold.tile.TileMessage.NextPage;
@@ -251,8 +250,8 @@ final class Scans {
         Selection selection = Objects.requireNonNullElse(pinned.share().scanned(), Selection.ALL);
         scan.cursor = pinned.version().scan(pinned.share().clip(), selection);
       }
-      Rows rows = scan.cursor.next(context.tuning().pageBytes() / ROW_BYTES);
-      return rows == null ? new byte[0] : RowsCodec.encode(rows);
+      StoredRows rows = scan.cursor.nextStored(context.tuning().pageBytes() / ROW_BYTES);
+      return rows == null ? new byte[0] : rows.encode();
     } catch (DamagedFileException damage) {
       context.loop().execute(() -> pinned.onDamage().accept(damage));
       return null;

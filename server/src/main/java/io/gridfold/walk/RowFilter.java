@@ -1,7 +1,6 @@
 package io.gridfold.walk;
 
 import io.gridfold.reading.Rows;
-import io.gridfold.reading.RowsBuilder;
 import io.gridfold.reading.Selection;
 import io.gridfold.region.Digest;
 import io.gridfold.region.Extent;
@@ -144,16 +143,10 @@ public final class RowFilter {
     return takesAll() || count == 0 ? count : ChunkScan.get().keep(this, rows, listed, count);
   }
 
-  /** The same for all of so many rows. */
-  public Rows select(Rows rows) {
-    if (takesAll()) {
-      return rows;
-    }
+  /** The numbers of the rows that it takes. */
+  public int[] select(Rows rows) {
     int[] listed = IntStream.range(0, rows.size()).toArray();
-    int count = keep(rows, listed, listed.length);
-    var kept = new RowsBuilder(count);
-    Arrays.stream(listed, 0, count).forEach(row -> kept.add(rows, row));
-    return kept.build();
+    return takesAll() ? listed : Arrays.copyOf(listed, keep(rows, listed, listed.length));
   }
 
   /** Equal for filters with equal regions and conditions, and for no others. */

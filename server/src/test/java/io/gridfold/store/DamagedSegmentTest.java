@@ -68,7 +68,7 @@ class DamagedSegmentTest {
     withEachBitFlipped(bit -> {
       var read = new ArrayList<Reading>();
       try {
-        run.scan(Box.ALL).forEachRemaining(rows -> addTo(read, rows));
+        run.scan(Box.ALL).forEachRemaining(rows -> addTo(read, rows.rows()));
         assertEquals(ROWS, read.size(), "bit " + bit);
       } catch (DamagedFileException refused) {
         assertTrue(refused.getMessage().startsWith(PATH));

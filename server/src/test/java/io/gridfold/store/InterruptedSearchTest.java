@@ -110,8 +110,8 @@ class InterruptedSearchTest {
       }
 
       @Override
-      public Cursor scan(Box box, Selection selection) {
-        return version.scan(box, selection);
+      public Cursor scan(Box box, Selection selection, long sinceCut) {
+        return version.scan(box, selection, sinceCut);
       }
     };
   }

@@ -124,8 +124,8 @@ class PeriodTest {
         run.scan(Box.ALL)
             .forEachRemaining(rows ->
                 assertTrue(
-                    IntStream.range(0, rows.size())
-                        .allMatch(row -> rig.held.contains(Reading.of(rows, row)))));
+                    IntStream.range(0, rows.rows().size())
+                        .allMatch(row -> rig.held.contains(Reading.of(rows.rows(), row)))));
       } catch (DamagedFileException _) {
         refused++;
       }

@@ -10,6 +10,7 @@ import io.gridfold.ledger.LedgerView;
 import io.gridfold.ledger.Tile;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Rows;
+import io.gridfold.reading.Selection;
 import io.gridfold.sim.check.Invariant;
 import io.gridfold.sim.check.Reading;
 import io.gridfold.sim.cluster.Cluster;
@@ -155,6 +156,28 @@ public final class Audit implements Member.Watcher {
     if (readings.size() > 1) {
       throw Invariant.REPLICAS_AGREE.broken(readings.values() + " differ in " + tile);
     }
+  }
+
+  public long cut() {
+    return Objects.requireNonNull(count).ledger().cut();
+  }
+
+  /** What the files of each tile's replica with this number give as stored since a cut. */
+  public List<String> storedSince(long cut, int replica) {
+    LedgerView ledger = Objects.requireNonNull(count).ledger();
+    var readings = new ArrayList<String>();
+    ledger
+        .map()
+        .tiles()
+        .forEach(tile -> {
+          if (!tile.isPlanned()
+              && named(tile.replicas().get(replica)).getLast().open(tile.id())
+                  instanceof TileStore store) {
+            Box kept = CoverAudit.counted(ledger.map().datasetOf(tile), tile);
+            readings.addAll(list(store.current().scan(kept, Selection.ALL, cut)));
+          }
+        });
+    return readings;
   }
 
   private static List<String> list(TileVersion.Cursor cursor) {

@@ -1,0 +1,36 @@
+package io.gridfold.reading;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Rows out of a store, and by which cut each had been stored. */
+public record StoredRows(Rows rows, Cuts cuts) {
+  public static final StoredRows NONE = of(Rows.NONE, 0);
+
+  public static StoredRows of(Rows rows, long cut) {
+    return new StoredRows(rows, Cuts.of(cut, rows.size()));
+  }
+
+  /** For another node. These bytes are never stored. */
+  public byte[] encode() {
+    byte[] body = RowsCodec.encode(rows);
+    int stretches = cuts.stretches();
+    var out =
+        ByteBuffer.allocate(Integer.BYTES + stretches * (Long.BYTES + Integer.BYTES) + body.length);
+    out.putInt(stretches);
+    for (int stretch = 0; stretch < stretches; stretch++) {
+      out.putLong(cuts.cut(stretch)).putInt(cuts.rows(stretch));
+    }
+    return out.put(body).array();
+  }
+
+  public static StoredRows decode(byte[] bytes) {
+    var in = ByteBuffer.wrap(bytes);
+    var cuts = new Cuts.Builder();
+    for (int left = in.getInt(); left > 0; left--) {
+      cuts.add(in.getLong(), in.getInt());
+    }
+    return new StoredRows(
+        RowsCodec.decode(Arrays.copyOfRange(bytes, in.position(), bytes.length)), cuts.build());
+  }
+}
