@@ -6,12 +6,12 @@ import io.gridfold.control.ControlMessage.TellReach;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
-import io.gridfold.intake.BatchGap;
 import io.gridfold.ledger.Change;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.Entry;
 import io.gridfold.ledger.LeaderMessage;
+import io.gridfold.ledger.Linger;
 import io.gridfold.ledger.StreamInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public final class Sequencer {
   private final PendingReports reports;
 
   private final Absences absences;
-  private final BatchGap gap;
+  private final Linger linger;
   private final SlowLeader slowLeader;
   private final Pacer ticker;
   private List<NodeId> voters = List.of();
@@ -40,7 +40,7 @@ public final class Sequencer {
   private long cutAtNanos;
   private @Nullable Long timerAtNanos;
 
-  public Sequencer(Context context, Consensus consensus, BatchGap gap) {
+  public Sequencer(Context context, Consensus consensus) {
     this.context = context;
     this.consensus = consensus;
     downVoters = new DownVoters(context);
@@ -48,7 +48,7 @@ public final class Sequencer {
 
     absences = new Absences(context);
     slowLeader = new SlowLeader(context.tuning());
-    this.gap = gap;
+    linger = new Linger(context.nowNanos());
     cutAtNanos = context.nowNanos() - Tuning.SECONDS;
     ticker = new Pacer(context.loop(), () -> Controller.TICK_NANOS, this::tick);
   }
@@ -80,6 +80,9 @@ public final class Sequencer {
 
   private void onReport(LeaderMessage.Report report) {
     report.chunks().forEach(reports::add);
+    if (report.onBeat()) {
+      linger.onArrival(context.nowNanos());
+    }
     if (!report.chunks().isEmpty()
         && context.map().stream(report.chunks().getFirst().key().stream())
             instanceof StreamInfo stream
@@ -134,10 +137,7 @@ public final class Sequencer {
   }
 
   private long dueNanos() {
-    long gapNanos = gap.nanos(context.view().cutGapNanos());
-    return context.view().hasBeat()
-        ? reports.beatNanos(cutAtNanos, gapNanos)
-        : cutAtNanos + gapNanos;
+    return linger.delay(reports.beatNanos(cutAtNanos, context.view().cutGapNanos()));
   }
 
   private void onTimer(long dueNanos) {

@@ -15,11 +15,18 @@ import org.agrona.collections.IntArrayList;
  * Requests of one flow that travel together, their rows joined and then grouped by tile, so that
  * tiny requests cost little from here on.
  */
-record Batch(int dataset, List<Write> writes, Chunk requests, TileSet tiles, int unknownFromTile) {
+record Batch(
+    int dataset,
+    List<Write> writes,
+    Chunk requests,
+    TileSet tiles,
+    int unknownFromTile,
+    boolean onBeat) {
   private static final int MIN_PART_ROWS = 16;
 
   /** Encodes and routes the requests. It takes time, so it runs off the main loop. */
-  static Batch of(int dataset, List<Write> writes, Tiling tiling, int unknownFromTile) {
+  static Batch of(
+      int dataset, List<Write> writes, Tiling tiling, int unknownFromTile, boolean onBeat) {
     var parts = new ArrayList<Chunk.Part>();
     var tiles = new BitSet();
     Rows rows = Rows.join(writes.stream().map(Write::rows).toList());
@@ -30,7 +37,7 @@ record Batch(int dataset, List<Write> writes, Chunk requests, TileSet tiles, int
         parts.add(new Chunk.Part(dataset, RowsCodec.encode(rows, some)));
       }
     }
-    return new Batch(dataset, writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile);
+    return new Batch(dataset, writes, new Chunk(parts), TileSet.of(tiles), unknownFromTile, onBeat);
   }
 
   /**
@@ -76,7 +83,7 @@ record Batch(int dataset, List<Write> writes, Chunk requests, TileSet tiles, int
   }
 
   Append append(long id, int stream) {
-    return new Append(id, stream, flow(), requests, tiles, unknownFromTile);
+    return new Append(id, stream, flow(), requests, tiles, unknownFromTile, onBeat);
   }
 
   Flow flow() {

@@ -11,9 +11,17 @@ import java.util.List;
 public sealed interface IntakeMessage extends Message {
   /**
    * Whole requests for a stream's writer, with the tiles that they touch as in a {@link ChunkRef}.
+   *
+   * @param onBeat whether other gateways are sending theirs just now; see {@link BatchTimer}
    */
   record Append(
-      long batch, int stream, Flow flow, Chunk requests, TileSet tiles, int unknownFromTile)
+      long batch,
+      int stream,
+      Flow flow,
+      Chunk requests,
+      TileSet tiles,
+      int unknownFromTile,
+      boolean onBeat)
       implements IntakeMessage {
     @Override
     public int bulkBytes() {

@@ -31,8 +31,9 @@ final class PrefixChooser {
       rest(nowNanos);
     }
 
+    /** Each rest is as long as all before it, since a try delays a whole beat's writes. */
     void rest(long nowNanos) {
-      restsUntilNanos = nowNanos + TRY_AGAIN.nanosAfter(nowNanos - sinceNanos);
+      restsUntilNanos = nowNanos + TRY_AGAIN.nanosAfter(3 * (nowNanos - sinceNanos));
     }
   }
 

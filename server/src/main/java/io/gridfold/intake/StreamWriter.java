@@ -43,6 +43,7 @@ final class StreamWriter {
     long madeAtNanos;
     long sentAtNanos;
     long syncNanos;
+    boolean onBeat;
     boolean reported;
 
     Unconfirmed(ChunkRef ref, Chunk chunk, Map<Sender, FlowQueue.Debt> senders) {
@@ -75,6 +76,9 @@ final class StreamWriter {
 
   void append(Sender sender, Append append) {
     if (!isInAChunk(sender)) {
+      if (append.onBeat()) {
+        chunker.linger();
+      }
       credits.offer(sender, append);
     }
   }
@@ -123,12 +127,14 @@ final class StreamWriter {
     var senders = new LinkedHashMap<Sender, FlowQueue.Debt>();
     var tiles = new BitSet();
     int unknownFromTile = Integer.MAX_VALUE;
+    boolean onBeat = false;
     for (WriterCredits.Taken next : credits.take(4L * context.tuning().pageBytes())) {
       Append append = next.append();
       senders.put(next.sender(), next.debt());
       parts.addAll(append.requests().parts());
       append.tiles().addTo(tiles);
       unknownFromTile = Math.min(unknownFromTile, append.unknownFromTile());
+      onBeat |= append.onBeat();
     }
     if (parts.isEmpty()) {
       return;
@@ -143,6 +149,7 @@ final class StreamWriter {
                 unknownFromTile),
             chunk,
             senders);
+    made.onBeat = onBeat;
     made.madeAtNanos = context.nowNanos();
     made.sentAtNanos = made.madeAtNanos;
     uncommitted.put(nextIndex++, made);
@@ -177,6 +184,7 @@ final class StreamWriter {
   void report(boolean again) {
     var refs = new ArrayList<ChunkRef>();
     long syncNanos = 0;
+    boolean onBeat = false;
     for (Unconfirmed chunk : uncommitted.values()) {
       if (!isDurable(chunk)) {
         break;
@@ -186,11 +194,12 @@ final class StreamWriter {
         chunk.reported = true;
         refs.add(chunk.ref);
         syncNanos = chunk.syncNanos;
+        onBeat = chunk.onBeat;
       }
     }
     NodeId leader = context.view().leader();
     if (!refs.isEmpty() && leader != null) {
-      context.send(leader, new Report(refs, syncNanos));
+      context.send(leader, new Report(refs, syncNanos, onBeat));
     }
   }
 

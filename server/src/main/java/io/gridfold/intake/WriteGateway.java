@@ -37,7 +37,7 @@ public final class WriteGateway {
   private final AdmittedWrites admitted;
   private final Map<Flow, List<Write>> queued = new LinkedHashMap<>();
 
-  private final Pacer batcher;
+  private final BatchTimer timer;
   private final Pacer sweeper;
   private final RecentHorizons horizons;
   private final LongConsumer rowsCounter;
@@ -50,7 +50,6 @@ public final class WriteGateway {
       AdminCommands commands,
       TrafficSampler sampler,
       WriteMemory memory,
-      BatchGap gap,
       InstantSource clock) {
     this.clock = clock;
     this.context = context;
@@ -60,11 +59,7 @@ public final class WriteGateway {
     admitted = new AdmittedWrites(memory);
     creator = new DatasetCreator(context.loop(), commands, this::enqueue);
     dispatcher = new Dispatcher(context, commands, new Outcomes());
-    batcher =
-        new Pacer(
-            context.loop(),
-            () -> gap.nanos(Math.min(context.view().cutGapNanos() / 3, 5 * Tuning.MILLIS)),
-            this::makeBatches);
+    timer = new BatchTimer(context, this::makeBatches);
     sweeper = new Pacer(context.loop(), () -> 50 * Tuning.MILLIS, this::sweep);
     rowsCounter =
         context.counter(
@@ -137,16 +132,16 @@ public final class WriteGateway {
 
   private void enqueue(Write write) {
     queued.computeIfAbsent(write.flow(), _ -> new ArrayList<>()).add(write);
-    batcher.soon();
+    timer.onWrite(write.done());
   }
 
-  private void makeBatches() {
+  private void makeBatches(boolean onBeat) {
     var flows = List.copyOf(queued.values());
     queued.clear();
-    flows.forEach(this::makeBatches);
+    flows.forEach(writes -> makeBatches(writes, onBeat));
   }
 
-  private void makeBatches(List<Write> ofOneFlow) {
+  private void makeBatches(List<Write> ofOneFlow, boolean onBeat) {
     String name = ofOneFlow.getFirst().dataset();
     Dataset dataset = context.view().isRegistered() ? context.map().dataset(name) : null;
     var writes = new ArrayList<Write>();
@@ -158,7 +153,7 @@ public final class WriteGateway {
         creator.createFor(write);
       } else {
         if (bytes >= context.tuning().pageBytes()) {
-          makeBatch(dataset.id(), writes);
+          makeBatch(dataset.id(), writes, onBeat);
           writes = new ArrayList<>();
           bytes = 0;
         }
@@ -167,11 +162,11 @@ public final class WriteGateway {
       }
     }
     if (dataset != null && !writes.isEmpty()) {
-      makeBatch(dataset.id(), writes);
+      makeBatch(dataset.id(), writes, onBeat);
     }
   }
 
-  private void makeBatch(int dataset, List<Write> writes) {
+  private void makeBatch(int dataset, List<Write> writes, boolean onBeat) {
     writes.forEach(write -> sampler.see(dataset, write.rows()));
     Tiling tiling = context.map().tiling(dataset);
     int nextTile = context.map().header().nextIds().tile();
@@ -179,7 +174,7 @@ public final class WriteGateway {
         .loop()
         .offload(
             context.env().foreground(),
-            () -> Batch.of(dataset, writes, tiling, nextTile),
+            () -> Batch.of(dataset, writes, tiling, nextTile, onBeat),
             dispatcher::dispatch);
   }
 

@@ -1,16 +1,21 @@
 package io.gridfold.ledger;
 
 import io.gridfold.env.Pacer;
+import io.gridfold.env.Tuning;
 
 /**
- * Paces a task in step with the cuts. In a large cluster every stream's writer makes its chunk a
- * little after it has seen a cut, so all report together and the leader cuts at once. A write then
- * waits for one beat, and not for a chunk's gap and a cut's gap in series. Owned by the main loop.
+ * Paces a task in step with the cuts. Every stream's writer makes its chunk a little after it has
+ * seen a cut, so all report together and the leader cuts at once. A write then waits for one beat,
+ * and not for a chunk's gap and a cut's gap in series. Owned by the main loop.
  */
 public final class Beat {
+  /** The time between the batches of a gateway under load, and so between cuts. */
+  public static final long LOADED_NANOS = 20 * Tuning.MILLIS;
+
   private final Context context;
   private final Runnable task;
   private final Pacer looker;
+  private final Linger linger;
   private long ranAtNanos;
   private long ranAtCut = -1;
   private long waitNanos;
@@ -19,7 +24,13 @@ public final class Beat {
     this.context = context;
     this.task = task;
     ranAtNanos = context.nowNanos();
+    linger = new Linger(ranAtNanos);
     looker = new Pacer(context.loop(), () -> waitNanos, this::look);
+  }
+
+  /** Takes a batch that a gateway under load has sent, as the others are sending theirs. */
+  public void linger() {
+    linger.onArrival(context.nowNanos());
   }
 
   /** Runs the task at the next beat, once for any number of askings. */
@@ -42,14 +53,13 @@ public final class Beat {
   private long nanosUntilDue() {
     LedgerView view = context.view();
     long gap = view.cutGapNanos();
-    long sinceRun = context.nowNanos() - ranAtNanos;
+    long now = context.nowNanos();
+    long sinceRun = now - ranAtNanos;
     if (ranAtCut < 0) {
       return 0;
     }
-    if (!view.hasBeat()) {
-      return gap - sinceRun;
-    }
+
     long rest = view.cut() > ranAtCut ? gap / 4 - context.feed().nanosSinceCut() : gap / 4;
-    return Math.min(Math.max(rest, gap / 2 - sinceRun), 2 * gap - sinceRun);
+    return linger.delay(now + Math.clamp(rest, gap / 2 - sinceRun, 2 * gap - sinceRun)) - now;
   }
 }

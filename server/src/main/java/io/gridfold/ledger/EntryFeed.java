@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class EntryFeed {
   static final long RENEW_NANOS = 500 * Tuning.MILLIS;
   private static final long ANSWER_NANOS = RENEW_NANOS / 3;
+  private static final long LEAST_FETCH_NANOS = 3 * Tuning.MILLIS / 2;
   private static final Backoff FETCH_AGAIN = new Backoff(Tuning.HEDGE_NANOS / 3, RENEW_NANOS / 2);
 
   private record Waiter(long cut, long order, long deadlineNanos, Runnable then) {}
@@ -55,7 +56,8 @@ public final class EntryFeed {
     this.relays = relays;
     subscribers = new Subscribers(env, peers, view);
     fetcher =
-        new Pacer(env.loop(), () -> view.cutGapNanos() / (view.hasBeat() ? 4 : 2), this::fetch);
+        new Pacer(
+            env.loop(), () -> Math.max(view.cutGapNanos() / 4, LEAST_FETCH_NANOS), this::fetch);
     fetchedAtNanos = env.loop().nanoTime();
   }
 

@@ -12,8 +12,9 @@ public sealed interface LeaderMessage extends Message {
    * Chunks that may go into a cut, in the order of their stream.
    *
    * @param syncNanos how long a majority of the replicas took to sync the last of them
+   * @param onBeat whether that one has a batch that was sent on the beat; see {@link Linger}
    */
-  record Report(List<ChunkRef> chunks, long syncNanos) implements LeaderMessage {}
+  record Report(List<ChunkRef> chunks, long syncNanos, boolean onBeat) implements LeaderMessage {}
 
   /**
    * Registers a start, unless a registration after {@code seen} has come first. From a start that

@@ -111,15 +111,13 @@ public final class LedgerView {
     return incarnation() != 0;
   }
 
-  /** The time between two cuts. It grows with the cluster, since each cut costs messages. */
+  /**
+   * About the least time between two cuts. It grows with the cluster, since each cut costs
+   * messages.
+   */
   public long cutGapNanos() {
     long nodes = state.map.nodes().size();
     return Math.clamp(nodes * 2_000_000 - 5_000_000, 3 * Tuning.MILLIS, 40 * Tuning.MILLIS);
-  }
-
-  /** Whether cuts are so far apart that writers and the leader keep a {@link Beat}. */
-  public boolean hasBeat() {
-    return cutGapNanos() > 8 * Tuning.MILLIS;
   }
 
   /** The listener runs after each entry, and after a snapshot, which may skip trimmed cuts. */

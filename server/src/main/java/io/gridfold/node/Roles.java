@@ -95,8 +95,7 @@ final class Roles {
             context, Stores.of(context.env(), settings), worker, memory, reserve, this::export);
     reads = new ReadServer(context, tiles);
     progress = new ProgressReports(context, tiles, reads::isCrowded);
-    writes =
-        new WriteGateway(context, commands, sampler, memory, tiles.batchGap(), clock::earliest);
+    writes = new WriteGateway(context, commands, sampler, memory, clock::earliest);
     copies = new CopyServer(context, tiles);
     rehearsal = new Rehearsal(context, tiles, reads.aggregator());
     queries = new QueryGateway(context, tiles, reads.aggregator());

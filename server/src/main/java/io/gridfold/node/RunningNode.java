@@ -109,7 +109,7 @@ final class RunningNode {
             witness::hasCaughtUp,
             consensus::isBusy,
             stampKeeper::isStamped);
-    sequencer = new Sequencer(context, consensus, roles.tiles.batchGap());
+    sequencer = new Sequencer(context, consensus);
     revival = new Revival(context, machine, admission, keeper, sequencer::onGroup, config.absent());
 
     statusDesk = new StatusDesk(context, sequencer);

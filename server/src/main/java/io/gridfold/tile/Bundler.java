@@ -4,7 +4,6 @@ import io.gridfold.env.Env;
 import io.gridfold.env.Pacer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -19,7 +18,6 @@ final class Bundler {
   private final Pacer flusher;
   private List<Supplier<Runnable>> bundle = new ArrayList<>();
   private long bundleBytes;
-  private final AtomicLong workedNanos = new AtomicLong();
 
   Bundler(Env env) {
     this.env = env;
@@ -37,18 +35,6 @@ final class Bundler {
     }
   }
 
-  /** The time that the work has taken since the last call. */
-  long newWorkNanos() {
-    return workedNanos.getAndSet(0);
-  }
-
-  private List<Runnable> work(List<Supplier<Runnable>> works) {
-    long startedAtNanos = env.loop().nanoTime();
-    List<Runnable> results = works.stream().map(Supplier::get).toList();
-    workedNanos.addAndGet(env.loop().nanoTime() - startedAtNanos);
-    return results;
-  }
-
   private void flush() {
     if (bundle.isEmpty()) {
       return;
@@ -57,6 +43,9 @@ final class Bundler {
     bundle = new ArrayList<>();
     bundleBytes = 0;
     env.loop()
-        .offload(env.foreground(), () -> work(works), results -> results.forEach(Runnable::run));
+        .offload(
+            env.foreground(),
+            () -> works.stream().map(Supplier::get).toList(),
+            results -> results.forEach(Runnable::run));
   }
 }

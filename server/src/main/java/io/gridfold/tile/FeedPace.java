@@ -2,6 +2,7 @@ package io.gridfold.tile;
 
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 
 /**
  * The rate at which a node can take rows and still answer its queries.
@@ -22,6 +23,9 @@ final class FeedPace {
   /** A longer wait is a stall, and says no more of the load. */
   private static final double MOST_STRAIN = 4;
 
+  /** A node whose searches take less of its cores than this has no queries to speak of. */
+  private static final double LEAST_SEARCH_SHARE = 0.001;
+
   // The time constants of the rate's change, and of the means.
   private static final double CHANGE_NANOS = 5.0 * Tuning.SECONDS;
   private static final double WAIT_NANOS = 300.0 * Tuning.MILLIS;
@@ -41,6 +45,7 @@ final class FeedPace {
   private double recentRate;
   private double usualRate;
 
+  private double searchShare;
   private double waitNanos;
   private double queuedBytes;
   private long drainedAtNanos;
@@ -78,12 +83,17 @@ final class FeedPace {
   /**
    * Sets the rate.
    *
-   * @param searching whether the node has queries to speak of
+   * @param searchNanos the time that searches have taken since the last call
    * @param behindNanos how long a query would wait for a tile
    */
-  void tick(boolean searching, long behindNanos, double fill) {
+  void tick(long searchNanos, long behindNanos, double fill) {
     double nanos = (double) Math.max(1, context.nowNanos() - tickedAtNanos);
     tickedAtNanos = context.nowNanos();
+    int cores = context.map().node(context.self()) instanceof NodeInfo self ? self.cores() : 1;
+    searchShare =
+        toward(
+            searchShare, (double) searchNanos / nanos / Math.max(1, cores), nanos / RECENT_NANOS);
+    boolean searching = searchShare > LEAST_SEARCH_SHARE;
     double newRate = (double) newBytes / nanos;
     newBytes = 0;
     double strain = strain(behindNanos + (searching && newRate > 0 ? probe() : 0), fill, nanos);

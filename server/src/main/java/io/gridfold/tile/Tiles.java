@@ -2,7 +2,6 @@ package io.gridfold.tile;
 
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Tuning;
-import io.gridfold.intake.BatchGap;
 import io.gridfold.intake.DiskReserve;
 import io.gridfold.intake.WriteMemory;
 import io.gridfold.ledger.Change;
@@ -63,7 +62,6 @@ public final class Tiles {
   private final LongConsumer damageCounter;
   private final LongConsumer awakeGauge;
   private final SliceInbox inbox;
-  private final BatchGap batchGap;
   private final FeedPace pace;
   private long seenCut;
   private long seenMapCut;
@@ -87,7 +85,6 @@ public final class Tiles {
         context.gauge(
             "gridfold_awake_tiles",
             "Tile replicas that are written, read, moved or looked at just now.");
-    batchGap = new BatchGap(context);
     pace = new FeedPace(context);
     inbox = new SliceInbox(context, this, puller, memory);
     damageCounter =
@@ -114,10 +111,6 @@ public final class Tiles {
 
   public SliceInbox inbox() {
     return inbox;
-  }
-
-  public BatchGap batchGap() {
-    return batchGap;
   }
 
   FeedPace pace() {
@@ -481,10 +474,8 @@ public final class Tiles {
         awake.stream().map(replica -> replica.follower).filter(Objects::nonNull).toList();
     followers.forEach(Follower::tick);
     inbox.recount(followers);
-    batchGap.onWork(
-        awake.stream().mapToLong(Replica::newQueryNanos).sum(), host.bundler().newWorkNanos());
     pace.tick(
-        batchGap.isSearching(),
+        awake.stream().mapToLong(Replica::newQueryNanos).sum(),
         followers.stream()
             .filter(Follower::hasCaughtUp)
             .mapToLong(Follower::behindNanos)

@@ -28,7 +28,7 @@ class BatchTest {
     }
     var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
     var tiling = new Tiling(List.of(new Shape(1, 7, 1, Box.ALL)));
-    Chunk chunk = Batch.of(7, List.of(write), tiling, 2).requests();
+    Chunk chunk = Batch.of(7, List.of(write), tiling, 2, false).requests();
 
     assertEquals(List.of(PART, PART, PART, PART, 1), sizes(decode(chunk, 1)));
     assertEquals(List.of(2 * PART, 2 * PART, 1), sizes(decode(chunk, 2 * PART)));
@@ -52,7 +52,8 @@ class BatchTest {
       }
     }
     var write = new Write(FLOW, rows.build(), 0, 0, new CompletableFuture<>());
-    List<Rows> parts = decode(Batch.of(7, List.of(write), new Tiling(shapes), 0).requests(), 1);
+    List<Rows> parts =
+        decode(Batch.of(7, List.of(write), new Tiling(shapes), 0, false).requests(), 1);
 
     assertEquals(List.of(4_096, 1, 4_096, 7 * small - 4_096), sizes(parts));
     assertEquals(

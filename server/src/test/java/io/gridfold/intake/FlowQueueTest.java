@@ -31,7 +31,8 @@ class FlowQueueTest implements Loop {
       var chunk = new Chunk(List.of(new Chunk.Part(1, new byte[45])));
       var tiles = new TileSet(new int[] {batch / 100, batch / 100 + 1});
       queue.offer(
-          new Sender(new NodeId("a"), batch, 1), new Append(batch, 1, FLOW, chunk, tiles, 0));
+          new Sender(new NodeId("a"), batch, 1),
+          new Append(batch, 1, FLOW, chunk, tiles, 0, false));
       queue.take().onCommitted(batch + 1);
       nowNanos += Tuning.SECONDS / 2;
     }

@@ -17,6 +17,7 @@ import io.gridfold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** What random seeds have found, staged so that it does not depend on what a seed does. */
@@ -100,8 +101,12 @@ class HealingTest {
     world.runFor(2 * SECONDS);
     long trims = world.meters().count("gridfold_buffer_trims_total");
     for (int i = 0; i < 1_500; i++) {
-      write(rig, gateway, acknowledged -> assertTrue(acknowledged));
+      // Writes that overlapped would share their cuts.
+      var acknowledged = new AtomicBoolean();
+      write(rig, gateway, acknowledged::set);
       world.runFor(SECONDS / 100);
+      world.runUntil(acknowledged::get, 5 * SECONDS);
+      assertTrue(acknowledged.get());
     }
     assertTrue(world.meters().count("gridfold_buffer_trims_total") >= trims + 2);
     rig.cluster().release(away);

@@ -32,7 +32,8 @@ class OldRoutingTest {
                     append.flow(),
                     append.requests(),
                     TileSet.of(new BitSet()),
-                    1)
+                    1,
+                    append.onBeat())
                 : message);
     return scene;
   }

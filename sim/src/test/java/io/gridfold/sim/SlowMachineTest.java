@@ -31,8 +31,9 @@ class SlowMachineTest {
   void aReplicaThatStoresATenthOfTheFeedIsLeftBehind() {
     Member slow = node(false);
     Feed feed = feedBeside(slow);
-    new Swamp(scene.world, List.of(slow.host()), Feed.USUAL_ROWS_PER_SECOND / 10);
+    var swamp = new Swamp(scene.world, List.of(slow.host()), Feed.USUAL_ROWS_PER_SECOND / 10);
     assertUnharmed(feed, 0);
+    swamp.mend();
     scene.swallow((_, _) -> false);
     assertCatchesUp(feed);
   }

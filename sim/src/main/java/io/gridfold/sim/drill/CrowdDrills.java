@@ -116,7 +116,7 @@ public final class CrowdDrills {
         .network()
         .setWrapper((_, message) ->
             message instanceof LeaderMessage.Report
-                ? new LeaderMessage.Report(List.of(), 0)
+                ? new LeaderMessage.Report(List.of(), 0, false)
                 : message);
     world.runFor(7 * SECONDS);
     batches.set(0);

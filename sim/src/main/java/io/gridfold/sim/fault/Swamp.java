@@ -30,6 +30,7 @@ public final class Swamp {
   private final Set<Host> slow;
   private final long rowNanos;
   private final Map<Host, Long> burstAtNanos = new HashMap<>();
+  private boolean mended;
 
   /** Starts at once. Each slow host writes so many rows a second, into all its tiles together. */
   public Swamp(World world, List<Host> slow, int rowsPerSecond) {
@@ -38,6 +39,11 @@ public final class Swamp {
     rowNanos = SECONDS / rowsPerSecond;
     world.network().setDelay(this::delayNanos);
     world.network().setWrapper(this::wrap);
+  }
+
+  /** Makes the hosts quick again, also for the rows that they already hold. */
+  public void mend() {
+    mended = true;
   }
 
   /** The hosts whose heartbeats have been late. */
@@ -73,7 +79,7 @@ public final class Swamp {
                     new Slice(
                         slice.chunk(),
                         slice.tile(),
-                        new Costly<>(to, slice.parts(), this::costNanos)))
+                        new Costly<>(to, slice.parts(), this::costNanos).until(() -> mended)))
                 .toList())
         : message;
   }

@@ -2,6 +2,7 @@ package io.gridfold.sim.world;
 
 import java.util.AbstractList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -12,6 +13,7 @@ public final class Costly<T> extends AbstractList<T> {
   private final Host host;
   private final List<T> items;
   private final long[] nanos;
+  private BooleanSupplier free = () -> false;
 
   /** Items that already cost another host something now cost only this one. */
   public Costly(Host host, List<T> items, ToLongFunction<T> costNanos) {
@@ -20,9 +22,15 @@ public final class Costly<T> extends AbstractList<T> {
     nanos = this.items.stream().mapToLong(costNanos).toArray();
   }
 
+  /** Makes the items cost nothing once this holds. */
+  public Costly<T> until(BooleanSupplier over) {
+    free = over;
+    return this;
+  }
+
   @Override
   public T get(int index) {
-    if (nanos[index] > 0) {
+    if (nanos[index] > 0 && !free.getAsBoolean()) {
       host.charge(nanos[index]);
     }
     return items.get(index);
