@@ -20,8 +20,8 @@ final class BlockPool {
   /** A pool this small overwrites what is freed, so that tests see a reader that comes too late. */
   private static final long OVERWRITING_BYTES = 64 << 20;
 
-  /** A vector may reach this far past the rows that it is loaded for. */
-  private static final int SPARE_BYTES = 2 * Memory.LINE_BYTES;
+  /** A vector, or a guess at where rows end, may reach this far past a block. */
+  private static final int SPARE_BYTES = 4 * Memory.LINE_BYTES;
 
   /** Less than this is not worth giving back, and then touching again. */
   private static final long LEAST_GIVEN_BACK_BYTES = 256 << 20;

@@ -44,8 +44,9 @@ final class Candidates {
 
   /** Wide numbers lose their low bits, since the order only saves time. */
   void sort(ValueCode code) {
+    int lost = Math.max(0, code.width() + NUMBER_BITS + 1 - Long.SIZE);
     for (int i = 0; i < size; i++) {
-      keys[i] = ~(code.isWide() ? bounds[i] >> NUMBER_BITS : bounds[i]) << NUMBER_BITS | i;
+      keys[i] = ~(bounds[i] >> lost) << NUMBER_BITS | i;
     }
     Arrays.sort(keys, 0, size);
   }

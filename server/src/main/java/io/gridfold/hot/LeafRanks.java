@@ -3,22 +3,26 @@ package io.gridfold.hot;
 import java.util.Arrays;
 
 /**
- * How many rows each of a cell's leaves has before each edge of some spans. A leaf holds no times,
- * so this is all that is known of them. One thread uses it at a time.
+ * How many rows some of a cell's leaves have before each edge of some spans. A leaf holds no times,
+ * so this is all that a walk knows of them. One thread uses it at a time.
  */
 final class LeafRanks {
   private final SlabSpans spans;
   private final Lines lines;
+  private final EndRows rows;
   private final int[][] ranks = new int[SlabSpans.MOST + 1][Slab.CELL_LEAVES];
+  private long leaves;
   private boolean known;
 
-  LeafRanks(SlabSpans spans, Lines lines) {
+  LeafRanks(SlabSpans spans, Lines lines, EndRows rows) {
     this.spans = spans;
     this.lines = lines;
+    this.rows = rows;
   }
 
-  /** Call it before each cell. */
-  void forget() {
+  /** Call it before each cell, with the leaves whose ranks may be asked for. */
+  void begin(long wanted) {
+    leaves = wanted;
     known = false;
   }
 
@@ -31,42 +35,18 @@ final class LeafRanks {
     return this;
   }
 
-  /** A table gives the ranks at the beginning of an edge's bin, and the bin's rows the rest. */
   private void find(Slab slab, int cell) {
-    Bins bins = slab.bins;
-    int firstLeaf = Slab.CELL_LEAVES * cell;
-    want(slab, cell);
     for (int edge = 0; edge <= spans.size; edge++) {
-      int millis = spans.offsets[edge];
-      int bin = millis >> slab.binBits;
-      int[] own = ranks[edge];
-      for (int i = 0; i < own.length; i++) {
-        own[i] = bins.rank(bin, firstLeaf + i);
-      }
-      if (slab.inBin(millis) > 0) {
-        long words = bins.words(bin);
-        int end = bins.rowAt(bin, slab.inBin(millis), cell);
-        for (int row = bins.start(bin, 0, cell); row < end; row++) {
-          own[Word.leaf(Word.at(words, row))]++;
-        }
-      }
-    }
-  }
-
-  private void want(Slab slab, int cell) {
-    Bins bins = slab.bins;
-    int firstLeaf = Slab.CELL_LEAVES * cell;
-    for (int edge = 0; edge <= spans.size; edge++) {
-      int bin = spans.offsets[edge] >> slab.binBits;
-      lines.want(
-          bins.leafEntry(bin, firstLeaf), bins.leafEntry(bin, firstLeaf + Slab.CELL_LEAVES + 1));
-      if (slab.inBin(spans.offsets[edge]) > 0) {
-        long first = bins.start(bin, 0, cell);
-        long end = bins.start(bin, bins.stepFrom(slab.inBin(spans.offsets[edge])), cell);
-        lines.want(bins.words(bin) + Integer.BYTES * first, bins.words(bin) + Integer.BYTES * end);
-      }
+      rows.wantTable(slab, cell, spans.offsets[edge], leaves);
     }
     lines.fetch();
+    for (int edge = 0; edge <= spans.size; edge++) {
+      rows.wantRows(slab, cell, spans.offsets[edge], false);
+    }
+    lines.fetch();
+    for (int edge = 0; edge <= spans.size; edge++) {
+      var _ = rows.find(slab, cell, spans.offsets[edge], leaves, ranks[edge], 0);
+    }
   }
 
   int before(int edge, int leafInCell) {

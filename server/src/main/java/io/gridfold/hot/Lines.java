@@ -1,5 +1,6 @@
 package io.gridfold.hot;
 
+import io.gridfold.kernel.Packed;
 import java.lang.foreign.ValueLayout;
 
 /**
@@ -39,6 +40,13 @@ final class Lines {
     runs[size++] = from & -Memory.LINE_BYTES;
     runs[size++] = until;
     bytes += until - from;
+  }
+
+  /** Wants what the kernels load for a range of a packed column's rows. */
+  void want(long column, int from, int until) {
+    want(
+        Packed.address(column, from & -Packed.ALIGNED_ROWS),
+        Packed.loadedUntil(column, from, until));
   }
 
   void fetch() {

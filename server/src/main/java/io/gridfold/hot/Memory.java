@@ -3,9 +3,6 @@ package io.gridfold.hot;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorShape;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Numbers outside the heap, by address. Nothing checks an address, so use only those of a {@link
@@ -17,14 +14,6 @@ final class Memory {
 
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
   static final int LINE_BYTES = 64;
-
-  static final VectorSpecies<Integer> INTS =
-      IntVector.SPECIES_PREFERRED.length() > 16
-          ? IntVector.SPECIES_512
-          : IntVector.SPECIES_PREFERRED;
-
-  /** The shape with as many lanes of numbers that are half as wide. */
-  static final VectorShape HALF = VectorShape.forBitSize(INTS.vectorBitSize() / 2);
 
   private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ORDER);
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ORDER);
@@ -41,12 +30,6 @@ final class Memory {
 
   static long getLong(long address) {
     return ALL.get(LONG, address);
-  }
-
-  /** Reads one of a column of signed numbers of so many bytes. */
-  static long get(long column, int bytes, int row) {
-    int spare = Long.SIZE - Byte.SIZE * bytes;
-    return getLong(column + (long) bytes * row) << spare >> spare;
   }
 
   static void putInt(long address, int number) {

@@ -49,9 +49,9 @@ final class RangeSearch {
   void begin(ValueCode code, ValueRange range, Totals into, int firstBucket) {
     totals = into;
     bucket = firstBucket;
-    least = (int) code.numberFrom(Math.max(range.minE6(), code.decode(~code.greatestNumber())));
+    least = (int) code.numberFrom(Math.max(range.minE6(), code.decode(0)));
     most = (int) code.numberTo(Math.min(range.maxE6(), code.decode(code.greatestNumber())));
-    scans.begin(code);
+    scans.begin();
     for (int span = 0; span < spans.size; span++) {
       tally.clear(span);
     }

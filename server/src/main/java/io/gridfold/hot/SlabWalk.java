@@ -113,7 +113,7 @@ final class SlabWalk {
     long met = scratch.masks.met;
     scratch.lines.seen += slab.stripes.touch(number, met);
     slab.giveValues(number, leaf);
-    scratch.ranks.forget();
+    scratch.ranks.begin(met);
     for (long rest = met; rest != 0; rest &= rest - 1) {
       leaf.leafInCell = Long.numberOfTrailingZeros(rest);
       int inSlab = Slab.CELL_LEAVES * number + leaf.leafInCell;

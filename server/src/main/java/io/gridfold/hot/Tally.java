@@ -1,5 +1,8 @@
 package io.gridfold.hot;
 
+import io.gridfold.kernel.Kernels;
+import io.gridfold.kernel.Packed;
+import io.gridfold.kernel.PackedKernels;
 import io.gridfold.reading.Totals;
 
 /**
@@ -75,22 +78,48 @@ final class Tally {
     offer(bucket, LEAST, best(other, LEAST));
   }
 
-  void addRow(int bucket, long number) {
-    addSums(bucket, 1, number, number >> 32);
-    offerRange(bucket, number, number);
+  /** Adds the totals that a kernel has found. */
+  void add(int bucket, long[] found) {
+    addSums(
+        bucket,
+        found[PackedKernels.COUNT],
+        found[PackedKernels.SUM],
+        found[PackedKernels.HIGH_HALVES]);
+    offerRange(bucket, found[PackedKernels.MIN], found[PackedKernels.MAX]);
   }
 
-  /** Adds few narrow numbers, given their sum in 32 bits and that of their high 16 bits. */
-  void addHalves(int bucket, int count, int wrappedSum, int highs, int min, int max) {
-    if (count > 0) {
-      addSums(bucket, count, joinHalves(wrappedSum, highs), 0);
-      offerRange(bucket, min, max);
+  /** Adds the count and the sum of a range of a column, or with a sign of -1 takes them away. */
+  void addRows(int bucket, int sign, long column, int from, int until) {
+    addSums(bucket, (long) sign * (until - from), 0, 0);
+    if (Packed.widthOf(column) > Integer.SIZE) {
+      for (int row = from; row < until; row++) {
+        addWide(bucket, sign, Packed.get(column, row));
+      }
+      return;
+    }
+    for (int row = from; row < until; row += PackedKernels.MOST_ROWS) {
+      int end = Math.min(until, row + PackedKernels.MOST_ROWS);
+      addSums(bucket, 0, sign * Kernels.packed().sum(column, row, end), 0);
     }
   }
 
-  static long joinHalves(int wrappedSum, int highs) {
-    long high = (long) highs << Short.SIZE;
-    return high + Integer.toUnsignedLong(wrappedSum - (int) high);
+  /** The same for only the sum of the marked ones of a column's first rows. */
+  void addMarkedSum(int bucket, int sign, long column, int rows, long[] marks) {
+    if (Packed.widthOf(column) > Integer.SIZE) {
+      for (int row = 0; row < rows; row++) {
+        addWide(bucket, sign * ((marks[row >>> 6] >>> row) & 1), Packed.get(column, row));
+      }
+      return;
+    }
+    for (int row = 0; row < rows; row += PackedKernels.MOST_ROWS) {
+      int some = Math.min(rows - row, PackedKernels.MOST_ROWS);
+      long sum = Kernels.packed().sumMarked(Packed.from(column, row), some, marks, row >>> 6);
+      addSums(bucket, 0, sign * sum, 0);
+    }
+  }
+
+  private void addWide(int bucket, long times, long number) {
+    addSums(bucket, 0, times * number, times * (number >> 32));
   }
 
   /** Starts from extremes that other rows have reached, so that no search seeks lesser ones. */

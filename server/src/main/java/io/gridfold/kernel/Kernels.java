@@ -17,8 +17,14 @@ public final class Kernels {
   private static final RowKernels ROWS = VECTORS ? new VectorRowKernels() : new ScalarRowKernels();
   private static final RegionKernels REGIONS =
       VECTORS ? new VectorRegionKernels() : new ScalarRegionKernels();
+  private static final PackedKernels PACKED =
+      VECTORS ? new VectorPackedKernels() : new ScalarPackedKernels();
 
   private Kernels() {}
+
+  public static PackedKernels packed() {
+    return PACKED;
+  }
 
   public static PlaneKernels planes() {
     return PLANES;

@@ -38,11 +38,6 @@ public final class Marks {
     }
   }
 
-  /** A word of marks in which those from a row on have been replaced, for filling it in order. */
-  public static long append(long word, long row, long more) {
-    return (word & ~(-1L << row)) | more << row;
-  }
-
   public static int count(long[] marks, int rows) {
     int count = 0;
     for (int word = 0; word < words(rows); word++) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class SavedTotalsTest {
   @Test
   void aBoxTakesLittleHeapInAShortSlabAndGetsMoreAsThatGrows() {
-    var totals = new SavedTotals(8, 128, new ValueCode(0, 1, Short.BYTES));
+    var totals = new SavedTotals(8, 128, new ValueCode(0, 1, Short.SIZE));
     var box = new SavedBox(new Extent(0, 0, 9, 9), 0, 1);
     long[] few = totals.of(box, 3);
     long fewBytes = totals.bytes();

@@ -234,10 +234,10 @@ class HotIndexTest {
 
   @Test
   void itStaysWithinItsMemoryByDroppingItsOldestSlabs() {
-    start(Habit.NONE, 256, 800, 3_000_000, FOR_EVER, 1);
+    start(Habit.NONE, 256, 800, 1_500_000, FOR_EVER, 1);
     for (int i = 0; i < 60; i++) {
       add(3_000);
-      assertTrue(rig.counters.get("gridfold_hot_bytes") <= 3_000_000 / 32 * 31);
+      assertTrue(rig.counters.get("gridfold_hot_bytes") <= 1_500_000 / 32 * 31);
     }
     assertTrue(hotFromMillis() > LiveFeed.START_MILLIS + 60_000);
     assertTrue(hotFromMillis() < feed.nowMillis() - 8_000);

@@ -1,0 +1,473 @@
+package io.gridfold.kernel;
+
+import static io.gridfold.kernel.Packed.ALIGNED_ROWS;
+import static io.gridfold.kernel.Packed.ALL;
+import static io.gridfold.kernel.Packed.ORDER;
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The loops of the hot index, in vectors. A vector of packed rows is one load, one permutation of
+ * bytes, a shift and a mask. Columns of up to 16 bits load half a vector, which touches fewer cache
+ * lines. Those of over 32 bits are left to the scalar form.
+ *
+ * <p>No method takes or returns a vector, since a call that is not inlined would box it. That is
+ * why the loops repeat each other.
+ */
+final class VectorPackedKernels implements PackedKernels {
+  private static final VectorSpecies<Integer> INTS = Species.INTS;
+  private static final VectorSpecies<Long> LONGS = Species.LONGS;
+  private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
+  private static final VectorSpecies<Byte> HALF =
+      BYTES.withShape(VectorShape.forBitSize(INTS.vectorBitSize() / 2));
+  private static final VectorSpecies<Integer> HALF_INTS = HALF.withLanes(int.class);
+  private static final int LANES = INTS.length();
+
+  /** A vector of rows takes so many bytes for each bit of its width. */
+  private static final int STRIDE = LANES / Byte.SIZE;
+
+  /** With this bit flipped on both sides, a signed comparison is an unsigned one. */
+  private static final int SIGN = Integer.MIN_VALUE;
+
+  /** For each width, the bytes that each lane takes, and how far it then shifts them. */
+  private static final byte[] PICKS = new byte[(Integer.SIZE + 1) * Integer.BYTES * LANES];
+
+  private static final int[] SHIFTS = new int[(Integer.SIZE + 1) * LANES];
+  private static final int[] INT_LANES = new int[LANES];
+  private static final long[] LONG_LANES = new long[LANES];
+
+  /** The widest column that it takes. Four rows need not end on a byte, so four lanes take none. */
+  private static final int WIDEST = STRIDE == 0 ? -1 : Integer.SIZE;
+
+  private static final PackedKernels SCALAR = new ScalarPackedKernels();
+
+  static {
+    for (int lane = 0; lane < LANES; lane++) {
+      INT_LANES[lane] = lane ^ SIGN;
+      LONG_LANES[lane] = lane;
+      for (int width = 0; width <= Integer.SIZE; width++) {
+        SHIFTS[width * LANES + lane] = lane * width % Byte.SIZE;
+        for (int i = 0; i < Integer.BYTES; i++) {
+          PICKS[Integer.BYTES * (width * LANES + lane) + i] = (byte) (lane * width / Byte.SIZE + i);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void scan(long[] scans, int firstScan, int endScan, int filters, long[] totals) {
+    int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
+    if (width > WIDEST) {
+      SCALAR.scan(scans, firstScan, endScan, filters, totals);
+    } else if (filters == 1) {
+      scanByOne(scans, firstScan, endScan, width, totals);
+    } else {
+      scanByTwo(scans, firstScan, endScan, width, totals);
+    }
+  }
+
+  private static void scanByOne(
+      long[] scans, int firstScan, int endScan, int width, long[] totals) {
+    IntVector none = IntVector.zero(INTS);
+    IntVector most = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector sums = none;
+    IntVector highs = none;
+    IntVector mins = most;
+    IntVector maxes = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    int count = 0;
+    for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
+      int from = (int) scans[at + FROM];
+      int until = (int) scans[at + UNTIL];
+      long numbers = Packed.address(scans[at + NUMBERS], from & -ALIGNED_ROWS);
+      int firstWidth = Packed.widthOf(scans[at + FIRST_FILTER + COLUMN]);
+      long firsts = Packed.address(scans[at + FIRST_FILTER + COLUMN], from & -ALIGNED_ROWS);
+      ByteVector firstPicks =
+          ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * firstWidth);
+      IntVector firstShifts = IntVector.fromArray(INTS, SHIFTS, LANES * firstWidth);
+      IntVector firstMask = IntVector.broadcast(INTS, (int) Packed.mask(firstWidth));
+      IntVector firstLeast =
+          IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
+      IntVector firstMore = IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
+      IntVector length = IntVector.broadcast(INTS, (until - from) ^ SIGN);
+      IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
+      for (long row = from & -ALIGNED_ROWS; row < until; row += LANES) {
+        ByteVector raw =
+            width > Short.SIZE
+                ? ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER)
+                : (ByteVector)
+                    ByteVector.fromMemorySegment(HALF, ALL, numbers, ORDER)
+                        .reinterpretShape(BYTES, 0);
+        IntVector number =
+            picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts).and(mask);
+        IntVector first =
+            firstPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, firsts, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, firstShifts)
+                .and(firstMask);
+        VectorMask<Integer> in = ranks.lt(length).and(first.sub(firstLeast).compare(LE, firstMore));
+        IntVector taken = none.blend(number, in);
+        sums = sums.add(taken);
+        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+        mins = mins.min(most.blend(number, in));
+        maxes = maxes.max(taken);
+        count += in.trueCount();
+        ranks = ranks.add(LANES);
+        firsts += (long) STRIDE * firstWidth;
+        numbers += (long) STRIDE * width;
+      }
+    }
+    long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
+    ScalarPackedKernels.put(
+        totals,
+        count,
+        sum,
+        0,
+        mins.reduceLanes(VectorOperators.MIN),
+        maxes.reduceLanes(VectorOperators.MAX));
+  }
+
+  private static void scanByTwo(
+      long[] scans, int firstScan, int endScan, int width, long[] totals) {
+    IntVector none = IntVector.zero(INTS);
+    IntVector most = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector sums = none;
+    IntVector highs = none;
+    IntVector mins = most;
+    IntVector maxes = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    int count = 0;
+    for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
+      int from = (int) scans[at + FROM];
+      int until = (int) scans[at + UNTIL];
+      long numbers = Packed.address(scans[at + NUMBERS], from & -ALIGNED_ROWS);
+      int firstWidth = Packed.widthOf(scans[at + FIRST_FILTER + COLUMN]);
+      long firsts = Packed.address(scans[at + FIRST_FILTER + COLUMN], from & -ALIGNED_ROWS);
+      ByteVector firstPicks =
+          ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * firstWidth);
+      IntVector firstShifts = IntVector.fromArray(INTS, SHIFTS, LANES * firstWidth);
+      IntVector firstMask = IntVector.broadcast(INTS, (int) Packed.mask(firstWidth));
+      IntVector firstLeast =
+          IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + LEAST] ^ SIGN);
+      IntVector firstMore = IntVector.broadcast(INTS, (int) scans[at + FIRST_FILTER + MORE] ^ SIGN);
+      int secondWidth = Packed.widthOf(scans[at + SECOND_FILTER + COLUMN]);
+      long seconds = Packed.address(scans[at + SECOND_FILTER + COLUMN], from & -ALIGNED_ROWS);
+      ByteVector secondPicks =
+          ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * secondWidth);
+      IntVector secondShifts = IntVector.fromArray(INTS, SHIFTS, LANES * secondWidth);
+      IntVector secondMask = IntVector.broadcast(INTS, (int) Packed.mask(secondWidth));
+      IntVector secondLeast =
+          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + LEAST] ^ SIGN);
+      IntVector secondMore =
+          IntVector.broadcast(INTS, (int) scans[at + SECOND_FILTER + MORE] ^ SIGN);
+      IntVector length = IntVector.broadcast(INTS, (until - from) ^ SIGN);
+      IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
+      for (long row = from & -ALIGNED_ROWS; row < until; row += LANES) {
+        IntVector number =
+            picks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, shifts)
+                .and(mask);
+        IntVector first =
+            firstPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, firsts, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, firstShifts)
+                .and(firstMask);
+        IntVector second =
+            secondPicks
+                .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, seconds, ORDER))
+                .reinterpretAsInts()
+                .lanewise(LSHR, secondShifts)
+                .and(secondMask);
+        VectorMask<Integer> in =
+            ranks
+                .lt(length)
+                .and(first.sub(firstLeast).compare(LE, firstMore))
+                .and(second.sub(secondLeast).compare(LE, secondMore));
+        IntVector taken = none.blend(number, in);
+        sums = sums.add(taken);
+        highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+        mins = mins.min(most.blend(number, in));
+        maxes = maxes.max(taken);
+        count += in.trueCount();
+        ranks = ranks.add(LANES);
+        firsts += (long) STRIDE * firstWidth;
+        seconds += (long) STRIDE * secondWidth;
+        numbers += (long) STRIDE * width;
+      }
+    }
+    long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
+    ScalarPackedKernels.put(
+        totals,
+        count,
+        sum,
+        0,
+        mins.reduceLanes(VectorOperators.MIN),
+        maxes.reduceLanes(VectorOperators.MAX));
+  }
+
+  /** The sum of few numbers, from their sum in 32 bits and that of their high 16 bits. */
+  private static long join(int wrappedSum, int highs) {
+    long high = (long) highs << Short.SIZE;
+    return high + ((wrappedSum - high) & 0xFFFF_FFFFL);
+  }
+
+  @Override
+  public long sum(long column, int from, int until) {
+    int width = Packed.widthOf(column);
+    if (width > WIDEST) {
+      return SCALAR.sum(column, from, until);
+    }
+    IntVector none = IntVector.zero(INTS);
+    IntVector sums = none;
+    IntVector highs = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    IntVector length = IntVector.broadcast(INTS, (until - from) ^ SIGN);
+    IntVector ranks = IntVector.fromArray(INTS, INT_LANES, 0).sub(from & (ALIGNED_ROWS - 1));
+    long at = Packed.address(column, from & -ALIGNED_ROWS);
+    for (long row = from & -ALIGNED_ROWS; row < until; row += LANES, at += (long) STRIDE * width) {
+      ByteVector raw =
+          width > Short.SIZE
+              ? ByteVector.fromMemorySegment(BYTES, ALL, at, ORDER)
+              : (ByteVector)
+                  ByteVector.fromMemorySegment(HALF, ALL, at, ORDER).reinterpretShape(BYTES, 0);
+      IntVector taken =
+          none.blend(
+              picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts).and(mask),
+              ranks.lt(length));
+      sums = sums.add(taken);
+      highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+      ranks = ranks.add(LANES);
+    }
+    return join(sums.reduceLanes(ADD), width > Short.SIZE ? highs.reduceLanes(ADD) : 0);
+  }
+
+  @Override
+  public long sumMarked(long column, int rows, long[] marks, int firstWord) {
+    int width = Packed.widthOf(column);
+    if (width > WIDEST) {
+      return SCALAR.sumMarked(column, rows, marks, firstWord);
+    }
+    IntVector none = IntVector.zero(INTS);
+    IntVector sums = none;
+    IntVector highs = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    long at = Packed.address(column, 0);
+    for (long row = 0; row < rows; row += LANES, at += (long) STRIDE * width) {
+      VectorMask<Integer> in =
+          VectorMask.fromLong(INTS, marks[firstWord + ((int) row >>> 6)] >>> row);
+      ByteVector raw =
+          width > Short.SIZE
+              ? ByteVector.fromMemorySegment(BYTES, ALL, at, ORDER)
+              : (ByteVector)
+                  ByteVector.fromMemorySegment(HALF, ALL, at, ORDER).reinterpretShape(BYTES, 0);
+      IntVector taken =
+          none.blend(
+              picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts).and(mask), in);
+      sums = sums.add(taken);
+      highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+    }
+    return join(sums.reduceLanes(ADD), width > Short.SIZE ? highs.reduceLanes(ADD) : 0);
+  }
+
+  @Override
+  public void addMarked(long column, int from, int until, long[] marks, long[] totals) {
+    int width = Packed.widthOf(column);
+    if (width > WIDEST) {
+      SCALAR.addMarked(column, from, until, marks, totals);
+      return;
+    }
+    IntVector none = IntVector.zero(INTS);
+    IntVector most = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector sums = none;
+    IntVector highs = none;
+    IntVector mins = most;
+    IntVector maxes = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    int count = 0;
+    long at = Packed.address(column, from);
+    for (long row = from; row < until; row += LANES, at += (long) STRIDE * width) {
+      VectorMask<Integer> in = VectorMask.fromLong(INTS, marks[(int) row >>> 6] >>> row);
+      ByteVector raw =
+          width > Short.SIZE
+              ? ByteVector.fromMemorySegment(BYTES, ALL, at, ORDER)
+              : (ByteVector)
+                  ByteVector.fromMemorySegment(HALF, ALL, at, ORDER).reinterpretShape(BYTES, 0);
+      IntVector number = picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts).and(mask);
+      IntVector taken = none.blend(number, in);
+      sums = sums.add(taken);
+      highs = highs.add(taken.lanewise(LSHR, Short.SIZE));
+      mins = mins.min(most.blend(number, in));
+      maxes = maxes.max(taken);
+      count += in.trueCount();
+    }
+    long sum = join(sums.reduceLanes(ADD), highs.reduceLanes(ADD));
+    ScalarPackedKernels.put(
+        totals,
+        count,
+        sum,
+        0,
+        mins.reduceLanes(VectorOperators.MIN),
+        maxes.reduceLanes(VectorOperators.MAX));
+  }
+
+  @Override
+  public void markBelow(long column, int rows, long limit, long[] marks) {
+    int width = Packed.widthOf(column);
+    if (width > WIDEST) {
+      SCALAR.markBelow(column, rows, limit, marks);
+      return;
+    }
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    IntVector limits = IntVector.broadcast(INTS, (int) limit);
+    long at = Packed.address(column, 0);
+    for (long row = 0, word = 0; row < rows; row += LANES, at += (long) STRIDE * width) {
+      IntVector number =
+          picks
+              .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, at, ORDER))
+              .reinterpretAsInts()
+              .lanewise(LSHR, shifts)
+              .and(mask);
+      word = (word & ~(-1L << row)) | number.compare(VectorOperators.ULT, limits).toLong() << row;
+      marks[(int) row >>> 6] = word;
+    }
+    if (rows > 0) {
+      marks[(rows - 1) >>> 6] &= -1L >>> -rows;
+    }
+  }
+
+  @Override
+  public void unpack(long column, int rows, int origin, int[] into) {
+    int width = Packed.widthOf(column);
+    if (width > WIDEST) {
+      SCALAR.unpack(column, rows, origin, into);
+      return;
+    }
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * width);
+    IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    long at = Packed.address(column, 0);
+    for (int row = 0; row < rows; row += LANES, at += (long) STRIDE * width) {
+      IntVector number =
+          picks
+              .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, at, ORDER))
+              .reinterpretAsInts()
+              .lanewise(LSHR, shifts)
+              .and(mask);
+      number.add(origin).intoArray(into, row);
+    }
+  }
+
+  @Override
+  public long reaching(int[] ends, int at, int ranges, int mostLow, int leastHigh) {
+    long found = 0;
+    for (int i = 0; i < ranges; i += LANES) {
+      IntVector lows = IntVector.fromArray(INTS, ends, at + i);
+      IntVector highs = IntVector.fromArray(INTS, ends, at + ranges + i);
+      found |= lows.compare(LE, mostLow).and(highs.compare(GE, leastHigh)).toLong() << i;
+    }
+    return found;
+  }
+
+  @Override
+  public long within(int[] ends, int at, int ranges, int least, int most) {
+    long found = 0;
+    for (int i = 0; i < ranges; i += LANES) {
+      IntVector lows = IntVector.fromArray(INTS, ends, at + i);
+      IntVector highs = IntVector.fromArray(INTS, ends, at + ranges + i);
+      found |= lows.compare(GE, least).and(highs.compare(LE, most)).toLong() << i;
+    }
+    return found;
+  }
+
+  /** In place of a column that needs no test, one that is at hand is compared with no limits. */
+  @Override
+  public void scanParts(
+      int[] lons,
+      int[] lats,
+      long[] times,
+      long[] values,
+      int[] parts,
+      int firstPart,
+      int endPart,
+      long[] limits,
+      long[] totals) {
+    LongVector sums = LongVector.zero(LONGS);
+    LongVector highs = sums;
+    LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    LongVector lanes = LongVector.fromArray(LONGS, LONG_LANES, 0);
+    long count = 0;
+    for (int at = PART_WORDS * firstPart; at < PART_WORDS * endPart; at += PART_WORDS) {
+      int until = parts[at + PART_UNTIL];
+      boolean byLon = (parts[at + PART_TESTS] & TESTS_LON) != 0;
+      boolean byLat = (parts[at + PART_TESTS] & TESTS_LAT) != 0;
+      boolean byTime = (parts[at + PART_TESTS] & TESTS_TIME) != 0;
+      int[] firsts = byLon ? lons : lats;
+      int[] seconds = byLat ? lats : firsts;
+      long[] thirds = byTime ? times : values;
+      long west = byLon ? limits[0] : Long.MIN_VALUE;
+      long east = byLon ? limits[1] : Long.MAX_VALUE;
+      long south = byLat ? limits[2] : Long.MIN_VALUE;
+      long north = byLat ? limits[3] : Long.MAX_VALUE;
+      long earliest = byTime ? limits[4] : Long.MIN_VALUE;
+      long latest = byTime ? limits[5] : Long.MAX_VALUE;
+      for (int row = parts[at + PART_FROM]; row < until; row += LONGS.length()) {
+        var first =
+            (LongVector) IntVector.fromArray(HALF_INTS, firsts, row).convertShape(I2L, LONGS, 0);
+        var second =
+            (LongVector) IntVector.fromArray(HALF_INTS, seconds, row).convertShape(I2L, LONGS, 0);
+        LongVector third = LongVector.fromArray(LONGS, thirds, row);
+        LongVector value = LongVector.fromArray(LONGS, values, row);
+        VectorMask<Long> in =
+            lanes
+                .lt(until - row)
+                .and(first.compare(GE, west))
+                .and(first.compare(LE, east))
+                .and(second.compare(GE, south))
+                .and(second.compare(LE, north))
+                .and(third.compare(GE, earliest))
+                .and(third.compare(LE, latest));
+        sums = sums.add(value, in);
+        highs = highs.add(value.lanewise(ASHR, 32), in);
+        mins = mins.lanewise(VectorOperators.MIN, value, in);
+        maxes = maxes.lanewise(VectorOperators.MAX, value, in);
+        count += in.trueCount();
+      }
+    }
+    ScalarPackedKernels.put(
+        totals,
+        count,
+        sums.reduceLanes(ADD),
+        highs.reduceLanes(ADD),
+        mins.reduceLanes(VectorOperators.MIN),
+        maxes.reduceLanes(VectorOperators.MAX));
+  }
+}

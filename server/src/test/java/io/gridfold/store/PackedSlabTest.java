@@ -1,0 +1,99 @@
+package io.gridfold.store;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Buckets;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Slabs whose values and places take each kind of packing, through the store that they serve. */
+class PackedSlabTest {
+  private final Random random = new Random(1);
+  private Rig rig;
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1",
+    "1, 1000000",
+    "12, 10",
+    "13, 100000",
+    "16, 1",
+    "17, 1000",
+    "26, 1",
+    "27, 100",
+    "31, 1",
+    "32, 1000000",
+    "41, 1000",
+    "56, 10",
+    "57, 1",
+    "60, 1"
+  })
+  void valuesOfEveryWidthEqualAScan(int bits, long stepE6) {
+    long range = Math.max(1, (1L << bits) / 8 * 7);
+    fill(
+        256,
+        6_000,
+        1,
+        1 << 20,
+        _ -> (random.nextLong(range + Math.min(1, bits)) - range / 3) * stepE6);
+    BruteForce.verifyTotals(rig.store.current(), rig.held, Box.ALL, random);
+    BruteForce.verifyGrids(rig.store.current(), List.copyOf(rig.held), random);
+    BruteForce.verifyRegions(rig.store.current(), List.copyOf(rig.held), 2, random);
+  }
+
+  /** Such a box takes the total of all the cells at each end, less the cells outside it. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 1L << 59})
+  void aBoxAroundMostOfACrowdEqualsAScan(long range) {
+    fill(16_384, 60_000, 30, 40_000, _ -> random.nextLong(-range, range));
+    List<Reading> held = List.copyOf(rig.held);
+    for (int i = 0; i < 20; i++) {
+      int[] lons = {random.nextInt(-4_000, 2_000), random.nextInt(38_000, 44_000)};
+      int[] lats = {random.nextInt(-4_000, 2_000), random.nextInt(38_000, 44_000)};
+      long[] times =
+          random
+              .longs(4, LiveFeed.START_MILLIS, LiveFeed.START_MILLIS + 2_000)
+              .sorted()
+              .distinct()
+              .toArray();
+      BruteForce.verifyBuckets(rig.store.current(), held, Box.ALL, new Buckets(lons, lats, times));
+    }
+  }
+
+  @Test
+  void valuesThatKeepRisingMakeFewSlabs() {
+    fill(256, 100_000, 1, 1 << 20, row -> row);
+    // Three slabs of 63 splits would be full.
+    long splits = rig.counters.get("gridfold_cell_splits_total");
+    assertTrue(splits <= 9 * 63, splits + " splits");
+    BruteForce.verifyTotals(rig.store.current(), rig.held, Box.ALL, random);
+  }
+
+  private void fill(int binRows, int rows, int rowsAMilli, int sideE7, LongUnaryOperator valueE6) {
+    var settings =
+        new StoreSettings(1_024, 1 << 17, binRows, 1 << 20, 1 << 20, 1L << 40, 1 << 28, 1 << 26);
+    rig = new Rig(settings, Feed.Kind.TRAFFIC, 1);
+    for (int first = 0; first < rows; first += 100) {
+      rig.add(
+          LongStream.range(first, first + 100L)
+              .mapToObj(row ->
+                  new Reading(
+                      "car" + row % 500,
+                      LiveFeed.START_MILLIS + row / rowsAMilli,
+                      random.nextInt(sideE7),
+                      random.nextInt(sideE7),
+                      valueE6.applyAsLong(row)))
+              .toList());
+      rig.store.foldTail();
+      rig.settle();
+    }
+    assertTrue(rig.counters.get("gridfold_hot_bytes") > 2L * rows, "the rows are in slabs");
+  }
+}
