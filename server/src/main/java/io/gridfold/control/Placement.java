@@ -248,7 +248,8 @@ final class Placement {
     return loads.computeIfAbsent(node, _ -> new Load());
   }
 
-  private @Nullable NodeId best(List<NodeId> beside, Predicate<NodeInfo> allowed, Measure measure) {
+  /** The best node to stand beside these, fit or not, or null. */
+  @Nullable NodeId best(List<NodeId> beside, Predicate<NodeInfo> allowed, Measure measure) {
     var others = beside.stream().map(this::info).toList();
     var machineLoads = new HashMap<String, Double>();
     for (NodeId node : loads.keySet()) {

@@ -6,6 +6,7 @@ import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.StreamInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -57,18 +58,45 @@ final class Prefixes implements Policy {
       if (writer == null) {
         break;
       }
-      List<NodeId> replicas = placement.fill(List.of(writer), Placement.Measure.STREAMS);
+      List<NodeId> replicas = replicasFor(writer, placement);
       placement.addStream(new StreamInfo(0, replicas, true));
       draft.openStream(replicas);
       writing.add(writer);
     }
   }
 
-  private boolean isSound(StreamInfo stream, Placement placement) {
+  /**
+   * Given three zones, a stream has a replica in each, even one that is down or full for now. Any
+   * two copies that acknowledge a write then outlive the loss of a zone.
+   */
+  private static List<NodeId> replicasFor(NodeId writer, Placement placement) {
+    List<NodeId> best = placement.fill(List.of(writer), Placement.Measure.STREAMS);
+    if (best.size() < Placement.COPIES || zones(best, placement).size() != 2) {
+      return best;
+    }
+    List<NodeId> two = best.subList(0, 2);
+    Set<String> taken = zones(two, placement);
+    NodeId third =
+        placement.best(
+            two,
+            node -> !node.isLeaving() && !taken.contains(node.zone()),
+            Placement.Measure.STREAMS);
+    return third == null ? best : NodeLists.with(two, third);
+  }
+
+  private static Set<String> zones(List<NodeId> replicas, Placement placement) {
+    return replicas.stream()
+        .map(placement::info)
+        .filter(node -> !node.isLeaving())
+        .map(NodeInfo::zone)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isSound(StreamInfo stream, Placement placement) {
+    List<NodeId> fresh = replicasFor(stream.writer(), placement);
     return placement.isFit(placement.info(stream.writer()))
-        && placement.quality(stream.replicas())
-            >= placement.quality(
-                placement.fill(List.of(stream.writer()), Placement.Measure.STREAMS));
+        && placement.quality(stream.replicas()) >= placement.quality(fresh)
+        && zones(stream.replicas(), placement).size() >= zones(fresh, placement).size();
   }
 
   private static void mend(Draft draft, StreamInfo stream, Placement placement) {

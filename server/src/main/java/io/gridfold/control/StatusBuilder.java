@@ -272,12 +272,13 @@ final class StatusBuilder {
           "The ledger has only two members, %s and %s, so nothing is served while either is away. It takes a third as soon as one is up."
               .formatted(raftVoters.getFirst(), raftVoters.getLast()));
     }
-    return raftVoters.stream()
-        .filter(voter -> !map.isUp(voter))
-        .map(
-            "Ledger member %s is away, and another whose machine reboots would wait for it. Reboot none while this warning stands."
-                ::formatted)
-        .toList();
+    List<NodeId> away = raftVoters.stream().filter(voter -> !map.isUp(voter)).toList();
+    boolean bearsAReboot = raftVoters.size() - away.size() > Voters.majority(raftVoters.size());
+    String risk =
+        bearsAReboot
+            ? "."
+            : ", and another whose machine reboots would wait for it. Reboot none while this warning stands.";
+    return away.stream().map(voter -> "Ledger member " + voter + " is away" + risk).toList();
   }
 
   private boolean areVotersChanging() {

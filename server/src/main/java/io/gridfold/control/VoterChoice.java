@@ -5,7 +5,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.ledger.ClusterMap;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.NodeInfo;
-import java.util.ArrayList;
+import io.gridfold.ledger.Voters;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -13,20 +13,27 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Chooses the one node to add to the ledger's voters, to swap for one of them, or to drop. With one
- * change at a time, a swap leaves them on three machines. It lives for one plan.
+ * Chooses the next change of the ledger's voters: to swap one, to go between two and three, or
+ * between three and five. Five that have lost two become three, and then five again if they can. It
+ * lives for one plan.
  */
 final class VoterChoice {
+  private static final int FEW = 3;
+  private static final int MANY = 5;
+
   /**
-   * Voters that are not given up come first, then three machines, then voters that are not
-   * draining, then two machines, then disks with room, then zones. So a draining node keeps a vote
-   * that nobody else can take.
+   * Voters that are not lost come first, then three machines, then no voter that is draining, then
+   * two machines, then no zone with a majority, then five voters, then disks with room, then zones.
+   * So a draining node keeps a vote that nobody else can take, and machines in zones of three, one
+   * and one get three voters.
    */
   private final Comparator<List<NodeInfo>> byWorth =
-      Comparator.<List<NodeInfo>>comparingLong(set -> living(set).count())
-          .thenComparing(set -> span(set, NodeInfo::machine) == Placement.COPIES)
-          .thenComparingLong(set -> living(set).filter(node -> !node.draining()).count())
-          .thenComparingLong(set -> span(set, NodeInfo::machine))
+      Comparator.comparingLong(VoterChoice::wholeness)
+          .thenComparing(set -> span(set, NodeInfo::machine) >= FEW)
+          .thenComparingLong(set -> -living(set).filter(NodeInfo::draining).count())
+          .thenComparingLong(set -> Math.min(FEW, span(set, NodeInfo::machine)))
+          .thenComparing(VoterChoice::outlivesAnyZone)
+          .thenComparingInt(List::size)
           .thenComparingLong(set -> living(set).filter(this::hasRoom).count())
           .thenComparingLong(set -> span(set, NodeInfo::zone));
 
@@ -56,10 +63,10 @@ final class VoterChoice {
     List<NodeInfo> voters = group.voters().stream().map(this::asVoter).toList();
     List<NodeInfo> candidates = candidates();
     List<NodeInfo> best = voters;
-    for (List<NodeInfo> stayers : waysToMakeRoom(voters)) {
+    for (List<NodeInfo> stayers :
+        Stream.concat(waysToMakeRoom(voters).stream(), withAFourth(voters, candidates)).toList()) {
       for (NodeInfo candidate : candidates) {
-        var set = new ArrayList<>(stayers);
-        set.add(candidate);
+        List<NodeInfo> set = with(stayers, candidate);
         if (mayJoin(candidate, stayers)
             && byWorth.compare(set, best) > 0
             && (voters.size() != 2
@@ -75,17 +82,18 @@ final class VoterChoice {
         best = stayers;
       }
     }
+    for (List<NodeInfo> three : waysToShrink(voters)) {
+      best = byWorth.compare(three, best) > 0 ? three : best;
+    }
     return best.stream().map(NodeInfo::id).toList();
   }
 
-  /**
-   * A full disk or a crash loop keeps a voter out of Raft, so one of three is then as good as given
-   * up.
-   */
+  /** A long silence, a full disk or a crash loop makes a voter as good as given up. */
   private NodeInfo asVoter(NodeId id) {
     NodeInfo node = placement.info(id);
-    return group.voters().size() == Placement.COPIES
-            && ((heartbeats.isFull(id) && heartbeats.lacksItsShare(id))
+    return group.voters().size() >= FEW
+            && (isLongGone.test(id)
+                || (heartbeats.isFull(id) && heartbeats.lacksItsShare(id))
                 || heartbeats.keepsCrashing(id))
             && !id.equals(context.self())
         ? node.with(node.incarnation(), NodeInfo.Health.GIVEN_UP, node.drain())
@@ -97,7 +105,7 @@ final class VoterChoice {
    * anyway, and once it is dropped, either can restart without waiting to hear from it.
    */
   private boolean isLeftToTwo(List<NodeInfo> voters, List<NodeInfo> stayers) {
-    return voters.size() == Placement.COPIES
+    return voters.size() == FEW
         && voters.stream()
             .anyMatch(voter -> !stayers.contains(voter) && isLongGone.test(voter.id()));
   }
@@ -140,15 +148,63 @@ final class VoterChoice {
         .toList();
   }
 
-  /** The voters that would stay, who must all be up. Where it is all the same, the leader does. */
+  /** The voters that would stay beside one newcomer, who must all be up. */
   private List<List<NodeInfo>> waysToMakeRoom(List<NodeInfo> voters) {
-    Stream<List<NodeInfo>> ways =
-        voters.size() < Placement.COPIES
-            ? Stream.of(voters)
-            : voters.stream()
-                .sorted(Comparator.comparing(leaver -> leaver.id().equals(context.self())))
-                .map(leaver -> voters.stream().filter(voter -> !voter.equals(leaver)).toList());
-    return ways.filter(stayers -> stayers.stream().allMatch(NodeInfo::isUp)).toList();
+    return (voters.size() < FEW ? Stream.of(voters) : withoutOne(voters))
+        .filter(VoterChoice::areUp)
+        .toList();
+  }
+
+  /** Three voters and the first of two newcomers, from the zone that has the fewest of them. */
+  private Stream<List<NodeInfo>> withAFourth(List<NodeInfo> voters, List<NodeInfo> candidates) {
+    if (voters.size() != FEW || !areUp(voters)) {
+      return Stream.empty();
+    }
+    return candidates.stream()
+        .filter(candidate -> mayJoin(candidate, voters))
+        .min(Comparator.comparingLong(candidate -> inZoneOf(candidate, voters)))
+        .map(fourth -> with(voters, fourth))
+        .stream();
+  }
+
+  private List<List<NodeInfo>> waysToShrink(List<NodeInfo> voters) {
+    return voters.size() == MANY
+        ? withoutOne(voters).flatMap(this::withoutOne).filter(VoterChoice::areUp).toList()
+        : List.of();
+  }
+
+  /** Where it is all the same, the leader stays. */
+  private Stream<List<NodeInfo>> withoutOne(List<NodeInfo> voters) {
+    return voters.stream()
+        .sorted(Comparator.comparing(leaver -> leaver.id().equals(context.self())))
+        .map(leaver -> voters.stream().filter(voter -> !voter.equals(leaver)).toList());
+  }
+
+  private static List<NodeInfo> with(List<NodeInfo> set, NodeInfo node) {
+    return Stream.concat(set.stream(), Stream.of(node)).toList();
+  }
+
+  private static boolean areUp(List<NodeInfo> set) {
+    return set.stream().allMatch(NodeInfo::isUp);
+  }
+
+  /**
+   * The living voters, up to three. Five are worth nothing unless they live on five machines: four
+   * of five bear one more loss, as three of three do, and never two.
+   */
+  private static long wholeness(List<NodeInfo> set) {
+    if (set.size() < MANY) {
+      return living(set).count();
+    }
+    return span(set, NodeInfo::machine) == MANY ? FEW : 0;
+  }
+
+  private static boolean outlivesAnyZone(List<NodeInfo> set) {
+    return set.stream().allMatch(node -> inZoneOf(node, set) < Voters.majority(set.size()));
+  }
+
+  private static long inZoneOf(NodeInfo node, List<NodeInfo> set) {
+    return set.stream().filter(other -> other.zone().equals(node.zone())).count();
   }
 
   private boolean mayJoin(NodeInfo candidate, List<NodeInfo> stayers) {

@@ -10,10 +10,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Keeps the ledger on three staying nodes of distinct machines, changing one at a time. Raft's
- * voters change first. The voters of the fresh-cut rounds then follow in two steps, the second once
- * both the old and the new know the first, so that a node that still asks the old voters learns of
- * the new. A lone founder's ledger grows with its first two seeds, or with its only one.
+ * Keeps the ledger on three or five staying nodes of distinct machines; see {@link VoterChoice}.
+ * Raft's voters change first. The voters of the fresh-cut rounds then follow in two steps, the
+ * second once both the old and the new know the first, so that a node that still asks the old
+ * voters learns of the new. A lone founder's ledger grows with its first two seeds, or with its
+ * only one.
  */
 final class VoterPolicy implements Policy {
   private final Context context;

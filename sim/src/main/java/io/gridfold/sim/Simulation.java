@@ -20,6 +20,8 @@ import io.gridfold.sim.steps.Blow;
 import io.gridfold.sim.steps.Striker;
 import io.gridfold.sim.world.SimDisk;
 import io.gridfold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -42,7 +44,8 @@ public final class Simulation {
             world,
             isCrowded() ? Settings.varyForACrowd(world) : Settings.vary(world),
             nodes,
-            machines);
+            machines,
+            machine -> hasZones() ? "z" + Integer.parseInt(machine.substring(1)) % 3 : "");
     cluster = rig.cluster();
   }
 
@@ -56,6 +59,10 @@ public final class Simulation {
 
   private boolean isCrowded() {
     return world.seed() < 0;
+  }
+
+  private boolean hasZones() {
+    return world.seed() % 3 == 0;
   }
 
   private Report run() {
@@ -93,8 +100,16 @@ public final class Simulation {
         counts.put("fault founder's disk from before the growth, after healing", 1L);
       }
       if (cluster.replicas() > 1 && world.chance(0.15)) {
-        loseAMachine(workload);
+        lose(List.of(world.pick(cluster.machines())), workload);
         counts.put("fault machine lost for good, after healing", 1L);
+      } else if (cluster.zones().size() == 3 && world.chance(0.15)) {
+        lose(world.pick(cluster.zones()), workload);
+        counts.put("fault zone lost for good, after healing", 1L);
+      } else if (cluster.voters() == 5 && world.chance(0.5)) {
+        var machines = new ArrayList<>(cluster.machines());
+        Collections.shuffle(machines, world.random());
+        lose(machines.subList(0, 2), workload);
+        counts.put("fault two machines lost for good, after healing", 1L);
       }
       if (cluster.members().size() == 1 && cluster.replicas() == 1) {
         harmTheOnlyDisk(workload);
@@ -116,8 +131,8 @@ public final class Simulation {
    * The rest must go on, and where machines are left for it, make three copies again. Two that are
    * left must bear a restart.
    */
-  private void loseAMachine(Workload workload) {
-    List<Member> lost = cluster.on(world.pick(cluster.machines()));
+  private void lose(List<String> machines, Workload workload) {
+    List<Member> lost = cluster.on(machines);
     var striker = new Striker(cluster);
     striker.rememberDisks();
     lost.forEach(cluster::remove);

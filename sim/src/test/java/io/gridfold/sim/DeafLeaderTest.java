@@ -25,6 +25,9 @@ final class DeafLeaderTest {
   /** Longer than it takes to drop a voter, and to forget a node. */
   private static final long LONG_NANOS = 35 * SECONDS;
 
+  /** Too few for five voters. */
+  private int machines = 4;
+
   private Scene scene;
   private Health health;
   private Member leader;
@@ -124,9 +127,11 @@ final class DeafLeaderTest {
     finish();
   }
 
-  @Test
-  void theLeadMovesOnlyOnce() {
-    start(5);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void theLeadMovesOnlyOnce(int machineCount) {
+    machines = machineCount;
+    start(machines + 1);
     cut(leader, outside);
     scene.world.runFor(3 * SECONDS);
     assertNotEquals(List.of(leader), health.inLedger("leader"));
@@ -193,7 +198,7 @@ final class DeafLeaderTest {
   }
 
   private void start(int nodes, Settings settings) {
-    scene = new Scene(1, settings, nodes);
+    scene = new Scene(1, settings, nodes, Math.min(nodes, machines));
     scene.world.network().setEncoding(true);
     health = scene.rig.health();
     leader = health.inLedger("leader").getFirst();

@@ -42,7 +42,8 @@ class LostTilesTest {
     assertFalse(lost(Map.ofEntries(folders.firstEntry())).isEmpty());
 
     var losses = new ArrayList<String>();
-    new Salvage(Map.ofEntries(folders.lastEntry()), Map.of())
+    String outsider = rig.health().inLedger("none").getFirst().name();
+    new Salvage(Map.of(outsider, folders.get(outsider)), Map.of())
         .read(_ -> {}, loss -> losses.add(loss.what()));
     assertEquals(
         List.of("none of these folders has a current ledger to say which tiles are missing"),

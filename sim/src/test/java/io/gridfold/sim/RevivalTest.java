@@ -58,7 +58,7 @@ final class RevivalTest {
 
   @Test
   void membersThatAllRestartNeedOnlyOneOtherNode() {
-    scene = new Scene(1, Scene.oneTile(), 5);
+    scene = new Scene(1, Scene.oneTile(), 5, 3);
     scene.write(scene.rig.anyNode(), scene.newReadings(5));
     stop(scene.nodes().getLast());
     scene.nodes().forEach(node -> node.host().losePower());
@@ -88,7 +88,7 @@ final class RevivalTest {
   }
 
   private List<Member> restartWithoutTheOthers(int rebooted) {
-    scene = new Scene(1, Scene.oneTile(), 5);
+    scene = new Scene(1, Scene.oneTile(), 5, 3);
     scene.nodes().subList(3, 5).forEach(this::stop);
     for (int i = 0; i < 3; i++) {
       scene.nodes().get(i).host().stop(i < rebooted);
@@ -99,7 +99,7 @@ final class RevivalTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void thoughTheOthersReachOnlyOneOfThem(int reached) {
-    scene = new Scene(1, Scene.oneTile(), 5);
+    scene = new Scene(1, Scene.oneTile(), 5, 3);
     var outsiders = scene.nodes().subList(3, 5).stream().map(Member::host).toList();
     Member member = scene.nodes().get(reached);
     scene
@@ -137,7 +137,7 @@ final class RevivalTest {
 
   @Test
   void membersWaitWhileTheOthersReadTheirFolders() {
-    scene = new Scene(1, Scene.oneTile(), 5);
+    scene = new Scene(1, Scene.oneTile(), 5, 3);
     List<Member> members = scene.nodes().subList(0, 3);
     scene
         .world
@@ -193,7 +193,7 @@ final class RevivalTest {
   }
 
   private FormerMembers replaceTheFounders() {
-    scene = new Scene(1, Scene.oneTile().with("giveUpNanos", 10 * SECONDS), 6);
+    scene = new Scene(1, Scene.oneTile().with("giveUpNanos", 10 * SECONDS), 6, 3);
     var founders = new FormerMembers(scene);
     founders.replace();
     return founders;

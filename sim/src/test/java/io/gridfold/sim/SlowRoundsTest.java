@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** A node asks again quickly for a fresh cut, and then ever less often while answers are slow. */
 class SlowRoundsTest {
   private final World world = new World(1);
-  private final Rig rig = Rig.start(world, Settings.standard(256 << 20).with("fanOut", 4), 9, 9);
+  private final Rig rig = Rig.start(world, Settings.standard(256 << 20).with("fanOut", 4), 9, 4);
   private Member leaf;
   private Member voter;
   private int asks;

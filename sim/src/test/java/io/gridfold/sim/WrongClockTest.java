@@ -163,7 +163,7 @@ class WrongClockTest {
     scene.world.runFor(3 * SECONDS);
     assertServeWithoutATime(scene);
 
-    drifting.getFirst().host().skewWallClock(0);
+    drifting.subList(0, 2).forEach(member -> member.host().skewWallClock(0));
     scene.world.runFor(3 * SECONDS);
     assertAllShow(scene.rig, 0, 3);
   }

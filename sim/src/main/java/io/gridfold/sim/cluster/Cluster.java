@@ -1,6 +1,8 @@
 package io.gridfold.sim.cluster;
 
 import static io.gridfold.env.Tuning.MILLIS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
 import io.gridfold.env.Env;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -172,7 +175,11 @@ public final class Cluster {
   }
 
   public List<Member> on(String machine) {
-    return members.stream().filter(member -> member.machine().equals(machine)).toList();
+    return on(List.of(machine));
+  }
+
+  public List<Member> on(List<String> machines) {
+    return members.stream().filter(member -> machines.contains(member.machine())).toList();
   }
 
   public List<String> machines() {
@@ -182,6 +189,20 @@ public final class Cluster {
   /** How many copies the cluster keeps: three, or one until a lone founder's has grown. */
   public int replicas() {
     return grown ? REPLICAS : founders.size();
+  }
+
+  /** How many voters are due: five on five machines, unless one of three zones would have three. */
+  public int voters() {
+    List<List<String>> zones = zones();
+    int places =
+        zones.stream().mapToInt(zone -> Math.min(zones.size() < 3 ? 5 : 2, zone.size())).sum();
+    return replicas() == REPLICAS && places >= 5 ? 5 : replicas();
+  }
+
+  /** The machines of each zone. */
+  public List<List<String>> zones() {
+    return List.copyOf(
+        machines().stream().collect(groupingBy(zoneOfMachine, TreeMap::new, toList())).values());
   }
 
   void onGrown() {

@@ -111,8 +111,14 @@ public final class Health {
       }
     }
     List<Member> voters = inLedger("leader", "member");
-    if (voters.stream().map(Member::machine).distinct().count() < cluster.replicas()) {
+    if (voters.stream().map(Member::machine).distinct().count() < cluster.voters()) {
       return Optional.of("the ledger is only on " + voters);
+    }
+    for (List<String> zone : cluster.zones()) {
+      long votes = cluster.on(zone).stream().filter(voters::contains).count();
+      if (cluster.zones().size() >= 3 && voters.size() > 1 && 2 * votes > voters.size()) {
+        return Optional.of("the zone of " + zone + " has most of " + voters);
+      }
     }
     return Optional.empty();
   }

@@ -94,20 +94,20 @@ final class DiskLoss {
   }
 
   /**
-   * The hard case: one ledger member lags, the other two commit, then the leader goes away and the
-   * third returns without what it committed.
+   * The hard case: a minority of the ledger lags, the others commit, then the leader goes away and
+   * one of those returns without what it committed.
    */
   void strikeBehindLaggard() {
     List<Member> leaders = health.inLedger("leader");
     List<Member> followers = health.inLedger("member");
-    if (leaders.size() != 1 || followers.size() != 2) {
+    if (leaders.size() != 1 || (followers.size() != 2 && followers.size() != 4)) {
       return;
     }
     Member leader = leaders.getFirst();
-    int which = world.random().nextInt(2);
-    Member third = followers.get(which);
+    List<Member> inTurn = world.random().nextInt(2) == 0 ? followers : followers.reversed();
+    Member third = inTurn.getFirst();
     backups.put(third, third.host().disk().snapshot());
-    world.network().isolate(List.of(followers.get(1 - which).host()));
+    world.network().isolate(inTurn.stream().skip(inTurn.size() / 2).map(Member::host).toList());
     world.after(
         world.random().nextLong(100 * MILLIS, SECONDS),
         () -> {

@@ -159,6 +159,10 @@ public final class Faults {
       case 1 -> all.stream().filter(_ -> world.chance(0.5)).toList();
       case 2, 3 -> cluster.on(world.pick(cluster.machines()));
       case 4, 5 -> health.inLedger("leader");
+      case 6 ->
+          cluster.zones().size() > 1
+              ? cluster.on(world.pick(cluster.zones()))
+              : List.of(world.pick(all));
       default -> List.of(world.pick(all));
     };
   }

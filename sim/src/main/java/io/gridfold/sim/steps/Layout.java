@@ -3,6 +3,8 @@ package io.gridfold.sim.steps;
 /** How a trial's nodes are spread. Each has a node to spare, so that any one can be drained. */
 enum Layout {
   FOUR_MACHINES(4, 4, 1),
+  /** Every node votes, and without one the ledger goes back to three. */
+  FIVE_MACHINES(5, 5, 3),
   /** A node's successor has to be on its own machine, so one fault takes both. */
   SHARED_MACHINES(6, 3, 1),
   THREE_ZONES(6, 6, 3),

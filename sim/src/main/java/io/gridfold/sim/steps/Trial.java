@@ -61,6 +61,8 @@ final class Trial {
     return Stream.of(Layout.values())
         .flatMap(layout ->
             Stream.of(Task.values())
+                .filter(task ->
+                    layout != Layout.FIVE_MACHINES || (task != Task.DRAIN && task != Task.REPAIR))
                 .map(task ->
                     new Scenario(
                         layout.name(),
@@ -177,8 +179,9 @@ final class Trial {
   }
 
   private void onStep(String what) {
-    // A repair begins when the node is given up.
-    if (!recording || (task.isRepair() && taken.isEmpty() && !what.contains("GIVEN_UP"))) {
+    // A repair begins when the node is given up, or the ledger starts to replace it.
+    boolean repairs = what.contains("GIVEN_UP") || what.endsWith(" is sent");
+    if (!recording || (task.isRepair() && taken.isEmpty() && !repairs)) {
       return;
     }
     world.trace(() -> "STEP " + taken.size() + ": " + what);
@@ -198,7 +201,10 @@ final class Trial {
     // The leaver may be needed again until the lost machine has a successor.
     mayStopDrained = due.blow() != Blow.LOST_FOR_GOOD;
     Member lost = Objects.requireNonNull(subject);
-    if (task.isRepair() && isVoter(lost) && victims.stream().anyMatch(this::isVoter)) {
+    if (task.isRepair()
+        && layout.machines < 5
+        && isVoter(lost)
+        && victims.stream().anyMatch(this::isVoter)) {
       // Two of three voters are away. Nothing may be lost, and all must heal once one is back.
       probes.excuse();
       isPastSaving = due.blow() == Blow.LOST_FOR_GOOD && steps.raftVoters().size() < 3;

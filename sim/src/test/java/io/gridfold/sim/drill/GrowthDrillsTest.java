@@ -13,8 +13,8 @@ class GrowthDrillsTest {
   @Test
   void theLeaderOfAHundredNodesTalksToFewOfThemAndAnswersSurviveFaults() {
     Report report = ScaleDrill.run(new World(1), 100, 20);
-    // Two members, ten relays, and the five nodes whose status page is opened meanwhile.
-    assertTrue(report.get("idle, leader: distinct peers") <= 17, report::toString);
+    // Four members, ten relays, and the five nodes whose status page is opened meanwhile.
+    assertTrue(report.get("idle, leader: distinct peers") <= 19, report::toString);
     assertEquals(0, report.get("queries refused before any fault"));
     assertTrue(report.get("answers equal to a scan") > 100, report::toString);
   }

@@ -77,7 +77,8 @@ class IdleNodesTest {
 
   @Test
   void aLayerSpreadsEvenlyOverMachinesThatHaveManyNodes() {
-    rig = Rig.start(world, FOUR_TILES, 3, 3);
+    rig = Rig.start(world, FOUR_TILES, 5, 5);
+    rig.health().await();
     for (int i = 0; i < 72; i++) {
       rig.cluster().join("shared-" + i / 12, List.of(new NodeId("n0")));
     }

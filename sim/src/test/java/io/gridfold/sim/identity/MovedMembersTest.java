@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** The ledger's members joined by seeds, so none was given another's address. */
 final class MovedMembersTest {
-  private final Scene scene = new Scene(1, 6);
+  private final Scene scene = new Scene(1, 6, 3);
   private final List<Member> members = scene.nodes.subList(3, 6);
 
   @Test

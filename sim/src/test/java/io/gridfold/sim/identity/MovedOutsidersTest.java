@@ -109,7 +109,7 @@ final class MovedOutsidersTest {
   /** Once both have joined, each is the other's only seed. */
   private void join() {
     first = scene.rig.cluster().join("m3", List.of(new NodeId("n0")));
-    second = scene.rig.cluster().join("m4", List.of(first.host().id()));
+    second = scene.rig.cluster().join("m0", List.of(first.host().id()));
     scene.rig.health().await();
     scene.rig.cluster().remove(first);
     first = scene.rig.cluster().start(first.host(), first.machine(), seed("n4"));
@@ -128,8 +128,8 @@ final class MovedOutsidersTest {
   }
 
   private void joinThrough(Member seed) {
-    first = scene.rig.cluster().join("m4", List.of(seed.host().id()));
-    second = scene.rig.cluster().join("m5", List.of(seed.host().id()));
+    first = scene.rig.cluster().join("m0", List.of(seed.host().id()));
+    second = scene.rig.cluster().join("m1", List.of(seed.host().id()));
     scene.rig.health().await();
   }
 

@@ -31,8 +31,12 @@ final class Scene {
   final List<Member> founders;
 
   Scene(long seed, int nodeCount) {
+    this(seed, nodeCount, nodeCount);
+  }
+
+  Scene(long seed, int nodeCount, int machines) {
     world = new World(seed);
-    rig = Rig.start(world, Settings.tiny(), nodeCount, nodeCount);
+    rig = Rig.start(world, Settings.tiny(), nodeCount, machines);
     nodes = List.copyOf(rig.cluster().members());
     founders = nodes.subList(0, Math.min(3, nodeCount));
     rig.health().await();
