@@ -41,6 +41,12 @@ final class BinLeaves {
     }
   }
 
+  /** An address for a bin's strips at which those of a range of rows can be read. */
+  static long strips(Space space, long all, int from, int until) {
+    long skipped = (long) STRIP_BYTES * (from >> 6);
+    return space.at(all + skipped, bytes(until) - skipped) - skipped;
+  }
+
   static int leafOf(long strips, int row) {
     long at = strips + (long) STRIP_BYTES * (row >> 6);
     int leaf = 0;

@@ -1,6 +1,7 @@
 package io.gridfold.hot;
 
 import io.gridfold.kernel.Packed;
+import java.nio.LongBuffer;
 
 /**
  * The cells and times of a bin's rows, in about three bits each. A row's key is its cell followed
@@ -51,12 +52,12 @@ final class BinTimes {
   }
 
   /** The first row at or after a key, given that for an earlier key whose low bits are 0. */
-  static int rowAt(long highs, long lows, long knownKey, int knownRow, long key) {
+  static int rowAt(Space space, long highs, long lows, long knownKey, int knownRow, long key) {
     int lowBits = Packed.widthOf(lows);
     long high = key >> lowBits;
     long bit = (knownKey >> lowBits) + knownRow;
     for (long zeros = high - (knownKey >> lowBits); zeros > 0; ) {
-      long word = ~wordOf(highs, bit) >>> bit;
+      long word = ~wordOf(space, highs, bit) >>> bit;
       int here = Long.bitCount(word);
       bit =
           here < zeros
@@ -66,30 +67,42 @@ final class BinTimes {
     }
     long low = key & Packed.mask(lowBits);
     while (low > 0
-        && ((wordOf(highs, bit) >>> bit) & 1) != 0
-        && Packed.get(lows, bit - high) < low) {
+        && ((wordOf(space, highs, bit) >>> bit) & 1) != 0
+        && space.get(lows, bit - high) < low) {
       bit++;
     }
     return (int) (bit - high);
   }
 
-  /** Gives the keys of so many rows, from the first at or after a key whose low bits are 0. */
-  static void read(long highs, long lows, long knownKey, int knownRow, int count, long[] keys) {
+  /**
+   * Fills a buffer with the keys of the rows from one on, given an earlier row as for {@link
+   * #rowAt}.
+   */
+  static void read(
+      Space space, long highs, long lows, long knownKey, int knownRow, int first, LongBuffer keys) {
     int lowBits = Packed.widthOf(lows);
+    long[] into = keys.array();
+    int shift = keys.position() - first;
+    int end = first + keys.remaining();
     long bit = (knownKey >> lowBits) + knownRow;
-    long word = wordOf(highs, bit) & (-1L << bit);
+    long word = wordOf(space, highs, bit) & (-1L << bit);
     bit &= -Long.SIZE;
-    for (int i = 0; i < count; i++, word &= word - 1) {
+    for (int row = knownRow; row < end; row++, word &= word - 1) {
       while (word == 0) {
         bit += Long.SIZE;
-        word = wordOf(highs, bit);
+        word = wordOf(space, highs, bit);
       }
-      long high = bit + Long.numberOfTrailingZeros(word) - knownRow - i;
-      keys[i] = high << lowBits | Packed.get(lows, knownRow + i);
+      into[shift + Math.max(row, first)] =
+          (bit + Long.numberOfTrailingZeros(word) - row) << lowBits;
+    }
+    int aligned = first & -Packed.ALIGNED_ROWS;
+    long some = space.rows(lows, aligned, end);
+    for (int row = first; row < end && lowBits > 0; row++) {
+      into[shift + row] |= Packed.get(some, row - aligned);
     }
   }
 
-  private static long wordOf(long highs, long bit) {
-    return Memory.getLong(highs + Long.BYTES * (bit >> 6));
+  private static long wordOf(Space space, long highs, long bit) {
+    return space.getLong(highs + Long.BYTES * (bit >> 6));
   }
 }

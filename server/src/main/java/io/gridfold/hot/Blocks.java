@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 
 /** The blocks that one slab owns. One thread uses it at a time. */
-final class Blocks {
+final class Blocks implements Allocator {
   private final Readers readers;
   private final Set<Block> owned = new HashSet<>();
   private long bytes;
@@ -18,11 +18,21 @@ final class Blocks {
     return bytes;
   }
 
-  Block allocate(long leastBytes) {
+  @Override
+  public Block allocate(long leastBytes) {
     Block block = readers.pool.allocate(leastBytes);
     owned.add(block);
     bytes += block.bytes();
     return block;
+  }
+
+  /** Gives blocks that are all zeros, so that no stale byte reaches a file. */
+  Allocator zeros() {
+    return leastBytes -> {
+      Block block = allocate(leastBytes);
+      Memory.ALL.asSlice(block.address(), block.bytes()).fill((byte) 0);
+      return block;
+    };
   }
 
   void retire(Block block) {

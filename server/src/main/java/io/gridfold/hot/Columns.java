@@ -10,6 +10,8 @@ public final class Columns {
   int[] lats = {};
   long[] times = {};
   long[] values = {};
+  int[] sensors = {};
+  char[] tags = {};
 
   /** The node of some {@link Splits} that each row has been routed to. */
   int[] nodes = {};

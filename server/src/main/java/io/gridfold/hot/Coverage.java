@@ -197,7 +197,7 @@ final class Coverage {
         || !memory.mayRebuild()) {
       return;
     }
-    long binMillis = 1L << onTime.writers.getLast().slab.binBits;
+    long binMillis = 1L << onTime.writers.getLast().slab().binBits;
     long slabMillis = shape.slabBins() * binMillis;
     // Times with no rows are passed in ever longer strides.
     long until = fromMillis;

@@ -1,7 +1,5 @@
 package io.gridfold.hot;
 
-import io.gridfold.kernel.Packed;
-
 /**
  * A cell's rows between a time and the nearest table of the leaves. With that table they give each
  * leaf's rank at the time, and the totals of any leaves up to it. Times count from the slab's
@@ -78,7 +76,8 @@ final class EndRows {
     int row = bins.rowAt(bin, slab.inBin(millis), cell);
     from = sign > 0 ? bins.start(bin, 0, cell) : row;
     until = sign > 0 ? row : bins.start(bin, Bins.STEPS, cell);
-    markedRows = leaves.read(bins.leaves(bin), from, until, ranked, sign, ranks, marked);
+    long strips = BinLeaves.strips(slab.space, bins.leaves(bin), from, until);
+    markedRows = leaves.read(strips, from, until, ranked, sign, ranks, marked);
     return until - from;
   }
 
@@ -86,7 +85,7 @@ final class EndRows {
   void addMarked(Slab slab, Tally tally, int bucket) {
     if (markedRows > 0) {
       int first = from & -Long.SIZE;
-      long numbers = Packed.from(slab.bins.numbers(bin), first);
+      long numbers = slab.space.rows(slab.bins.numbers(bin), first, until);
       tally.addSums(bucket, (long) sign * markedRows, 0, 0);
       tally.addMarkedSum(bucket, sign, numbers, until - first, leaves.marks);
     }

@@ -32,6 +32,11 @@ final class Extremes {
 
   /** Makes room for the next bin, unless an earlier try at it has. */
   void allocate(int bin, Blocks owner) {
+    place(bin, owner.zeros());
+  }
+
+  /** Gives addresses to the blocks that a bin needs, unless they have some. */
+  void place(int bin, Allocator owner) {
     if (byTime == 0) {
       byTime = owner.allocate((long) Long.BYTES * CELL_WORDS * Tally.SIDES * cells).address();
     }
@@ -43,6 +48,10 @@ final class Extremes {
 
   long ofCell(int cell, int side) {
     return ofCells[Tally.SIDES * cell + side];
+  }
+
+  void setOfCells(long[] best) {
+    System.arraycopy(best, 0, ofCells, 0, ofCells.length);
   }
 
   long groupAt(int cell, int side, int group) {

@@ -55,6 +55,14 @@ final class LeafChunks {
     Arrays.setAll(chunks, _ -> new LeafChunk());
   }
 
+  /** Says what the next leaves' addresses refer to. */
+  void read(Space next) {
+    lines.read(next);
+    for (LeafChunk chunk : chunks) {
+      chunk.space = next;
+    }
+  }
+
   /** Forgets whatever an abandoned walk has left. */
   void clear() {
     size = 0;

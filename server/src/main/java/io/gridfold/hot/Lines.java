@@ -15,6 +15,7 @@ final class Lines {
 
   private int size;
   private long bytes;
+  private Space space = Space.MEMORY;
 
   /** Takes what was read, so that the compiler keeps the reads. */
   long seen;
@@ -22,6 +23,12 @@ final class Lines {
   /** About how many lines wait. */
   long size() {
     return bytes / Memory.LINE_BYTES + size / 2;
+  }
+
+  /** Says what the next addresses refer to. A file's are announced to the disk, and not read. */
+  void read(Space next) {
+    space = next;
+    clear();
   }
 
   void clear() {
@@ -50,6 +57,12 @@ final class Lines {
   }
 
   void fetch() {
+    if (space.isFile()) {
+      for (int run = 0; run < size; run += 2) {
+        space.announce(runs[run], runs[run + 1]);
+      }
+      clear();
+    }
     long sum = 0;
     for (int run = 0; run < size; run += 2) {
       long until = runs[run + 1];

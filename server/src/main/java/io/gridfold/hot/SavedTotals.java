@@ -27,7 +27,7 @@ final class SavedTotals {
 
   private final boolean wide;
   private final int entryWords;
-  private final int mostBins;
+  final int mostBins;
   private long filledWords;
 
   SavedTotals(int boxes, int bins, ValueCode code) {
@@ -43,6 +43,10 @@ final class SavedTotals {
 
   static int binEntry(int bin) {
     return Extremes.MOST_GROUPS + bin;
+  }
+
+  int boxes() {
+    return slots.length;
   }
 
   long bytes() {

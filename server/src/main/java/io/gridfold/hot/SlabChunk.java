@@ -21,6 +21,9 @@ class SlabChunk extends RowChunk {
   private final long[] found = new long[PackedKernels.TOTALS];
   private ValueCode code = ValueCode.PLAIN;
 
+  /** What its columns refer to. */
+  Space space = Space.MEMORY;
+
   /** The rank that stands first in a chunk. */
   static int aligned(int from) {
     return from & -Packed.ALIGNED_ROWS;
@@ -52,6 +55,10 @@ class SlabChunk extends RowChunk {
     }
   }
 
+  private long readable(int stripe) {
+    return space.rows(columns[stripe], 0, rows());
+  }
+
   private static int stripe(int column) {
     return switch (column) {
       case Column.LON -> Stripes.LONS;
@@ -64,7 +71,7 @@ class SlabChunk extends RowChunk {
   /** Its bounds may have grown since its columns were made, so the limit may lie beyond those. */
   @Override
   protected void markBelow(int column, long limit, long[] marks) {
-    long packed = columns[stripe(column)];
+    long packed = readable(stripe(column));
     long number =
         column == Column.VALUE
             ? code.numberFrom(limit)
@@ -78,7 +85,7 @@ class SlabChunk extends RowChunk {
 
   @Override
   public long[] read(int column) {
-    long packed = columns[stripe(column)];
+    long packed = readable(stripe(column));
     long base = column == Column.VALUE ? code.baseE6() : origins[stripe(column)];
     long step = column == Column.VALUE ? code.stepE6() : 1;
     long[] fields = buffer(column);
@@ -90,8 +97,8 @@ class SlabChunk extends RowChunk {
 
   @Override
   protected final void readPlaces(Points points) {
-    Kernels.packed().unpack(columns[Stripes.LONS], rows(), origins[Stripes.LONS], points.lonsE7);
-    Kernels.packed().unpack(columns[Stripes.LATS], rows(), origins[Stripes.LATS], points.latsE7);
+    Kernels.packed().unpack(readable(Stripes.LONS), rows(), origins[Stripes.LONS], points.lonsE7);
+    Kernels.packed().unpack(readable(Stripes.LATS), rows(), origins[Stripes.LATS], points.latsE7);
   }
 
   @Override
@@ -99,7 +106,7 @@ class SlabChunk extends RowChunk {
     // A span's rows stand together. A square's do not, and loops of equal length are predicted.
     int from = isInOneSpan() ? 0 : Marks.first(marks, rows()) & -Long.SIZE;
     int until = isInOneSpan() ? rows() : Marks.end(marks, rows());
-    Kernels.packed().addMarked(columns[Stripes.NUMBERS], from, until, marks, found);
+    Kernels.packed().addMarked(readable(Stripes.NUMBERS), from, until, marks, found);
     code.addTo(totals, bucket, found);
   }
 

@@ -1,0 +1,65 @@
+package io.gridfold.hot;
+
+import java.util.Arrays;
+
+/**
+ * Numbers an open slab's sensors as its part files first name them. So a part holds only the ids
+ * that it uses and that no earlier part has, and the ids of a leaf's sensors lie together. One
+ * thread uses it at a time.
+ */
+final class PartNumbering {
+  /** For each code of the {@link SensorIds}, one more than its code in the files, or 0. */
+  private volatile int[] inFiles = {};
+
+  /** Any thread may call it. */
+  long bytes() {
+    return (long) Integer.BYTES * inFiles.length;
+  }
+
+  /** Begins the part after those that have so many ids, and forgets any later one that failed. */
+  SlabDraft.Numbering begin(int sensors, int savedCodes, long hashBefore) {
+    int[] known = Arrays.copyOf(inFiles, Math.max(inFiles.length, sensors));
+    for (int i = 0; i < known.length; i++) {
+      known[i] = known[i] > savedCodes ? 0 : known[i];
+    }
+    inFiles = known;
+    int[] added = new int[known.length - savedCodes];
+    return new SlabDraft.Numbering() {
+      private int end = savedCodes;
+
+      @Override
+      public int inFile(int code) {
+        if (known[~code] == 0) {
+          added[end - savedCodes] = code;
+          known[~code] = ++end;
+        }
+        return known[~code] - 1;
+      }
+
+      @Override
+      public int firstCode() {
+        return savedCodes;
+      }
+
+      @Override
+      public int endCode() {
+        return end;
+      }
+
+      @Override
+      public int inSource(int code) {
+        return added[code - savedCodes];
+      }
+
+      @Override
+      public long hashBefore() {
+        return hashBefore;
+      }
+
+      @Override
+      public long hashAfter(long digest) {
+        return 31 * hashBefore + digest;
+      }
+    };
+  }
+}

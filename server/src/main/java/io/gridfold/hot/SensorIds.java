@@ -1,0 +1,12 @@
+package io.gridfold.hot;
+
+/**
+ * The ids of the sensors that an open slab's rows name by their codes. One id may have several
+ * codes. The arrays may be longer than it needs, and nobody changes the part that it uses.
+ *
+ * @param offsets the id of code {@code i} is the UTF-8 text from {@code offsets[i]} up to {@code
+ *     offsets[i + 1]}
+ */
+public record SensorIds(int size, int[] offsets, byte[] text) {
+  public static final SensorIds NONE = new SensorIds(0, new int[1], new byte[0]);
+}

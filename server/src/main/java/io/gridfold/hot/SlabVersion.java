@@ -1,0 +1,232 @@
+package io.gridfold.hot;
+
+import io.gridfold.env.Hold;
+import io.gridfold.env.Turn;
+import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
+import io.gridfold.reading.Totals;
+import io.gridfold.region.Extent;
+import io.gridfold.walk.Column;
+import io.gridfold.walk.PlainBox;
+import io.gridfold.walk.Walk;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole rows that a {@link StoredSlab} had at one moment. Each read takes them from memory as
+ * far as they are there, and otherwise from files, and may then throw {@link
+ * io.gridfold.env.DamagedFileException}. Immutable, and any thread may read it.
+ */
+public final class SlabVersion {
+  /** A leaf tells a row's span, but its very time must be worked out. */
+  private static final int QUICK_COLUMNS = Column.setOf(Column.LON, Column.LAT, Column.VALUE);
+
+  /** A joined file keeps its parts' codes and all their ids. */
+  private record SameCodes(int endCode, long hash) implements SlabDraft.Numbering {
+    @Override
+    public int inFile(int code) {
+      return code;
+    }
+
+    @Override
+    public int firstCode() {
+      return 0;
+    }
+
+    @Override
+    public int inSource(int code) {
+      return code;
+    }
+
+    @Override
+    public long hashBefore() {
+      return 0;
+    }
+
+    @Override
+    public long hashAfter(long digest) {
+      return hash;
+    }
+  }
+
+  final StoredSlab stored;
+  final int firstBin;
+  final int endBin;
+  final SensorIds ids;
+  private final SlabFiles files;
+  private final long slabMillis;
+  private final int binBits;
+  private final int rowsEver;
+  private final Extent place;
+
+  /** {@code rowsEver} counts the rows that have been trimmed too, as {@link SlabFiles} does. */
+  SlabVersion(
+      StoredSlab stored, SlabFiles files, int endBin, int rowsEver, Extent place, SensorIds ids) {
+    this.stored = stored;
+    this.files = files;
+    this.endBin = endBin;
+    this.rowsEver = rowsEver;
+    this.place = place;
+    this.ids = files.endBin() < endBin ? ids : SensorIds.NONE;
+    firstBin = Math.min(endBin, files.firstBin());
+    slabMillis = stored.kind().fromMillis();
+    binBits = stored.kind().binBits();
+  }
+
+  /** The rows of all of one slab's files, which no index has. */
+  public static SlabVersion of(List<SlabFile> files) {
+    return StoredSlab.apart(SlabFiles.whole(files)).version();
+  }
+
+  /** The same bins with the files that the slab has by now, less any that have been trimmed. */
+  public SlabVersion refreshed() {
+    SlabFiles now = stored.saved();
+    return now.equals(files) ? this : new SlabVersion(stored, now, endBin, rowsEver, place, ids);
+  }
+
+  public long fromMillis() {
+    return millis(firstBin);
+  }
+
+  public long untilMillis() {
+    return millis(endBin);
+  }
+
+  public int rows() {
+    return Math.max(0, rowsEver - files.trimmedRows);
+  }
+
+  /** A box around its rows, with all the time of its bins. */
+  public Box bounds() {
+    return Box.of(place).during(fromMillis(), untilMillis());
+  }
+
+  /** No fewer than its distinct sensors. If all its bins are saved, their codes are below this. */
+  public int sensorCount() {
+    return files.endCode() + ids.size();
+  }
+
+  /** About how long the text of those sensors is. */
+  public long sensorBytes() {
+    return files.list.stream().mapToLong(file -> file.outline.sensors().idBytes()).sum()
+        + ids.offsets()[ids.size()];
+  }
+
+  /** Keeps it whole for a long read, whatever becomes of its slab, or throws if it is too late. */
+  public Hold hold() {
+    return stored.hold(this);
+  }
+
+  /** The rows in a box, in small batches, some of which may be empty. */
+  public Iterator<Rows> scan(Box box) {
+    return new ScannedRows(columns(box));
+  }
+
+  /** The same with codes in place of the sensors' ids. */
+  public SlabScan columns(Box box) {
+    return new SlabScan(
+        this,
+        box,
+        damage -> {
+          throw damage;
+        });
+  }
+
+  /** Names those of the first so many chosen rows that it holds. */
+  public void markHeld(Rows rows, int[] chosen, int count, IntConsumer held) {
+    Repeats.seek(this, rows, chosen, count, held);
+  }
+
+  /**
+   * The slab's next part, with those of these bins that are in no file yet. A slab's drafts are
+   * written one at a time, and one that fails or is not used needs no undoing.
+   */
+  public SlabFile.@Nullable Draft unsaved() {
+    SlabVersion now = refreshed();
+    SlabFiles saved = now.files;
+    return saved.endBin() >= endBin
+        ? null
+        : out ->
+            SlabDraft.write(
+                now,
+                saved.endBin(),
+                stored.numbering().begin(ids.size(), saved.endCode(), saved.idsHash()),
+                out);
+  }
+
+  /**
+   * One file in place of all that the slab has by now, without the bins that end by a time. It
+   * always keeps the last of their bins.
+   */
+  public SlabFile.Draft joined(long fromMillis) {
+    SlabFiles saved = stored.saved();
+    var all = new SlabVersion(stored, saved, saved.endBin(), rowsEver, place, SensorIds.NONE);
+    int first = Math.min(all.binAt(fromMillis), all.endBin - 1);
+    return out -> SlabDraft.write(all, first, new SameCodes(saved.endCode(), saved.idsHash()), out);
+  }
+
+  /** Offers its rows to a walk. The saved box is that of a plain box's place, if it has one. */
+  void offer(Walk walk, @Nullable SavedBox box, SearchScratch scratch) {
+    int first = binAt(walk.box().fromMillis());
+    int end = binFrom(walk.box().untilMillis());
+    if (first >= end || walk.box().isEmpty() || !place.overlaps(walk.place())) {
+      return;
+    }
+    if (!walk.readsOnly(QUICK_COLUMNS)) {
+      columns(walk.box()).offer(walk);
+      return;
+    }
+    PlainBox plain = walk.plainBox();
+    scratch.lines.seen += box == null ? 0 : stored.kind().caches().boxes().touch(box);
+    try (var access = new SlabAccess(this)) {
+      for (int bin = first; bin < end; ) {
+        Slab.View view = access.view(bin);
+        scratch.read(view.slab().space);
+        Turn.giveWay();
+        if (plain != null) {
+          scratch.slabs.add(view, plain, box);
+        } else if (walk.times().intervals() == 1 && walk.totalsByPlace() instanceof Totals totals) {
+          view.slab().savedSelections.add(view, walk, totals, scratch);
+        } else {
+          SlabWalk.offer(view, walk, SlabSpans.NONE, scratch);
+        }
+        bin = view.bins();
+      }
+    } finally {
+      scratch.read(Space.MEMORY);
+    }
+  }
+
+  /** Takes a long pass in numbered steps, between which memory may be freed. */
+  void sweep(int first, int end, ObjIntConsumer<SlabAccess> step) {
+    for (int number = first; number < end; number++) {
+      try (var access = new SlabAccess(this)) {
+        access.beginSweep();
+        step.accept(access, number);
+      }
+      Turn.giveWay();
+    }
+  }
+
+  /** The files that it was made with, and those that have since been written of its other bins. */
+  List<SlabFile> filesNow() {
+    return files.until(endBin);
+  }
+
+  long millis(int bin) {
+    return slabMillis + ((long) bin << binBits);
+  }
+
+  /** The first of its bins that ends after a time. */
+  int binAt(long millis) {
+    return (int) ((Math.clamp(millis, fromMillis(), untilMillis()) - slabMillis) >> binBits);
+  }
+
+  /** The first of its bins that does not begin before a time. */
+  int binFrom(long millis) {
+    return binAt(Math.min(millis, untilMillis()) + (1L << binBits) - 1);
+  }
+}

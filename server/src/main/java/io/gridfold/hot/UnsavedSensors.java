@@ -1,0 +1,58 @@
+package io.gridfold.hot;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sensors of the bins that are in no file yet: for each, its rows' codes in order of leaf and
+ * time. No search reads them, so they leave memory once they are saved. Any thread may call it, and
+ * reads within a {@link Readers} epoch.
+ */
+final class UnsavedSensors {
+  private final Blocks owner;
+  private final @Nullable Block[] blocks;
+  private final long[] addresses;
+
+  UnsavedSensors(Readers readers, int mostBins) {
+    owner = new Blocks(readers);
+    blocks = new Block[mostBins];
+    addresses = new long[mostBins];
+  }
+
+  synchronized long bytes() {
+    return owner.bytes();
+  }
+
+  /** Makes room for a bin's codes, in place of any that an earlier try has left. */
+  synchronized long allocate(int bin, int rows) {
+    drop(bin, bin + 1);
+    Block block = owner.allocate((long) Integer.BYTES * rows);
+    blocks[bin] = block;
+    addresses[bin] = block.address();
+    return block.address();
+  }
+
+  synchronized void drop(int firstBin, int endBin) {
+    for (int bin = firstBin; bin < Math.min(endBin, blocks.length); bin++) {
+      if (blocks[bin] instanceof Block block) {
+        owner.retire(block);
+        blocks[bin] = null;
+      }
+    }
+  }
+
+  /** Gives the codes of a range of a leaf's ranks, none of which is before a bin. */
+  void read(Bins bins, int firstBin, int leaf, int from, int until, int[] into, int at) {
+    for (int bin = firstBin, rank = from; rank < until; bin++) {
+      int count = Math.min(until, bins.rank(bin + 1, leaf)) - rank;
+      if (count > 0) {
+        int row = bins.count(bin + 1, leaf) - bins.count(bin, leaf) + rank - bins.rank(bin, leaf);
+        long address = addresses[bin] + (long) Integer.BYTES * row;
+        MemorySegment.copy(
+            Memory.ALL, ValueLayout.JAVA_INT, address, into, at + rank - from, count);
+        rank += count;
+      }
+    }
+  }
+}
