@@ -202,8 +202,7 @@ public final class StoreBench {
     }
   }
 
-  /** A query with no number only warms the JIT, the mappings and the caches. */
-  static void ask(Query query, int number, long now, List<Tile> tiles) {
+  static Buckets buckets(Query query, long now) {
     var box = query.box();
     long[] edges = new long[2 * query.windows()];
     for (int i = 0; i < query.windows(); i++) {
@@ -211,8 +210,12 @@ public final class StoreBench {
       edges[2 * i + 1] = edges[2 * i] - query.windowMillis();
     }
     Arrays.sort(edges);
-    var buckets =
-        new Buckets(lines(box.westE7(), box.eastE7(), query), lines(box.southE7(), box.northE7(), query), edges);
+    return new Buckets(lines(box.westE7(), box.eastE7(), query), lines(box.southE7(), box.northE7(), query), edges);
+  }
+
+  /** A query with no number only warms the JIT, the mappings and the caches. */
+  static void ask(Query query, int number, long now, List<Tile> tiles) {
+    Buckets buckets = buckets(query, now);
     for (Tile tile : tiles) {
       if (tile.box.overlaps(buckets.bounds())) {
         long start = THREAD.getCurrentThreadCpuTime();

@@ -107,9 +107,8 @@ final class Cells {
     add(summary, offset, slices << 8 | MARK | overviewCells);
   }
 
-  /** The pieces' block, if there are any, must follow the children's. */
-  void addParent(Summary summary, int offset, int children, int pieces) {
-    add(summary, offset, children << 8 | pieces);
+  void addParent(Summary summary, int offset, int children) {
+    add(summary, offset, children << 8);
   }
 
   private void add(Summary summary, int offset, int kind) {
@@ -127,10 +126,10 @@ final class Cells {
     size++;
   }
 
-  /** Makes a cell's pieces, or a period's overview, its children. */
-  void turnToPieces(int cell) {
+  /** Makes a period's overview its children. */
+  void turnToOverview(int cell) {
     int offset = offset(cell) + children(cell) * WORDS + 1;
-    words[cell * WORDS + LINK] = Pairs.of(offset, pieces(cell) << 8);
+    words[cell * WORDS + LINK] = Pairs.of(offset, overviewCells(cell) << 8);
   }
 
   int lonMin(int cell) {
@@ -201,7 +200,7 @@ final class Cells {
 
   /** Whether it also has an overview. */
   boolean isPeriod(int cell) {
-    return isDividedInTime(cell) && pieces(cell) > 0;
+    return isDividedInTime(cell) && overviewCells(cell) > 0;
   }
 
   /** The slab that is a period, or -1. A run has one at most. */
@@ -226,8 +225,7 @@ final class Cells {
     return Pairs.low(words[leaf * WORDS + LINK]) >>> 16;
   }
 
-  /** How many pieces the {@link Timeline} of a cell with children has, if it has one. */
-  int pieces(int cell) {
+  private int overviewCells(int cell) {
     return valueBits(cell);
   }
 

@@ -19,10 +19,9 @@ public final class Filter {
     words = new long[Math.ceilDiv(rows, ROWS_PER_WORD)];
   }
 
-  /** Adds a draft's rows from one on. */
-  void add(UnpackedRows draft, int from) {
+  void add(UnpackedRows draft) {
     long[] seen = Scratch.get().filterWords;
-    for (int first = from; first < draft.size(); first += seen.length) {
+    for (int first = 0; first < draft.size(); first += seen.length) {
       Turn.giveWay();
       int some = Math.min(seen.length, draft.size() - first);
       for (int i = 0; i < some; i++) {

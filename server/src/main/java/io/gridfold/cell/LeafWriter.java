@@ -1,14 +1,9 @@
 package io.gridfold.cell;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes what {@link Leaf} reads. One thread uses it. */
 final class LeafWriter {
-  /** The order of a piece's rows, which arrive sorted. */
-  private static final int[] UNMOVED = IntStream.range(0, RunShape.MAX_LEAF_ROWS).toArray();
-
   private final UnpackedRows draft;
   private final Image.Writer out;
   private final int sensorBits;
@@ -36,7 +31,7 @@ final class LeafWriter {
   }
 
   /** Writes some of the draft's rows as a leaf, and adds its cell to its siblings. */
-  void write(int[] draftRows, int from, int until, Cells siblings, @Nullable Timeline timeline) {
+  void write(int[] draftRows, int from, int until, Cells siblings) {
     int rows = until - from;
     gather(draftRows, from, rows);
     Summary summary = summarize(rows);
@@ -46,9 +41,6 @@ final class LeafWriter {
     column(Leaf.SENSOR, order, rows, 0, (1L << sensorBits) - 1, Step.ONE);
     tagsAndLayers(order, rows);
     siblings.addLeaf(summary, offset, valueBits);
-    if (timeline != null) {
-      timeline.add(fields[Leaf.TIME], fields[Leaf.VALUE], rows);
-    }
   }
 
   /** The same for a leaf of a period's slice. */
@@ -117,26 +109,6 @@ final class LeafWriter {
   private int allButSensors(int[] order, int rows, Summary summary) {
     column(Leaf.LON, order, rows, summary.lonMin, summary.lonMax, Step.ONE);
     column(Leaf.LAT, order, rows, summary.latMin, summary.latMax, Step.ONE);
-    return valuesAndTimes(order, rows, summary);
-  }
-
-  /** Writes a piece of a cell's {@link Timeline}: a leaf on the cell's corner, with no sensors. */
-  void writePiece(Summary cell, long[] times, long[] values, int from, int rows, Cells siblings) {
-    System.arraycopy(times, from, fields[Leaf.TIME], 0, rows);
-    System.arraycopy(values, from, fields[Leaf.VALUE], 0, rows);
-    var summary = new Summary();
-    summary.coverPlace(cell.lonMin, cell.latMin);
-
-    coverTimesAndValues(rows, summary);
-    int offset = out.offset();
-    // A point's coordinates take no planes.
-    out.block(planes, 0);
-    out.block(planes, 0);
-    siblings.addLeaf(summary, offset, valuesAndTimes(UNMOVED, rows, summary));
-  }
-
-  /** Returns the values' width. */
-  private int valuesAndTimes(int[] order, int rows, Summary summary) {
     Step step = Step.common(fields[Leaf.VALUE], rows, summary.min, summary.max);
     int valueBits = column(Leaf.VALUE, order, rows, summary.min, summary.max, step);
     column(Leaf.TIME, order, rows, summary.timeMin, summary.timeMax, Step.ONE);

@@ -28,14 +28,6 @@ final class Leaves {
     }
   }
 
-  /** All the leaves of one slab. */
-  Leaves(Run run, int slab) {
-    this.run = run;
-    box = run.bounds();
-    filter = RowFilter.NONE;
-    pending.push(new Pending(run.slabs(), slab));
-  }
-
   /** Whether no cell is left to visit. It does not read the run's file. */
   boolean isDone() {
     return pending.isEmpty();

@@ -32,8 +32,8 @@ public final class PeriodBuilder {
     draft = space.draft;
     splitter = space.splitter;
     out = space.out;
-    shape = new RunShape(leafRows, Integer.MAX_VALUE, false);
-    int rows = draft.rowsLeft();
+    shape = RunShape.thick(leafRows);
+    int rows = draft.size();
     out.begin(rows + rows / 2 + 64);
     leaves = new LeafWriter(draft, out, Math.min(leafRows, rows));
     var codes = new SensorCodes(draft.sensors().size());
@@ -45,7 +45,7 @@ public final class PeriodBuilder {
   public static @Nullable Run merge(
       List<Run> runs, Box kept, Box period, int slices, int leafRows, Workspace space) {
     space.draft.begin(runs, kept);
-    return space.draft.rowsLeft() == 0
+    return space.draft.size() == 0
         ? null
         : new PeriodBuilder(space, leafRows).build(period, Math.clamp(slices, 1, MOST_SLICES));
   }
@@ -63,7 +63,6 @@ public final class PeriodBuilder {
   }
 
   private Run build(Box period, int slices) {
-    draft.fill(draft.rowsLeft());
     splitter.begin();
     int until = splitter.splitAtTime(0, draft.size(), period.untilMillis());
     int from = splitter.splitAtTime(0, until, period.fromMillis());
@@ -124,7 +123,7 @@ public final class PeriodBuilder {
       kind.write(from, until, siblings);
     } else {
       Cells children = children(from, until, kind);
-      siblings.addParent(Summary.of(children), out.offset(), children.size(), 0);
+      siblings.addParent(Summary.of(children), out.offset(), children.size());
       children.write(out);
     }
   }

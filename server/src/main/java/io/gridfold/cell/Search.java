@@ -20,10 +20,8 @@ import org.jspecify.annotations.Nullable;
  * blocks at once. The thread that makes it uses it.
  */
 public final class Search {
-  /** What a period's overview holds of its rows, and what a timeline does. */
+  /** What a period's overview holds of its rows. */
   private static final int OVERVIEW = Column.setOf(Column.LON, Column.LAT, Column.VALUE);
-
-  private static final int TIMELINE = Column.setOf(Column.TIME, Column.VALUE);
 
   /** A slab or a slice that has stayed open, and what the walk has found of it. */
   private record Root(Run run, Cells siblings, int cell, Cell judged) {}
@@ -198,7 +196,7 @@ public final class Search {
     batch.clear();
   }
 
-  /** Names the blocks that will be read. An overview or a timeline serves if it has the columns. */
+  /** Names the blocks that will be read. An overview serves if it has the columns. */
   private void want(CellBatch batch, int cell) {
     Cells cells = batch.cells;
     if (cells.children(cell) == 0) {
@@ -206,11 +204,8 @@ public final class Search {
       scratch.leaf.want(walk.columnsOf(batch.judged[cell]), scratch.prefetch);
       return;
     }
-    if (cells.pieces(cell) > 0) {
-      int held = cells.isPeriod(cell) ? OVERVIEW : TIMELINE;
-      if (Column.hasAll(held, walk.columnsOf(batch.judged[cell]))) {
-        cells.turnToPieces(cell);
-      }
+    if (cells.isPeriod(cell) && Column.hasAll(OVERVIEW, walk.columnsOf(batch.judged[cell]))) {
+      cells.turnToOverview(cell);
     }
     cells.wantChildren(batch.run(cell).image(), cell, scratch.prefetch);
   }

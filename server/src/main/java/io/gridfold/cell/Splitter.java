@@ -53,8 +53,14 @@ final class Splitter {
     return partition(from, until, WHOLE, timeMillis);
   }
 
+  /** From the earliest to the latest of a range that is being split in time. */
+  long spanMillis(int from, int until) {
+    var times = Arrays.stream(keys, from, until).summaryStatistics();
+    return from == until ? 0 : times.getMax() - times.getMin();
+  }
+
   /** Puts the earliest rows before {@code at}. */
-  void splitInTime(int from, int at, int until) {
+  private void splitInTime(int from, int at, int until) {
     select(from, at, until, WHOLE);
   }
 

@@ -57,7 +57,7 @@ final class TailCells {
   private void build(Tail tail, int from, TotalsCache known) {
     // Another build may have ended since that search looked.
     if (runs.stream().mapToInt(Run::rows).sum() == from) {
-      var shape = new RunShape(known.leafRows, Integer.MAX_VALUE, false);
+      var shape = RunShape.thick(known.leafRows);
       List<Tail> rows = List.of(tail.withoutSensors(from));
       if (RunBuilder.merge(rows, Box.ALL, shape, new Workspace()) instanceof Run run) {
         run.setFilter(null);

@@ -5,18 +5,14 @@ import io.gridfold.reading.Box;
 import io.gridfold.reading.Cuts;
 import io.gridfold.reading.Rows;
 import io.gridfold.walk.RowFilter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
  * Rows of a run that is being built, unpacked and in no order. A row's fields share a cache line,
- * since leaves pick their rows from all over. The slabs of the runs that are being merged are
- * unpacked only when asked for, the latest first, so a long run takes little more room than one
- * slab. One thread uses it.
+ * since leaves pick their rows from all over. One thread uses it.
  */
 final class UnpackedRows {
   private static final int WORDS = 4;
@@ -32,15 +28,7 @@ final class UnpackedRows {
   /** A row's layer lies above its sensor's code. */
   private static final int CODE_BITS = Integer.SIZE - Layers.MOST_BITS;
 
-  /** A slab, with a pair of a hash and a new code for each of its run's sensors, and new layers. */
-  private record Packed(Run run, int slab, long[] renamed, int[] relayered) {
-    int rows() {
-      return run.slabs().count(slab);
-    }
-  }
-
   private final Sensors sensors;
-  private final List<Packed> packed = new ArrayList<>();
   private long[] words = {};
   private Layers layers = new Layers(List.of());
   private int tagBits;
@@ -60,14 +48,10 @@ final class UnpackedRows {
     sensors.begin(parts);
     layers = new Layers(parts.stream().map(Part::cuts).toList());
     tagBits = parts.stream().mapToInt(Part::tagBits).max().orElse(0);
-    int loose = 0;
-    for (Part part : parts) {
-      loose +=
-          part instanceof Run run
-              ? kept.contains(run.bounds()) ? 0 : run.rowsIn(kept)
-              : part.rows();
-    }
-    makeRoom(loose);
+    makeRoom(
+        parts.stream()
+            .mapToInt(part -> part instanceof Run run ? run.rowsIn(kept) : part.rows())
+            .sum());
     for (Part part : parts) {
       if (!kept.contains(part.bounds())) {
         switch (part) {
@@ -88,63 +72,27 @@ final class UnpackedRows {
         case Run run -> {
           long[] renamed = run.sensors().addTo(sensors);
           int[] relayered = relayer(run);
-          for (int slab = 0; slab < run.slabs().size(); slab++) {
-            packed.add(new Packed(run, slab, renamed, relayered));
+          var leaves = new Leaves(run, kept, RowFilter.NONE);
+          for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
+            Turn.giveWay();
+            add(leaf, renamed, relayered);
           }
         }
       }
     }
-    packed.sort(Comparator.comparingLong(one -> one.run.slabs().timeMax(one.slab)));
   }
 
   private int[] relayer(Run run) {
     return Arrays.stream(run.layerTable(), 0, run.layers()).mapToInt(layers::of).toArray();
   }
 
-  /** The rows that are unpacked, and those to come. */
-  int rowsLeft() {
-    return size + packed.stream().mapToInt(Packed::rows).sum();
-  }
-
-  /** Unpacks slabs until it holds this many rows, or all. */
-  void fill(int rows) {
-    if (size < rows && !packed.isEmpty()) {
-      int largest = packed.stream().mapToInt(Packed::rows).max().orElseThrow();
-      makeRoom((int) Math.min(rowsLeft(), (long) rows + largest));
-    }
-    while (size < rows && !packed.isEmpty()) {
-      Packed next = packed.removeLast();
-      var leaves = new Leaves(next.run, next.slab);
-      for (Leaf leaf = leaves.next(); leaf != null; leaf = leaves.next()) {
-        Turn.giveWay();
-        add(leaf, next.renamed, next.relayered);
-      }
-    }
-  }
-
-  /** Drops all but the first so many of these rows, and numbers those anew. */
-  void keep(int[] rows, int count) {
-    var kept = new BitSet(size);
-    for (int i = 0; i < count; i++) {
-      kept.set(rows[i]);
-    }
-    size = 0;
-    for (int row = kept.nextSetBit(0); row >= 0; row = kept.nextSetBit(row + 1)) {
-      if (tagBits > 0) {
-        tags[size] = tags[row];
-      }
-      System.arraycopy(words, WORDS * row + TIME, words, WORDS * size++ + TIME, WORDS);
-    }
-  }
-
   private void makeRoom(int rows) {
     if (capacity() < rows) {
       // Once it has been used, it grows in steps, so as to grow seldom.
-      words =
-          Arrays.copyOf(words, SKIPPED_WORDS + WORDS * Math.max(rows, capacity() + capacity() / 4));
+      words = new long[SKIPPED_WORDS + WORDS * Math.max(rows, capacity() + capacity() / 4)];
     }
     if (tagBits > 0 && tags.length < capacity()) {
-      tags = Arrays.copyOf(tags, capacity());
+      tags = new char[capacity()];
     }
   }
 

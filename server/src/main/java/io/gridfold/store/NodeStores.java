@@ -164,8 +164,7 @@ final class NodeStores implements Stores {
 
   private @Nullable Run merge(List<? extends Part> parts, Box kept, Workspace space) {
     boolean old = parts.stream().allMatch(this::isOld);
-    var shape =
-        new RunShape(settings.leafRows(), old ? Integer.MAX_VALUE : settings.slabRows(), !old);
+    var shape = old ? RunShape.thick(settings.leafRows()) : settings.recentShape();
     Run run =
         DamagedFileException.<@Nullable Run>whileMapped(() ->
             parts.size() == 1 && parts.getFirst() instanceof Run whole && whole.hasPeriod()

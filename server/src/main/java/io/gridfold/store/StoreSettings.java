@@ -10,7 +10,7 @@ import io.gridfold.hot.HotShape;
  * @param leafRows a leaf cell with more rows than this splits
  * @param tailRows the most rows in a tail. A quarter of it is folded at once
  * @param binRows about how many rows a bin of the hot index holds
- * @param slabRows about how many rows, close in time, share one tree
+ * @param slabRows about the most rows, close in time, that share one tree
  * @param segmentRows the most rows that are merged into one run
  * @param recentMillis a segment this far behind the node's newest rows becomes a single slab
  * @param cacheBytes an eighth of the measure of the stores' {@link HeapShare}s
@@ -45,7 +45,7 @@ public record StoreSettings(
   private static final int CACHES_IN_MEMORY = 8;
 
   public StoreSettings {
-    var _ = new RunShape(leafRows, slabRows, false);
+    var _ = new RunShape(leafRows, slabRows, 1);
     require("segment-rows", segmentRows, 16, MAX_SEGMENT_ROWS);
     require("tail-rows", tailRows, 1, MAX_SEGMENT_ROWS);
     require("bin-rows", binRows, 2, HotShape.MOST_BIN_ROWS);
@@ -66,6 +66,10 @@ public record StoreSettings(
 
   long bytesFor(HeapShare share) {
     return share.of(CACHES_IN_MEMORY * cacheBytes);
+  }
+
+  RunShape recentShape() {
+    return new RunShape(leafRows, slabRows, recentMillis);
   }
 
   HotShape hotShape() {

@@ -186,9 +186,10 @@ class StoreTest {
   }
 
   @Example
-  void aWindowsEndScansOnePieceOfEachTimeline() {
+  void aWindowsEndScansOneThinSlab() {
     var rig =
-        new Rig(new StoreSettings(16, 16, 3, 1 << 20, 1 << 20, 0, 0, 0), Feed.Kind.TRAFFIC, 1);
+        new Rig(
+            new StoreSettings(16, 16, 3, 1 << 16, 1 << 20, 120_000, 0, 0), Feed.Kind.TRAFFIC, 1);
     rig.add(40_000);
     rig.checkpoint();
     long middle = rig.held.stream().mapToLong(Reading::time).sorted().toArray()[20_000];

@@ -1,0 +1,142 @@
+package io.gridfold.store;
+
+import static io.gridfold.store.StoreBench.*;
+
+import io.gridfold.bench.workload.Car;
+import io.gridfold.bench.workload.Fleet;
+import io.gridfold.bench.workload.Query;
+import io.gridfold.bench.workload.QueryMix;
+import io.gridfold.bench.workload.Reading;
+import io.gridfold.bench.workload.Text;
+import io.gridfold.reading.*;
+import io.gridfold.runtime.FileDisk;
+import java.nio.file.Path;
+import java.util.*;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * A few of a node's twelve tiles, given only late rows: the 1% of four times the Kestrel feed, or
+ * with -Dstorm=SCALE a storm. It runs on one thread and a fake clock. See README.md.
+ */
+public final class LateBench {
+  static final double STORM = Double.parseDouble(System.getProperty("storm", "0"));
+  static final long STEP = 20;
+  static final long STORM_MILLIS = (long) (90_000 * Math.max(1, STORM));
+  static final long END = STORM > 0 ? STORM_MILLIS + 90_000 : 1_500_000;
+  static final long LINE = STORM > 0 ? 30_000 : 300_000;
+  static final int TICKS = 240;
+  static final long MOST_UNSEALED_BYTES = Long.getLong("unsealedBytes", 64 << 20);
+  static final Random RANDOM = new Random(SEED);
+  static final Text TEXT = new Text();
+
+  record Tile(Box box, TileStore store) {}
+
+  public static void main(String[] args) {
+    StoreSettings base = StoreSettings.standard(384 << 20, 0);
+    var settings =
+        new StoreSettings(
+            Integer.getInteger("leafRows", base.leafRows()), base.tailRows(), base.binRows(),
+            Integer.getInteger("slabRows", base.slabRows()), base.segmentRows(), base.recentMillis(), base.cacheBytes(), 0);
+    var disk = new FileDisk(Path.of(args[0]));
+    var counters = new Counters();
+    var building = new LongAdder();
+    var stores = new NodeStores(disk, timed(FOLD_NANOS), timed(building), () -> 0, counters, settings);
+    var boxes = new ArrayList<Box>();
+    divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), TILES, boxes);
+    List<Tile> tiles =
+        IntStream.range(0, TILES).filter(i -> i % SAMPLE == 0)
+            .mapToObj(i -> new Tile(boxes.get(i), stores.create("" + i, System.out::println))).toList();
+    var mix = new QueryMix(WORLD, WORKLOAD.queries(), ORIGIN, 1, STORM > 0);
+    var away = new Fleet(Car.FIRST_IN_STORM, (int) Math.max(1, 400_000 * STORM), PERIOD, ORIGIN - TICKS * PERIOD);
+    long queriesAStep = Math.round((STORM > 0 ? STORM : 4) * 2_000 / 3 * STEP / 1000);
+    long adding = 0;
+    long digest = 0;
+    var took = new ArrayList<Long>();
+    long[] byKind = new long[4];
+    long queries = 0;
+    long scanned = 0;
+    for (long at = STEP, car = 0; at <= END; at += STEP) {
+      var readings = new ArrayList<Reading>();
+      for (int i = 0; i < (STORM > 0 ? STORM : 4) * 4 * STEP; i++) {
+        long slot = (at + 60_000 - RANDOM.nextInt(60_000)) * CARS / PERIOD + RANDOM.nextInt(400);
+        Reading one = FLEET.reading(WORLD, slot);
+        readings.add(new Reading(one.sensor(), one.timeMillis() - 60_000, one.latE7(), one.lonE7(), one.valueE6()));
+      }
+      for (; STORM > 0 && car < Math.min(away.cars(), away.cars() * at / STORM_MILLIS); car++) {
+        addCar(away, (int) car, readings);
+        if (car % 20 == 19) {
+          addCar(away, RANDOM.nextInt((int) car), readings);
+        }
+      }
+      for (Tile tile : tiles) {
+        Rows rows = within(tile.box, readings);
+        long start = THREAD.getCurrentThreadCpuTime();
+        tile.store.add(at, List.of(rows));
+        adding += THREAD.getCurrentThreadCpuTime() - start;
+        if (at % 20_000 == 0 || tile.store.size().memoryBytes() > MOST_UNSEALED_BYTES) {
+          tile.store.checkpoint();
+        } else if (at % 180 == 0) {
+          tile.store.foldTail();
+        }
+        for (Runnable task; (task = TASKS.get().poll()) != null; ) {
+          task.run();
+        }
+      }
+      if (at % 100 == 0) {
+        stores.tick();
+      }
+      for (int i = 0; i < queriesAStep; i++, queries++) {
+        Query query = mix.next(ORIGIN + at, RANDOM);
+        Buckets buckets = buckets(query, ORIGIN + at);
+        for (Tile tile : tiles) {
+          if (tile.box.overlaps(buckets.bounds())) {
+            long start = System.nanoTime();
+            var totals = new Totals(buckets.count());
+            tile.store.current().aggregate(tile.box, buckets, totals);
+            took.add(System.nanoTime() - start);
+            byKind[(query.saved() ? 2 : 0) + (query.series() ? 1 : 0)] += took.getLast();
+            scanned += totals.rowsScanned();
+            digest += totals.count(0) + totals.maxE6(totals.buckets() - 1);
+          }
+        }
+      }
+      if (at % LINE == 0) {
+        Collections.sort(took);
+        double each = SAMPLE / 1e3 / queries;
+        System.out.printf(
+            "%4d s: %4.0f us a query (new %.0f + %.0f series, saved %.0f + %.0f), p99 of shares %d, %d rows scanned, %d files%n",
+            at / 1000, each * Arrays.stream(byKind).sum(), each * byKind[0], each * byKind[1], each * byKind[2], each * byKind[3],
+            took.get(took.size() * 99 / 100) / 1000, SAMPLE * scanned / queries,
+            tiles.stream().mapToInt(tile -> tile.store.durable().files().size()).max().orElse(0));
+        took.clear();
+        Arrays.fill(byKind, 0);
+        queries = scanned = 0;
+      }
+    }
+    double rows = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum();
+    System.out.printf(
+        "%.1f M rows: add %.0f ns, build %.0f ns, built %.2f times, %.2f bytes a row, digest %x%n",
+        rows / 1e6, adding / rows, building.sum() / rows, counters.get("gridfold_store_built_rows_total") / rows,
+        tiles.stream().mapToLong(tile -> tile.store.size().sealedBytes()).sum() / rows, digest);
+  }
+
+  static void addCar(Fleet fleet, int index, List<Reading> readings) {
+    Car car = fleet.car(WORLD, index);
+    for (int tick = 0; tick < TICKS; tick++) {
+      readings.add(fleet.reading(car, tick, index));
+    }
+    Collections.shuffle(readings.subList(readings.size() - TICKS, readings.size()), RANDOM);
+  }
+
+  static Rows within(Box box, List<Reading> readings) {
+    var rows = new RowsBuilder(256);
+    for (Reading one : readings) {
+      if (box.contains(one.lonE7(), one.latE7(), one.timeMillis())) {
+        TEXT.clear();
+        rows.add(TEXT.id(one.sensor()).bytes().array(), 0, 17, one.timeMillis(), one.latE7(), one.lonE7(), one.valueE6());
+      }
+    }
+    return rows.build();
+  }
+}
