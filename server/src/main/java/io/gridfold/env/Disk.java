@@ -16,6 +16,8 @@ import java.util.function.Consumer;
  * java.io.UncheckedIOException} that nobody catches, so it stops the node.
  */
 public interface Disk {
+  int PAGE_BYTES = 4096;
+
   /**
    * A file that is appended in steps of this size can be cached and mapped in huge pages, which
    * makes random reads of it several times quicker.
@@ -34,6 +36,23 @@ public interface Disk {
     @Override
     void close();
   }
+
+  /** A file that is written in place. One thread uses it at a time. */
+  interface Editor extends AutoCloseable {
+    /**
+     * Writes the pieces one after the other, from an offset that is at most the file's size. After
+     * a {@link DiskFullException}, or a power loss before the next sync, any part may be there.
+     */
+    void write(long offset, List<byte[]> pieces);
+
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** Opens a file that exists and is not mapped. */
+  Editor edit(String path);
 
   /** Creates a new file, and its folders, in place of any other of that name. */
   Output create(String path);

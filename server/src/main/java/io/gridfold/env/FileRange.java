@@ -52,8 +52,8 @@ public final class FileRange extends InputStream {
 
   /** Fills an array. The range must have so many bytes left. */
   public void readFully(byte[] into) {
-    for (int at = 0; at < into.length; at++) {
-      into[at] = (byte) read();
+    for (int at = 0; at < into.length && offset < until; ) {
+      at += read(into, at, into.length - at);
     }
   }
 

@@ -54,8 +54,10 @@ public final class IntakeLog {
   private final LongConsumer syncTimer;
   private final DamageReports damage;
   private final LogScrubber scrubber;
+  private final SpareLogs spares;
   private Map<ChunkKey, Chunk> queued = new LinkedHashMap<>();
   private long recentBytes;
+  private long firstOwnFile;
   private long nextFile;
   private @Nullable LogFile file;
   private boolean writing;
@@ -66,10 +68,11 @@ public final class IntakeLog {
   /** The newest file that has lost a chunk. It may have been deleted, so it gets no more. */
   private long damagedFile = -1;
 
-  public IntakeLog(Context context, WriteMemory memory) {
+  public IntakeLog(Context context, WriteMemory memory, DiskReserve reserve) {
     this.context = context;
     this.disk = context.env().disk();
     this.memory = memory.newShare();
+    spares = new SpareLogs(context, reserve);
     damage = new DamageReports(context.env().meters());
     scrubber = new LogScrubber(this::isHeld, 4L * context.tuning().pageBytes());
     syncTimer = context.timer("gridfold_intake_sync_seconds", "Time to write and sync chunks.");
@@ -84,12 +87,14 @@ public final class IntakeLog {
             () -> {
               var found = new TreeMap<String, List<Place>>();
               LogFile.list(disk).forEach(path -> found.put(path, scan(path)));
+              spares.findOld();
               return found;
             },
             found -> {
               found.forEach(this::index);
               unsynced.addAll(found.keySet());
               nextFile = found.isEmpty() ? 0 : LogFile.number(found.lastKey()) + 1;
+              firstOwnFile = nextFile;
               done.run();
             });
   }
@@ -236,10 +241,11 @@ public final class IntakeLog {
   }
 
   /**
-   * Deletes the files that hold no needed chunk. One of which the start could read nothing may have
-   * the only copy of some, so it stays until the node is {@code whole} without it.
+   * Lets go of the files that hold no needed chunk. One of which the start could read nothing may
+   * have the only copy of some, so it stays until the node is {@code whole} without it.
    */
   void collect(Predicate<ChunkKey> needed, boolean whole) {
+    spares.tidy();
     var paths = List.copyOf(files.keySet());
     // The file in hand may be about to get a needed chunk; only older ones are certain.
     for (String path : writing && !paths.isEmpty() ? paths.subList(0, paths.size() - 1) : paths) {
@@ -252,6 +258,7 @@ public final class IntakeLog {
         held.forEach(place -> places.remove(place.key(), place));
         LogFile open = file != null && file.path().equals(path) ? file : null;
         file = open == null ? file : null;
+        boolean spare = isWorthKeeping(path, held);
         context
             .env()
             .background()
@@ -259,12 +266,20 @@ public final class IntakeLog {
               if (open != null) {
                 open.close();
               }
-              if (!disk.deleteIfRoom(path)) {
+              if (!(spare && spares.keep(path)) && !disk.deleteIfRoom(path)) {
                 context.loop().execute(() -> index(path, List.of()));
               }
             });
       }
     }
+  }
+
+  /** Only a file that this start has written is sure to hold no record of a later generation. */
+  private boolean isWorthKeeping(String path, List<Place> held) {
+    return spares.hasRoom()
+        && LogFile.number(path) >= Math.max(firstOwnFile, damagedFile + 1)
+        && !held.isEmpty()
+        && held.getLast().end() >= context.tuning().logFileBytes();
   }
 
   /** Reads some more of the chunks again, to see that they are still there. */
@@ -340,18 +355,21 @@ public final class IntakeLog {
                 || files.getOrDefault(current.path(), List.of()).size() >= mostRecords()
                 || LogFile.number(current.path()) == damagedFile);
     long number = nextFile++;
+    String spare = current == null || spent ? spares.take() : null;
     long startedAtNanos = context.nowNanos();
     context
         .loop()
         .offload(
             context.env().io(),
-            () -> writeBatch(current, spent, number, batch),
+            () -> writeBatch(current, spent, number, spare, batch),
             written -> {
               syncTimer.accept(context.nowNanos() - startedAtNanos);
               writing = false;
               file = written.places.isEmpty() ? null : written.file;
               if (written.file != null) {
                 index(written.file.path(), written.places);
+              } else if (spare != null) {
+                spares.discard(spare);
               }
               for (ChunkKey key : batch.keySet()) {
                 List<Runnable> waiters = Objects.requireNonNull(syncing.remove(key));
@@ -369,14 +387,18 @@ public final class IntakeLog {
   }
 
   private Written writeBatch(
-      @Nullable LogFile current, boolean spent, long number, Map<ChunkKey, Chunk> batch) {
+      @Nullable LogFile current,
+      boolean spent,
+      long number,
+      @Nullable String spare,
+      Map<ChunkKey, Chunk> batch) {
     LogFile target = current;
     if (target != null && spent) {
       target.close();
       target = null;
     }
     try {
-      target = target != null ? target : new LogFile(disk, number);
+      target = target != null ? target : new LogFile(disk, number, spare);
       return new Written(target, target.append(batch));
     } catch (DiskFullException | DamagedFileException _) {
       if (target != null) {

@@ -1,14 +1,13 @@
 package io.gridfold.intake;
 
-import io.gridfold.env.Checksums;
+import static io.gridfold.intake.LogFormat.PART_HEADER_BYTES;
+
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.Disk;
 import io.gridfold.env.FileRange;
 import io.gridfold.env.Stored;
-import io.gridfold.env.StoredBody;
-import io.gridfold.env.UnusableFolderException;
+import io.gridfold.intake.LogFormat.Header;
 import io.gridfold.ledger.ChunkKey;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,50 +16,45 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The format of the buffer's files: a magic number and a version, then records. A record is its
- * length, stream, index and the CRC32C of its chunk, a CRC32C of those four, and the chunk. Every
- * method blocks on the disk.
- */
+/** Writes and reads the buffer's files, in a {@link LogFormat}. Every method blocks on the disk. */
 public final class LogFile {
-  private static final String FOLDER = "intake";
-
-  /**
-   * "GFIN", then the version and its complement, so that damage is not taken for another version.
-   */
-  private static final long MAGIC_AND_VERSION = 0x4746_494E_0001_FFFEL;
-
-  static final int START_BYTES = Long.BYTES;
-  static final int HEADER_BYTES = 24;
-
-  /** Records are gathered up to about this size, and then written in one call. */
-  private static final int WRITE_BYTES = 512 << 10;
-
-  /** One buffer serves write after write. A large chunk passes through it in steps. */
-  private static final class Unwritten extends ByteArrayOutputStream {
-    ByteBuffer view() {
-      return ByteBuffer.wrap(buf, 0, count);
-    }
-  }
+  static final String FOLDER = "intake";
 
   /** Where a chunk's record is. */
-  public record Place(ChunkKey key, String path, long offset, int length) {
+  public record Place(ChunkKey key, String path, LogFormat format, long offset, int length) {
     long end() {
-      return offset + HEADER_BYTES + length;
+      return offset + format.headerBytes + length;
     }
   }
 
+  private final long number;
   private final String path;
-  private final Disk.Output output;
-  private final Unwritten unwritten = new Unwritten();
+  private final Disk.Editor editor;
+
+  /** The length of the used file that this one is written over, or 0. */
+  private final long usedBytes;
+
   private long size;
 
-  /** Starts a file. Its name is durable once this returns. */
-  LogFile(Disk disk, long number) {
+  /** Starts a file, over a spare of a lower number if given. Its name is durable on return. */
+  LogFile(Disk disk, long number, @Nullable String spare) {
+    this.number = number;
     path = String.format(Locale.ROOT, "%s/%016d.log", FOLDER, number);
-    output = disk.create(path);
+    if (spare == null || !takeOver(disk, spare, path)) {
+      disk.create(path).close();
+    }
     disk.syncFolder(FOLDER);
-    unwritten.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(MAGIC_AND_VERSION).array());
+    usedBytes = disk.size(path);
+    editor = disk.edit(path);
+  }
+
+  private static boolean takeOver(Disk disk, String spare, String path) {
+    try {
+      disk.rename(spare, path);
+      return true;
+    } catch (DamagedFileException deleted) {
+      return false;
+    }
   }
 
   static long number(String path) {
@@ -79,98 +73,115 @@ public final class LogFile {
     return path;
   }
 
+  /** Where the records end. */
   long size() {
     return size;
   }
 
-  /** Appends the chunks and syncs them. */
+  /** Writes the chunks over the end mark, and a new mark after them, and syncs. */
   List<Place> append(Map<ChunkKey, Chunk> chunks) {
     var places = new ArrayList<Place>();
-    chunks.forEach((key, chunk) -> places.add(add(key, chunk)));
-    write();
-    output.sync();
+    var pieces = new ArrayList<byte[]>();
+    long end = Math.max(size, LogFormat.START_BYTES);
+    if (size == 0) {
+      pieces.add(ByteBuffer.allocate(Long.BYTES).putLong(LogFormat.REUSABLE.start).array());
+    }
+    for (var chunk : chunks.entrySet()) {
+      int length = addRecord(chunk.getKey(), chunk.getValue(), pieces);
+      places.add(new Place(chunk.getKey(), path, LogFormat.REUSABLE, end, length));
+      end = places.getLast().end();
+    }
+    pieces.add(Header.endMark(number).encode());
+
+    // To change a part of a page that has left its cache, the kernel would first read it.
+    long marked = end + LogFormat.REUSABLE.headerBytes;
+    pieces.add(
+        new byte[Math.clamp(usedBytes - marked, 0, Math.floorMod(-marked, Disk.PAGE_BYTES))]);
+
+    editor.write(size, pieces);
+    editor.sync();
+    size = end;
     return places;
   }
 
   void close() {
-    output.close();
+    editor.close();
   }
 
-  private Place add(ChunkKey key, Chunk chunk) {
-    var body = StoredBody.of(chunk);
-    var place = new Place(key, path, size + unwritten.size(), body.length());
-    var header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putInt(body.length()).putInt(key.stream()).putLong(key.index()).putInt(body.crc32c());
-    header.putInt(Checksums.crc32c(header.array(), 0, HEADER_BYTES - 4));
-    body.write(
-        header.array(),
-        bytes -> {
-          unwritten.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-          if (unwritten.size() >= WRITE_BYTES) {
-            write();
-          }
-        });
-    return place;
-  }
-
-  private void write() {
-    size += unwritten.size();
-    output.append(unwritten.view());
-    unwritten.reset();
-  }
-
-  /** Refuses a file of a later format. A damaged start harms no record, so it passes. */
-  static void checkVersion(Disk disk, String path) {
-    long start = ByteBuffer.wrap(disk.read(path, 0, START_BYTES)).getLong();
-    short version = (short) (start >> 16);
-    if (start != MAGIC_AND_VERSION
-        && start >> 32 == MAGIC_AND_VERSION >> 32
-        && version == (short) ~start) {
-      throw UnusableFolderException.ofLaterRelease(path + " has format version " + version);
+  /** Returns the length of the body. The rows are not copied. */
+  private int addRecord(ChunkKey key, Chunk chunk, List<byte[]> pieces) {
+    var body = new ArrayList<byte[]>(2 * chunk.parts().size());
+    for (Chunk.Part part : chunk.parts()) {
+      body.add(
+          ByteBuffer.allocate(PART_HEADER_BYTES)
+              .putInt(part.dataset())
+              .putInt(part.rows().length)
+              .array());
+      body.add(part.rows());
     }
-  }
-
-  static boolean isHeader(byte[] bytes, int at) {
-    var header = ByteBuffer.wrap(bytes);
-    return header.getInt(at) > 0
-        && header.getInt(at + HEADER_BYTES - 4) == Checksums.crc32c(bytes, at, HEADER_BYTES - 4);
-  }
-
-  /** Where the record's header says that its chunk is, or null if that header is damaged. */
-  static @Nullable Place readHeader(Disk disk, String path, long offset) {
-    byte[] bytes = disk.read(path, offset, HEADER_BYTES);
-    var header = ByteBuffer.wrap(bytes);
-    var key = new ChunkKey(header.getInt(4), header.getLong(8));
-    return isHeader(bytes, 0) ? new Place(key, path, offset, header.getInt(0)) : null;
+    var crc = new CRC32C();
+    body.forEach(crc::update);
+    int length = chunk.bytes() + PART_HEADER_BYTES * chunk.parts().size();
+    pieces.add(new Header(length, key, (int) crc.getValue(), number).encode());
+    pieces.addAll(body);
+    return length;
   }
 
   static boolean isWhole(Disk disk, Place place) {
-    return checkedChunk(disk, place) != null;
+    return checkedBody(disk, place) != null;
   }
 
   /** The chunk, or null if it is damaged or gone. */
   public static @Nullable Chunk read(Disk disk, Place place) {
     try {
-      return checkedChunk(disk, place) instanceof FileRange bytes
-          ? Stored.decode(bytes, Chunk.class)
-          : null;
+      if (!(checkedBody(disk, place) instanceof FileRange body)) {
+        return null;
+      }
+      return switch (place.format) {
+        case APPENDED -> Stored.decode(body, Chunk.class);
+        case REUSABLE -> {
+          Chunk chunk = readParts(body, place.length);
+          // A file loses its name before it is written over, and then this throws.
+          var _ = disk.size(place.path);
+          yield chunk;
+        }
+      };
     } catch (DamagedFileException _) {
       return null;
     }
   }
 
-  /** The chunk's bytes, which are read in steps, if its record is whole. */
-  private static @Nullable FileRange checkedChunk(Disk disk, Place place) {
+  private static @Nullable Chunk readParts(FileRange body, int length) {
+    var parts = new ArrayList<Chunk.Part>();
+    int left = length;
+    while (left >= PART_HEADER_BYTES) {
+      int dataset = body.readInt();
+      int bytes = body.readInt();
+      left -= PART_HEADER_BYTES;
+      if (bytes < 0 || bytes > left) {
+        return null;
+      }
+      parts.add(new Chunk.Part(dataset, new byte[bytes]));
+      body.readFully(parts.getLast().rows());
+      left -= bytes;
+    }
+    return new Chunk(parts);
+  }
+
+  /** The body's bytes, which are read in steps, if the record is whole. */
+  private static @Nullable FileRange checkedBody(Disk disk, Place place) {
     try {
       var record = new FileRange(disk, place.path, place.offset, place.end());
-      byte[] header = new byte[HEADER_BYTES];
+      byte[] bytes = new byte[place.format.headerBytes];
       var crc = new CRC32C();
-      record.readFully(header);
+      record.readFully(bytes);
       record.readInto(crc, place.length);
+
+      long number = number(place.path);
       boolean whole =
-          isHeader(header, 0)
-              && ByteBuffer.wrap(header).getInt(HEADER_BYTES - 8) == (int) crc.getValue();
-      return whole ? record.range(place.offset + HEADER_BYTES, place.end()) : null;
+          new Header(place.length, place.key, (int) crc.getValue(), number)
+              .equals(place.format.header(bytes, 0, number));
+      return whole ? record.range(place.offset + bytes.length, place.end()) : null;
     } catch (DamagedFileException _) {
       return null;
     }

@@ -1,10 +1,13 @@
 package io.gridfold.intake;
 
-import static io.gridfold.intake.LogFile.HEADER_BYTES;
-import static io.gridfold.intake.LogFile.START_BYTES;
+import static io.gridfold.intake.LogFormat.APPENDED;
+import static io.gridfold.intake.LogFormat.REUSABLE;
+import static io.gridfold.intake.LogFormat.START_BYTES;
 
 import io.gridfold.env.Disk;
 import io.gridfold.intake.LogFile.Place;
+import io.gridfold.intake.LogFormat.Header;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +15,7 @@ import java.util.List;
 /**
  * What one of the buffer's files holds: its whole records, and the stretches that are none.
  *
- * @param gaps with the records, they account for every byte
+ * @param gaps with the records, they account for every byte before the end mark
  */
 public record LogScan(List<Place> places, List<Gap> gaps) {
   private static final int SEARCH_BYTES = 256 << 10;
@@ -26,52 +29,82 @@ public record LogScan(List<Place> places, List<Gap> gaps) {
 
   /** Blocks on the disk. */
   public static LogScan of(Disk disk, String path) {
-    var scan = new LogScan(new ArrayList<>(), new ArrayList<>());
     long size = disk.size(path);
-    if (size >= START_BYTES) {
-      LogFile.checkVersion(disk, path);
+    long start =
+        size < START_BYTES ? 0 : ByteBuffer.wrap(disk.read(path, 0, START_BYTES)).getLong();
+    if (LogFormat.of(path, start) instanceof LogFormat format) {
+      return new Pass(disk, path, size, format).run();
     }
-    for (long offset = START_BYTES; offset < size; ) {
-      offset = scan.take(disk, path, offset, size);
-    }
-    return scan;
+
+    // A damaged start harms no record.
+    LogScan scan = new Pass(disk, path, size, REUSABLE).run();
+    return scan.places.isEmpty() ? new Pass(disk, path, size, APPENDED).run() : scan;
   }
 
-  /** Takes one record or gap, and returns its end. */
-  private long take(Disk disk, String path, long offset, long size) {
-    if (size - offset < HEADER_BYTES) {
-      return skip(offset, size, true);
+  private record Pass(Disk disk, String path, long size, LogFormat format) {
+    LogScan run() {
+      var scan = new LogScan(new ArrayList<>(), new ArrayList<>());
+      for (long offset = START_BYTES; offset < size; ) {
+        offset = take(offset, scan);
+      }
+      return scan;
     }
-    Place place = LogFile.readHeader(disk, path, offset);
-    if (place == null) {
-      long next = nextHeader(disk, path, offset + 1, size);
-      // Some file systems show zeros where an unsynced write was lost.
-      boolean blank = Arrays.equals(disk.read(path, offset, HEADER_BYTES), new byte[HEADER_BYTES]);
-      return skip(offset, next, blank && next == size);
-    }
-    if (!LogFile.isWhole(disk, place)) {
-      return skip(offset, Math.min(place.end(), size), place.end() > size);
-    }
-    places.add(place);
-    return place.end();
-  }
 
-  private long skip(long from, long until, boolean torn) {
-    gaps.add(new Gap(from, until, torn));
-    return until;
-  }
+    /** Takes one record or gap, and returns its end. */
+    private long take(long offset, LogScan scan) {
+      if (size - offset < format.headerBytes) {
+        return skip(offset, size, true, scan);
+      }
 
-  /** The first offset from here at which a header passes its check, or else the file's end. */
-  private static long nextHeader(Disk disk, String path, long from, long size) {
-    for (long start = from; start + HEADER_BYTES <= size; start += SEARCH_BYTES) {
-      byte[] bytes =
-          disk.read(path, start, (int) Math.min(SEARCH_BYTES + HEADER_BYTES, size - start));
-      for (int at = 0; at + HEADER_BYTES <= bytes.length; at++) {
-        if (LogFile.isHeader(bytes, at)) {
-          return start + at;
+      long number = LogFile.number(path);
+      byte[] bytes = disk.read(path, offset, format.headerBytes);
+      if (!(format.header(bytes, 0, number) instanceof Header header)) {
+        // Some file systems show zeros where an unsynced write was lost.
+        boolean blank = Arrays.equals(bytes, new byte[bytes.length]);
+        long next = nextHeader(offset + 1);
+        return skip(offset, next, next == size && (blank || format == REUSABLE), scan);
+      }
+      if (header.generation() != number) {
+        // The rest is stale, unless the disk has lost a write and kept later ones.
+        long next = nextHeader(offset + 1);
+        return next == size ? size : skip(offset, next, false, scan);
+      }
+      if (header.length() == 0) {
+        return size;
+      }
+
+      var place = new Place(header.key(), path, format, offset, header.length());
+      if (LogFile.isWhole(disk, place)) {
+        scan.places.add(place);
+        return place.end();
+      }
+      if (format == APPENDED) {
+        return skip(offset, Math.min(place.end(), size), place.end() > size, scan);
+      }
+      // A write that was finished has at least its end mark after it.
+      long next = nextHeader(place.end());
+      return skip(offset, next, next == size, scan);
+    }
+
+    private static long skip(long from, long until, boolean torn, LogScan scan) {
+      scan.gaps.add(new Gap(from, until, torn));
+      return until;
+    }
+
+    /** The first offset from here with a header of this generation, or else the file's end. */
+    private long nextHeader(long from) {
+      long number = LogFile.number(path);
+      for (long start = from; start + format.headerBytes <= size; start += SEARCH_BYTES) {
+        int length = (int) Math.min(SEARCH_BYTES + format.headerBytes, size - start);
+        byte[] bytes = disk.read(path, start, length);
+        for (int at = 0; at + format.headerBytes <= length; at++) {
+          if (format.header(bytes, at, number) instanceof Header header
+              && header.generation() == number) {
+            return start + at;
+          }
         }
       }
+      return size;
     }
-    return size;
   }
 }

@@ -80,7 +80,7 @@ final class Roles {
     var sampler = new TrafficSampler(context);
     var memory = new WriteMemory(context.tuning());
     reserve = new DiskReserve(context, stamped);
-    log = new IntakeLog(context, memory);
+    log = new IntakeLog(context, memory, reserve);
     shuffle = new Shuffle(context);
     progressRelay = new ProgressRelay(context);
     worker = new MergeWorker(context, log, memory, shuffle);

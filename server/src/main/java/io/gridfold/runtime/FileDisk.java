@@ -19,7 +19,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on a real folder. Any thread may call it. */
 public final class FileDisk implements Disk {
@@ -35,6 +37,9 @@ public final class FileDisk implements Disk {
       new HiddenLimit(System::nanoTime, HiddenLimit::takesFiles);
   private final OpenCalls calls = new OpenCalls();
   private volatile boolean rootIsDurable;
+
+  /** The buffer in which editors gather their pieces, while none uses it. */
+  private final AtomicReference<@Nullable ByteBuffer> idleStep = new AtomicReference<>();
 
   /** Creates the folder if it does not exist. */
   public FileDisk(Path root) {
@@ -60,6 +65,15 @@ public final class FileDisk implements Disk {
           onCreated.accept(output);
           return output;
         });
+  }
+
+  @Override
+  public Editor edit(String path) {
+    return open(path);
+  }
+
+  private FileOutput open(String path) {
+    return new FileOutput(path, writing(path, () -> FileChannel.open(root.resolve(path), WRITE)));
   }
 
   @Override
@@ -164,8 +178,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void persist(String path) {
-    try (var output =
-        new FileOutput(path, writing(path, () -> FileChannel.open(root.resolve(path), WRITE)))) {
+    try (var output = open(path)) {
       long size = size(path);
       for (long at = 0; at < size; at += STEP_BYTES) {
         output.append(ByteBuffer.wrap(read(path, at, (int) Math.min(STEP_BYTES, size - at))));
@@ -276,7 +289,7 @@ public final class FileDisk implements Disk {
     return new UncheckedIOException("cannot use " + root.resolve(path), cause);
   }
 
-  private final class FileOutput implements Output {
+  private final class FileOutput implements Output, Editor {
     private final String path;
     private final FileChannel file;
 
@@ -292,6 +305,42 @@ public final class FileDisk implements Disk {
             bytes.slice(bytes.position(), Math.min(HUGE_PAGE_BYTES, bytes.remaining()));
         bytes.position(bytes.position() + writing(path, () -> file.write(step)));
       }
+    }
+
+    @Override
+    public void write(long offset, List<byte[]> pieces) {
+      ByteBuffer step =
+          idleStep.getAndSet(null) instanceof ByteBuffer idle
+              ? idle
+              : ByteBuffer.allocateDirect(STEP_BYTES);
+      try {
+        long at = offset;
+        beginStep(step, at);
+        for (byte[] piece : pieces) {
+          for (int done = 0, count; done < piece.length; done += count) {
+            count = Math.min(step.remaining(), piece.length - done);
+            if (!step.put(piece, done, count).hasRemaining()) {
+              at += writeStep(step, at);
+              beginStep(step, at);
+            }
+          }
+        }
+        writeStep(step, at);
+      } finally {
+        idleStep.set(step);
+      }
+    }
+
+    /** Steps end at whole pages, which the kernel need not read before it changes them. */
+    private static void beginStep(ByteBuffer step, long offset) {
+      step.clear().limit(STEP_BYTES - (int) (offset % PAGE_BYTES));
+    }
+
+    private int writeStep(ByteBuffer step, long offset) {
+      for (step.flip(); step.hasRemaining(); ) {
+        writing(path, () -> file.write(step, offset + step.position()));
+      }
+      return step.limit();
     }
 
     @Override

@@ -67,6 +67,11 @@ final class MemoryDisk implements Disk {
   }
 
   @Override
+  public Editor edit(String path) {
+    throw new UnsupportedOperationException("a store overwrites nothing");
+  }
+
+  @Override
   public synchronized Output create(String path) {
     step();
     var file = new File();

@@ -26,12 +26,13 @@ class NoRoomToDeleteTest {
     scene.awaitTrim();
     scene.world.runFor(2 * SECONDS);
     int files = host.disk().paths().size();
-    assertTrue(paths(host, "intake/0").size() > 1);
+    assertTrue(paths(host, "intake/0").size() + paths(host, "intake/spare-").size() > 1);
 
     host.disk().setRefusesToDelete(false);
     scene.world.runFor(5 * SECONDS);
     assertEquals(starts, host.starts());
     assertEquals(List.of(), paths(host, "intake/0"));
+    assertEquals(List.of(), paths(host, "intake/spare-"));
     assertEquals(1, paths(host, "/manifest").size());
     assertTrue(
         paths(host, ".segment").size()

@@ -14,8 +14,6 @@ import java.util.List;
  * the blocks that lie in it.
  */
 record FailingDisk(Disk disk) implements Disk {
-  private static final int PAGE_BYTES = 4096;
-
   @Override
   public byte[] read(String path, long offset, int length) {
     try {
@@ -65,6 +63,11 @@ record FailingDisk(Disk disk) implements Disk {
   @Override
   public MemorySegment map(String path) {
     throw refused("map", path);
+  }
+
+  @Override
+  public Editor edit(String path) {
+    throw refused("write", path);
   }
 
   @Override

@@ -36,7 +36,7 @@ final class Holder {
   private final Stores stores;
   private final Map<Integer, Found> tiles = new HashMap<>();
   private final Map<ChunkKey, String> chunks = new HashMap<>();
-  private final Map<String, Long> scannedBytes = new HashMap<>();
+  private final Map<String, Long> scannedSyncs = new HashMap<>();
   private long mendedHarms;
   private long harmsAtStart;
   private long startedAtNanos;
@@ -91,7 +91,7 @@ final class Holder {
   void forget() {
     tiles.clear();
     chunks.clear();
-    scannedBytes.clear();
+    scannedSyncs.clear();
   }
 
   /** Forgets the tiles that were found in this file's folder, and returns them. */
@@ -107,12 +107,12 @@ final class Holder {
 
   /** Forgets the chunks that were found in this file, and returns them. */
   List<ChunkKey> forgetChunks(String path) {
-    if (!scannedBytes.containsKey(path)) {
+    if (!scannedSyncs.containsKey(path)) {
       return List.of();
     }
     // An earlier file may hold the same chunks.
-    scannedBytes.replaceAll((_, _) -> -1L);
-    scannedBytes.remove(path);
+    scannedSyncs.replaceAll((_, _) -> -1L);
+    scannedSyncs.remove(path);
     var gone =
         chunks.entrySet().stream()
             .filter(chunk -> chunk.getValue().equals(path))
@@ -153,8 +153,8 @@ final class Holder {
 
   boolean hasChunk(ChunkKey key) {
     for (String path : chunks.containsKey(key) ? List.<String>of() : LogFile.list(disk)) {
-      long bytes = disk.size(path);
-      if (!Objects.equals(scannedBytes.put(path, bytes), bytes)) {
+      long syncs = member.host().disk().syncs(path);
+      if (!Objects.equals(scannedSyncs.put(path, syncs), syncs)) {
         LogScan.of(disk, path).places().forEach(place -> chunks.put(place.key(), path));
       }
     }

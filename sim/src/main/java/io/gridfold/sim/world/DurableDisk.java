@@ -30,7 +30,7 @@ final class DurableDisk implements Disk {
     if (offset + length > size(path)) {
       throw new DamagedFileException(path, "it is synced only up to byte " + size(path));
     }
-    return existing(path).read((int) offset, length);
+    return existing(path).readSynced((int) offset, length);
   }
 
   @Override
@@ -46,6 +46,11 @@ final class DurableDisk implements Disk {
   @Override
   public List<String> list(String folder) {
     return names.listSurviving(folder);
+  }
+
+  @Override
+  public Editor edit(String path) {
+    throw new DiskFullException(path);
   }
 
   @Override

@@ -52,41 +52,72 @@ final class ProcessDisk implements Disk {
       throw new DiskFullException(path);
     }
     names.link(null, path, file);
-    process.openFiles++;
-    return new Output() {
-      private boolean closed;
+    return new OpenFile(path, file);
+  }
 
-      @Override
-      public void append(ByteBuffer bytes) {
-        stepWhileOpen(Step.DISK);
-        if (process.threads != null) {
-          process.threads.spend(Cost.BYTE_WRITTEN, bytes.remaining());
-        }
-        file.append(bytes, (int) Math.min(bytes.remaining(), disk.freeBytes()));
-        if (bytes.hasRemaining()) {
-          throw new DiskFullException(path);
-        }
-      }
+  @Override
+  public Editor edit(String path) {
+    return new OpenFile(path, existing(path));
+  }
 
-      @Override
-      public void sync() {
-        stepWhileOpen(Step.SYNC);
-        syncOrStop(file);
-      }
+  private final class OpenFile implements Output, Editor {
+    private final String path;
+    private final SimFile file;
+    private boolean closed;
 
-      @Override
-      public void close() {
-        process.openFiles -= closed ? 0 : 1;
-        closed = true;
-      }
+    OpenFile(String path, SimFile file) {
+      this.path = path;
+      this.file = file;
+      process.openFiles++;
+    }
 
-      private void stepWhileOpen(Step kind) {
-        step(kind);
-        if (closed) {
-          throw new IllegalStateException(path + " is closed");
-        }
+    @Override
+    public void append(ByteBuffer bytes) {
+      stepWhileOpen(Step.DISK);
+      put(file.length(), bytes);
+    }
+
+    /** It takes two calls, so that a crash can leave half a write. */
+    @Override
+    public void write(long offset, List<byte[]> pieces) {
+      var bytes = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.length).sum());
+      pieces.forEach(bytes::put);
+      int half = bytes.capacity() / 2;
+      stepWhileOpen(Step.DISK);
+      put((int) offset, bytes.slice(0, half));
+      stepWhileOpen(Step.DISK);
+      put((int) offset + half, bytes.position(half));
+    }
+
+    private void put(int offset, ByteBuffer bytes) {
+      if (process.threads != null) {
+        process.threads.spend(Cost.BYTE_WRITTEN, bytes.remaining());
       }
-    };
+      long room = disk.freeBytes() + file.length() - offset;
+      file.write(offset, bytes, (int) Math.min(bytes.remaining(), room));
+      if (bytes.hasRemaining()) {
+        throw new DiskFullException(path);
+      }
+    }
+
+    @Override
+    public void sync() {
+      stepWhileOpen(Step.SYNC);
+      syncOrStop(file);
+    }
+
+    @Override
+    public void close() {
+      process.openFiles -= closed ? 0 : 1;
+      closed = true;
+    }
+
+    private void stepWhileOpen(Step kind) {
+      step(kind);
+      if (closed) {
+        throw new IllegalStateException(path + " is closed");
+      }
+    }
   }
 
   private void syncOrStop(SimFile file) {

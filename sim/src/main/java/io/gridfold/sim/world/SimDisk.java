@@ -102,6 +102,11 @@ public final class SimDisk {
     return file == null ? 0 : file.length();
   }
 
+  /** How often a file of {@link #durable} has been synced. */
+  public long syncs(String path) {
+    return names.surviving(path) instanceof SimFile file ? file.syncs() : 0;
+  }
+
   /** Flips a random bit of the file, if it has any. */
   public void flipBit(String path) {
     SimFile file = names.visible.get(path);

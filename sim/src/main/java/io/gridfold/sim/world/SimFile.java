@@ -4,13 +4,22 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A file's bytes, apart from its name, and how many of them are durable. The world owns it. */
+/** A file's bytes, apart from its name, and which of them are durable. The world owns it. */
 final class SimFile {
+  /** What an unsynced write has replaced. */
+  private record Overwritten(int offset, byte[] bytes) {}
+
+  private final List<Overwritten> overwritten = new ArrayList<>();
   private byte[] bytes = new byte[0];
+  private int dirtyFrom = Integer.MAX_VALUE;
+  private int dirtyUntil;
+  private int syncs;
   private int length;
   private int syncedLength;
   private @Nullable MemorySegment mapping;
@@ -23,21 +32,50 @@ final class SimFile {
     return syncedLength;
   }
 
-  void append(ByteBuffer source, int count) {
-    if (length + count > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(length + count, 2 * length));
+  /** Goes up whenever the durable bytes change, other than by damage. */
+  int syncs() {
+    return syncs;
+  }
+
+  void write(int offset, ByteBuffer source, int count) {
+    int end = offset + count;
+    if (end > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(end, 2 * length));
     }
-    source.get(bytes, length, count);
-    length += count;
+    if (offset < syncedLength) {
+      overwritten.add(new Overwritten(offset, read(offset, Math.min(end, syncedLength) - offset)));
+    }
+    source.get(bytes, offset, count);
+    dirtyFrom = Math.min(dirtyFrom, offset);
+    dirtyUntil = Math.max(dirtyUntil, end);
+    length = Math.max(length, end);
     mapping = null;
   }
 
   byte[] unsynced() {
-    return read(syncedLength, length - syncedLength);
+    return dirtyFrom < dirtyUntil ? read(dirtyFrom, dirtyUntil - dirtyFrom) : new byte[0];
   }
 
   void sync() {
     syncedLength = length;
+    overwritten.clear();
+    dirtyFrom = Integer.MAX_VALUE;
+    dirtyUntil = 0;
+    syncs++;
+  }
+
+  /** What the range held at the last sync, with zeros beyond what was then the end. */
+  byte[] readSynced(int offset, int count) {
+    byte[] synced = read(offset, count);
+    Arrays.fill(synced, Math.clamp((long) syncedLength - offset, 0, count), count, (byte) 0);
+    for (Overwritten old : overwritten.reversed()) {
+      int from = Math.max(offset, old.offset);
+      int until = Math.min(offset + count, old.offset + old.bytes.length);
+      if (from < until) {
+        System.arraycopy(old.bytes, from - old.offset, synced, from - offset, until - from);
+      }
+    }
+    return synced;
   }
 
   byte[] read(int offset, int count) {
@@ -57,22 +95,30 @@ final class SimFile {
     return mapping != null;
   }
 
-  /** Keeps none, some or all of the unsynced bytes, perhaps with a hole of zeros among them. */
+  /**
+   * Keeps none, some or all of the unsynced bytes, perhaps with a hole of older ones among them.
+   */
   void tear(RandomGenerator random) {
-    if (syncedLength < length) {
-      length =
+    if (dirtyFrom < dirtyUntil) {
+      int kept =
           switch (random.nextInt(4)) {
-            case 0 -> length;
-            case 1 -> random.nextInt(syncedLength, length);
-            default -> syncedLength;
+            case 0 -> dirtyUntil;
+            case 1 -> random.nextInt(dirtyFrom, dirtyUntil);
+            default -> dirtyFrom;
           };
-      if (syncedLength < length && random.nextInt(3) == 0) {
-        int holeStart = random.nextInt(syncedLength, length);
-        Arrays.fill(bytes, holeStart, random.nextInt(holeStart, length) + 1, (byte) 0);
+      if (dirtyFrom < kept && random.nextInt(3) == 0) {
+        int holeStart = random.nextInt(dirtyFrom, kept);
+        undo(holeStart, random.nextInt(holeStart, kept) + 1);
       }
-      syncedLength = length;
+      undo(kept, dirtyUntil);
+      length = Math.max(syncedLength, kept);
+      sync();
       mapping = null;
     }
+  }
+
+  private void undo(int from, int until) {
+    System.arraycopy(readSynced(from, until - from), 0, bytes, from, until - from);
   }
 
   /** A mapping shows the flip at once, as it does when its page has left the cache. */
@@ -86,7 +132,7 @@ final class SimFile {
 
   SimFile durableCopy() {
     var copy = new SimFile();
-    copy.append(ByteBuffer.wrap(bytes), length);
+    copy.write(0, ByteBuffer.wrap(bytes), length);
     copy.sync();
     return copy;
   }
