@@ -28,8 +28,11 @@ public final class HorizonAudit implements Member.Watcher {
 
   private static final long TICK_MILLIS = 100;
 
-  /** {@code mayBeAhead}: it was set while the cluster could not lower a horizon yet. */
-  private record Known(Dataset dataset, long plannedAfterNanos, boolean mayBeAhead) {}
+  /**
+   * @param mayBeAhead it was set while the cluster could not lower a horizon yet
+   * @param voters the fewest that the ledger has had since the horizon last moved
+   */
+  private record Known(Dataset dataset, long plannedAfterNanos, boolean mayBeAhead, int voters) {}
 
   private final World world;
   private final History history;
@@ -83,7 +86,10 @@ public final class HorizonAudit implements Member.Watcher {
       return null;
     }
     boolean mayBeAhead = !view.map().has(Feature.FALLING_HORIZONS);
-    known.put(now.name(), new Known(now, seenAtNanos, mayBeAhead));
+    int voters = view.map().header().voters().current().size();
+    int fewest = before == null ? voters : Math.min(voters, before.voters);
+    boolean stays = before != null && before.dataset.horizonMillis() == now.horizonMillis();
+    known.put(now.name(), new Known(now, seenAtNanos, mayBeAhead, stays ? fewest : voters));
     if (before == null) {
       return now.horizonMillis() == 0 ? null : "began with a horizon";
     }
@@ -98,8 +104,7 @@ public final class HorizonAudit implements Member.Watcher {
     if (risenMillis < 0
         && !isLonger(now, before.dataset)
         && !before.mayBeAhead
-        && world.skewedClocks(everVoted)
-            < Voters.majority(view.map().header().voters().current().size())) {
+        && world.skewedClocks(everVoted) < Voters.majority(fewest)) {
       return "fell for no reason from " + before.dataset;
     }
     boolean commanded = view.map().header().commandCut() == view.map().header().catalogCut();
