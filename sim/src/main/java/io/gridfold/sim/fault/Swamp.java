@@ -8,6 +8,7 @@ import io.gridfold.env.Message;
 import io.gridfold.merge.MergeMessage.Slices;
 import io.gridfold.merge.Slice;
 import io.gridfold.reading.RowsCodec;
+import io.gridfold.reading.StoredRows;
 import io.gridfold.sim.world.Costly;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.World;
@@ -56,7 +57,7 @@ public final class Swamp {
       case Heartbeats beats when beats.passOn() -> untilBurstNanos(from);
       // The rows of a hand-over are written as they come.
       case ScanPage page when slow.contains(to) && page.rows().length > 0 ->
-          to.queueWork(costNanos(page.rows()));
+          to.queueWork(rowNanos * StoredRows.decode(page.rows()).rows().size());
       default -> 0;
     };
   }
