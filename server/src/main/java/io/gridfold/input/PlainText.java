@@ -133,17 +133,19 @@ final class PlainText {
 
   /** Passes printable ASCII, up to a quote, a backslash or this separator. */
   void skipText(char separator) {
-    long stops;
-    do {
-      long word = word(at);
+    for (int from = at; ; from += Long.BYTES) {
+      long word = word(from);
       long zeroed =
           ((word ^ ('"' * ONES)) - ONES)
               | ((word ^ ('\\' * ONES)) - ONES)
               | ((word ^ (separator * ONES)) - ONES);
       // A borrow may spoil the bytes after the first that is flagged, but none before it.
-      stops = (word | (word - ' ' * ONES) | zeroed) & TOP_BITS;
-      at += Long.numberOfTrailingZeros(stops) >>> 3;
-    } while (stops == 0);
+      long stops = (word | (word - ' ' * ONES) | zeroed) & TOP_BITS;
+      if (stops != 0) {
+        at = from + (Long.numberOfTrailingZeros(stops) >>> 3);
+        return;
+      }
+    }
   }
 
   /** As {@link #skipText}, up to a space, a comma or an equals sign. Says whether it passed any. */
@@ -175,19 +177,26 @@ final class PlainText {
 
   /** Passes up to eight digits, and returns how many. */
   int skipDigits() {
-    long word = word(at);
-    long stops = (word | (word - '0' * ONES) | (word + (0x7F - '9') * ONES)) & TOP_BITS;
-    int count = Long.numberOfTrailingZeros(stops) >>> 3;
+    int count = countDigits(word(at));
     at += count;
     return count;
   }
 
-  /** The number of one to eight digits, with zeros after them up to a width of at most eight. */
-  long digits(int from, int count, int width) {
-    long number = (word(from) & (0x0F * ONES)) << (64 - 8 * count) >>> (8 * (width - count));
-    number = (10 * number + (number >>> 8)) & 0x00FF00FF00FF00FFL;
-    number = (100 * number + (number >>> 16)) & 0x0000FFFF0000FFFFL;
-    return (10_000 * number + (number >>> 32)) & 0xFFFFFFFFL;
+  /** How many of a word's first bytes are digits. */
+  static int countDigits(long word) {
+    long stops = (word | (word - '0' * ONES) | (word + (0x7F - '9') * ONES)) & TOP_BITS;
+    return Long.numberOfTrailingZeros(stops) >>> 3;
+  }
+
+  /**
+   * The number of a word's first one to eight digits, with zeros after them up to a width of at
+   * most eight.
+   */
+  static long digits(long word, int count, int width) {
+    long number = (word & (0x0F * ONES)) << (64 - 8 * count) >>> (8 * (width - count));
+    number = (number * (1 + (10 << 8)) >>> 8) & 0x00FF00FF00FF00FFL;
+    number = (number * (1 + (100 << 16)) >>> 16) & 0x0000FFFF0000FFFFL;
+    return number * (1 + (10_000L << 32)) >>> 32;
   }
 
   long word(int from) {
