@@ -5,7 +5,7 @@ import io.gridfold.ledger.Shape;
 import io.gridfold.ledger.Tiling;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.RowsBuilder;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -50,12 +50,14 @@ record OldLayer(Box span, List<Shape> shapes, Map<Shape, List<Point>> points) {
     var rows = new RowsBuilder(points.size(), 0);
     points.forEach(point -> rows.add("", point.timeMillis(), point.latE7(), point.lonE7(), 0));
     var byTile = new LinkedHashMap<Shape, List<Point>>();
-    tiling.route(
-        rows.build(),
-        (place, row) ->
-            byTile
-                .computeIfAbsent(tiling.shapes().get(place), _ -> new ArrayList<>())
-                .add(points.get(row)));
+    int[][] byShape = tiling.divide(rows.build());
+    for (int shape = 0; shape < byShape.length; shape++) {
+      if (byShape[shape].length > 0) {
+        byTile.put(
+            tiling.shapes().get(shape),
+            Arrays.stream(byShape[shape]).sorted().mapToObj(points::get).toList());
+      }
+    }
     return byTile;
   }
 

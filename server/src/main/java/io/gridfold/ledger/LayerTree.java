@@ -1,9 +1,11 @@
 package io.gridfold.ledger;
 
 import io.gridfold.reading.Box;
+import io.gridfold.reading.Rows;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
 
 /** The k-d tree whose leaves are one layer's tiles, found again from their boxes. Immutable. */
@@ -24,14 +26,42 @@ final class LayerTree {
     root = build(shapes, Arrays.stream(members).boxed().toList());
   }
 
-  /** The only shape that can hold this point. */
-  int nearest(int lonE7, int latE7) {
-    int at = root;
-    while (at >= 0) {
-      int coordinate = lonE7 ^ ((lonE7 ^ latE7) & -nodes[at + AXIS]);
-      at = nodes[at + LOW + (int) (((long) nodes[at + SPLIT] - 1 - coordinate) >>> 63)];
+  /**
+   * Hands on, for each shape's place, those of the chosen rows that no other shape can hold. It
+   * takes a level at a time, so no row waits for another's loads or branches.
+   */
+  void divide(Rows rows, int[] chosen, ObjIntConsumer<int[]> sink) {
+    divide(root, rows, chosen.clone(), new int[chosen.length], 0, chosen.length, sink);
+  }
+
+  private void divide(
+      int at,
+      Rows rows,
+      int[] order,
+      int[] highs,
+      int from,
+      int until,
+      ObjIntConsumer<int[]> sink) {
+    if (from == until) {
+      return;
     }
-    return ~at;
+    if (at < 0) {
+      sink.accept(Arrays.copyOfRange(order, from, until), ~at);
+      return;
+    }
+
+    int[] column = nodes[at + AXIS] == 0 ? rows.lonE7() : rows.latE7();
+    long split = nodes[at + SPLIT];
+    int low = from;
+    for (int i = from; i < until; i++) {
+      int row = order[i];
+      order[low] = row;
+      highs[i - low] = row;
+      low += (int) ((column[row] - split) >>> 63);
+    }
+    System.arraycopy(highs, 0, order, low, until - low);
+    divide(nodes[at + LOW], rows, order, highs, from, low, sink);
+    divide(nodes[at + LOW + 1], rows, order, highs, low, until, sink);
   }
 
   /** Splits along the line that crosses no box and leaves the sides most even. */

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Tiling {
-  /** Takes a row and the place of its tile in {@link #shapes}. */
-  public interface RowVisitor {
-    void visit(int shape, int row);
-  }
-
   private static final int[] NO_ROWS = {};
 
   private final List<Shape> shapes;
@@ -62,58 +57,66 @@ public final class Tiling {
 
   /** For each of the {@link #shapes}, the numbers of the rows that it holds. */
   public int[][] divide(Rows rows) {
-    int[] counts = new int[shapes.size()];
-    var visits = new LongArrayList(rows.size(), -1);
-    route(
-        rows,
-        (shape, row) -> {
-          counts[shape]++;
-          visits.addLong((long) shape << Integer.SIZE | row);
-        });
-    int[][] byShape = new int[counts.length][];
-    Arrays.setAll(byShape, shape -> counts[shape] == 0 ? NO_ROWS : new int[counts[shape]]);
-    for (int i = visits.size() - 1; i >= 0; i--) {
-      long visit = visits.getLong(i);
-      int shape = (int) (visit >>> Integer.SIZE);
-      byShape[shape][--counts[shape]] = (int) visit;
+    int[][] byShape = new int[shapes.size()][];
+    Arrays.fill(byShape, NO_ROWS);
+    for (int[] span : bySpan(rows)) {
+      long time = rows.timeMillis()[span[0]];
+      for (Layer layer : layers) {
+        if (layer.fromMillis <= time && time < layer.untilMillis) {
+          layer
+              .tree(shapes)
+              .divide(
+                  rows,
+                  span,
+                  (near, shape) ->
+                      byShape[shape] =
+                          addHeld(byShape[shape], shapes.get(shape).box(), rows, near));
+        }
+      }
     }
     return byShape;
   }
 
-  /** Visits each row once for every tile that holds it. */
-  public void route(Rows rows, RowVisitor visitor) {
-    var treesBySpan = new LayerTree[timeEdges.length + 1][];
-    LayerTree[] trees = {};
-    long spanFrom = 0;
-    long spanUntil = 0;
-    for (int row = 0; row < rows.size(); row++) {
-      long time = rows.timeMillis()[row];
-      if (time < spanFrom || time >= spanUntil) {
-        int at = Arrays.binarySearch(timeEdges, time);
-        int span = at >= 0 ? at + 1 : -at - 1;
-        spanFrom = span == 0 ? Long.MIN_VALUE : timeEdges[span - 1];
-        spanUntil = span == timeEdges.length ? Box.FOREVER : timeEdges[span];
-        if (treesBySpan[span] == null) {
-          treesBySpan[span] = treesAt(time);
-        }
-        trees = treesBySpan[span];
+  /** The numbers of the rows, in groups that no layer's start or end divides. */
+  private List<int[]> bySpan(Rows rows) {
+    var spans = new TreeMap<Integer, IntArrayList>();
+    long[] times = rows.timeMillis();
+    for (int row = 0; row < rows.size(); ) {
+      int at = Arrays.binarySearch(timeEdges, times[row]);
+      int span = at >= 0 ? at + 1 : -at - 1;
+      long from = span == 0 ? Long.MIN_VALUE : timeEdges[span - 1];
+      long until = span == timeEdges.length ? Box.FOREVER : timeEdges[span];
+      int first = row++;
+      while (row < rows.size() && times[row] >= from && times[row] < until) {
+        row++;
       }
-      int lon = rows.lonE7()[row];
-      int lat = rows.latE7()[row];
-      for (LayerTree tree : trees) {
-        int shape = tree.nearest(lon, lat);
-        if (shapes.get(shape).box().contains(lon, lat, time)) {
-          visitor.visit(shape, row);
-        }
+      if (row - first == rows.size()) {
+        return List.of(rows.numbers());
+      }
+      IntArrayList members = spans.computeIfAbsent(span, _ -> new IntArrayList());
+      for (int member = first; member < row; member++) {
+        members.addInt(member);
       }
     }
+    return spans.values().stream().map(IntArrayList::toIntArray).toList();
   }
 
-  private LayerTree[] treesAt(long timeMillis) {
-    return layers.stream()
-        .filter(layer -> layer.fromMillis <= timeMillis && timeMillis < layer.untilMillis)
-        .map(layer -> layer.tree(shapes))
-        .toArray(LayerTree[]::new);
+  /**
+   * The earlier rows, and those of the near ones that lie in the box. It may change {@code near}.
+   */
+  private static int[] addHeld(int[] earlier, Box box, Rows rows, int[] near) {
+    int count = 0;
+    for (int row : near) {
+      if (box.contains(rows.lonE7()[row], rows.latE7()[row], rows.timeMillis()[row])) {
+        near[count++] = row;
+      }
+    }
+    if (earlier.length == 0 && count == near.length) {
+      return near;
+    }
+    int[] all = Arrays.copyOf(earlier, earlier.length + count);
+    System.arraycopy(near, 0, all, earlier.length, count);
+    return all;
   }
 
   private static final class Layer {

@@ -60,6 +60,15 @@ public record Rows(
     return joined.build();
   }
 
+  /** The numbers of all the rows, in order. */
+  public int[] numbers() {
+    int[] all = new int[size];
+    for (int row = 0; row < size; row++) {
+      all[row] = row;
+    }
+    return all;
+  }
+
   public int sensorLength(int row) {
     return sensorOffsets[row + 1] - sensorOffsets[row];
   }

@@ -4,7 +4,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,9 +22,7 @@ public final class RowsCodec {
   private RowsCodec() {}
 
   public static byte[] encode(Rows rows) {
-    int[] all = new int[rows.size()];
-    Arrays.setAll(all, row -> row);
-    return encode(rows, all);
+    return encode(rows, rows.numbers());
   }
 
   /** Encodes the rows with these numbers. */

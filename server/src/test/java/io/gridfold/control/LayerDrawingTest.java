@@ -11,6 +11,7 @@ import io.gridfold.reading.Rows;
 import io.gridfold.reading.RowsBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -61,7 +62,13 @@ class LayerDrawingTest {
 
   private static int routedAsByBruteForce(List<Shape> shapes, Rows rows) {
     var routed = new ArrayList<List<Integer>>();
-    new Tiling(shapes).route(rows, (shape, row) -> routed.add(List.of(row, shape)));
+    int[][] byShape = new Tiling(shapes).divide(rows);
+    for (int shape = 0; shape < byShape.length; shape++) {
+      for (int row : byShape[shape]) {
+        routed.add(List.of(row, shape));
+      }
+    }
+    routed.sort(Comparator.comparing(List::getFirst));
     var expected = new ArrayList<List<Integer>>();
     for (int row = 0; row < rows.size(); row++) {
       for (int shape = 0; shape < shapes.size(); shape++) {
