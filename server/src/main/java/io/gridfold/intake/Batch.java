@@ -24,7 +24,7 @@ record Batch(
     boolean onBeat) {
   private static final int MIN_PART_ROWS = 16;
 
-  /** Encodes and routes the requests. It takes time, so it runs off the main loop. */
+  /** Encodes and routes the requests. Any thread may call it. */
   static Batch of(
       int dataset, List<Write> writes, Tiling tiling, int unknownFromTile, boolean onBeat) {
     var parts = new ArrayList<Chunk.Part>();

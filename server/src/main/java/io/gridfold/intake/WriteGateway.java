@@ -138,10 +138,16 @@ public final class WriteGateway {
   private void makeBatches(boolean onBeat) {
     var flows = List.copyOf(queued.values());
     queued.clear();
-    flows.forEach(writes -> makeBatches(writes, onBeat));
+    Executor executor =
+        context.executorFor(
+            flows.stream()
+                .flatMap(List::stream)
+                .mapToLong(write -> write.rows().heapBytes())
+                .sum());
+    flows.forEach(writes -> makeBatches(writes, onBeat, executor));
   }
 
-  private void makeBatches(List<Write> ofOneFlow, boolean onBeat) {
+  private void makeBatches(List<Write> ofOneFlow, boolean onBeat, Executor executor) {
     String name = ofOneFlow.getFirst().dataset();
     Dataset dataset = context.view().isRegistered() ? context.map().dataset(name) : null;
     var writes = new ArrayList<Write>();
@@ -153,7 +159,7 @@ public final class WriteGateway {
         creator.createFor(write);
       } else {
         if (bytes >= context.tuning().pageBytes()) {
-          makeBatch(dataset.id(), writes, onBeat);
+          makeBatch(dataset.id(), writes, onBeat, executor);
           writes = new ArrayList<>();
           bytes = 0;
         }
@@ -162,18 +168,18 @@ public final class WriteGateway {
       }
     }
     if (dataset != null && !writes.isEmpty()) {
-      makeBatch(dataset.id(), writes, onBeat);
+      makeBatch(dataset.id(), writes, onBeat, executor);
     }
   }
 
-  private void makeBatch(int dataset, List<Write> writes, boolean onBeat) {
+  private void makeBatch(int dataset, List<Write> writes, boolean onBeat, Executor executor) {
     writes.forEach(write -> sampler.see(dataset, write.rows()));
     Tiling tiling = context.map().tiling(dataset);
     int nextTile = context.map().header().nextIds().tile();
     context
         .loop()
         .offload(
-            context.env().foreground(),
+            executor,
             () -> Batch.of(dataset, writes, tiling, nextTile, onBeat),
             dispatcher::dispatch);
   }

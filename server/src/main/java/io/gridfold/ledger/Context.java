@@ -9,6 +9,7 @@ import io.gridfold.env.Tuning;
 import io.gridfold.peer.Peers;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 
 /** What every role of a node is built from. The peers and the ledger belong to the main loop. */
@@ -68,6 +69,14 @@ public record Context(
   /** Such nodes share their machines' cores, and each must compile all the code that it runs. */
   public boolean hasManySmallNodes() {
     return tuning.isSmall() && map().isLarge();
+  }
+
+  /**
+   * Where to route or slice rows of this size. Few take less time than handing them to the pool and
+   * back, so the main loop does those at once.
+   */
+  public Executor executorFor(long bytes) {
+    return bytes <= tuning.pageBytes() / 4 ? Runnable::run : env.foreground();
   }
 
   /**

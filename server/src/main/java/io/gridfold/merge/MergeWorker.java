@@ -81,7 +81,7 @@ public final class MergeWorker {
     context
         .loop()
         .offload(
-            context.env().foreground(),
+            context.executorFor(chunk.bytes()),
             () -> Slicer.slice(chunk, tilings, tile -> owner || own.contains(tile)),
             slices -> {
               slicing.remove(key);

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Cuts chunks into slices. Gateways group rows by tile, so most parts lie within one and are passed
- * on as they are. It takes time, so it runs off the main loop.
+ * on as they are. Any thread may call it.
  */
 final class Slicer {
   private Slicer() {}

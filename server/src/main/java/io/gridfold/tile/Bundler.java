@@ -11,8 +11,8 @@ import java.util.function.Supplier;
  * rows, and waking a thread for them costs as much as adding them. Owned by the main loop.
  */
 final class Bundler {
-  /** Adding this many bytes of rows takes about a fifth of a millisecond. */
-  private static final int BUNDLE_BYTES = 16 << 10;
+  /** Adding this many bytes of rows takes about half a millisecond. */
+  private static final int BUNDLE_BYTES = 96 << 10;
 
   private final Env env;
   private final Pacer flusher;
