@@ -36,9 +36,14 @@ final class BatchTimer {
   private int waitingWrites;
   private int sentWrites;
   private long sentAtNanos;
+  private long sentAtCut;
+
+  /** Whether other gateways' writes were committed while the last batch was on its way. */
+  private boolean metOthers;
 
   /**
-   * Rises with each write that comes before the last batch is answered, and falls with each batch.
+   * Falls with each batch. It rises with each write that comes before the last batch is answered,
+   * or within a beat of one that overlapped with another gateway's.
    */
   private int load;
 
@@ -56,7 +61,7 @@ final class BatchTimer {
 
   /** Takes the answer to a write that has begun to wait. */
   void onWrite(Future<?> answer) {
-    if (!lastSent.isDone()) {
+    if (!lastSent.isDone() || (metOthers && context.nowNanos() - sentAtNanos < Beat.LOADED_NANOS)) {
       load = Math.min(MOST_LOAD, load + OVERLAP_LOAD);
     } else if (waitingWrites == 0 && context.nowNanos() - sentAtNanos > 3 * Beat.LOADED_NANOS) {
       load = 0;
@@ -74,6 +79,16 @@ final class BatchTimer {
     }
   }
 
+  /** Takes the cut that has added a batch. */
+  void onCommitted(long cut) {
+    int chunks =
+        context.cuts().after(sentAtCut).stream()
+            .takeWhile(since -> since.number() <= cut)
+            .mapToInt(since -> since.chunks().size())
+            .sum();
+    metOthers = chunks > sentWrites;
+  }
+
   @SuppressWarnings("JavaInstantGetSecondsGetNano")
   private long nanosUntilBeat() {
     return Beat.LOADED_NANOS - context.env().wallClock().instant().getNano() % Beat.LOADED_NANOS;
@@ -85,6 +100,7 @@ final class BatchTimer {
       lastSent = lastWaiting;
       sentWrites = waitingWrites;
       sentAtNanos = context.nowNanos();
+      sentAtCut = context.view().cut();
       waitingWrites = 0;
       batcher.makeBatches(onBeat);
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 
 /**
@@ -237,6 +238,7 @@ public final class WriteGateway {
   private final class Outcomes implements Dispatcher.Listener {
     @Override
     public void onCommitted(Batch batch, long cut, long earliestCut) {
+      timer.onCommitted(cut);
       context.freshness().confirm(cut, () -> acknowledge(batch, cut, earliestCut));
     }
 

@@ -28,6 +28,20 @@ class BeatTest {
     assertEquals(0, feed.refused());
   }
 
+  /** No gateway's own writes overlap. */
+  @Test
+  void soDoesOneThatABalancerSpreadsEvenly() {
+    long cuts = 0;
+    for (int i = 0; i < 400; i++) {
+      cuts = i == 200 ? scene.rig.history().highestCut() : cuts;
+      Member gateway = scene.nodes().get(i % 3);
+      write(1, () -> gateway);
+      scene.world.runFor(5 * MILLIS);
+    }
+    cuts = scene.rig.history().highestCut() - cuts;
+    assertTrue(cuts <= 80, cuts + " cuts");
+  }
+
   @Test
   void soDoesOneThatKeepsTheNodesBusy() {
     Feed feed = startFeed(1);
