@@ -255,11 +255,33 @@ class SlowCopyTest {
     return late;
   }
 
-  /** The dataset grows from 1.1 to 2.6 MB meanwhile. */
+  /**
+   * The dataset grows from 4,000 to 10,600 rows meanwhile. How many bytes that takes depends on
+   * what the peer merges between its two offers.
+   */
   private static Scene loseAReplicaUnderAFeed(Settings settings, long spareBytes) {
     Scene scene = loseAReplica(settings, 40, spareBytes);
+    var offers = new ArrayList<TileMessage.CopyOffer>();
+    scene
+        .world
+        .network()
+        .setSpy((_, _, message) -> {
+          if (message instanceof TileMessage.CopyOffer offer) {
+            offers.add(offer);
+          }
+        });
     scene.feed(scene.node(scene.status().tiles().getFirst().replicas().getFirst()), 30 * SECONDS);
-    assertTrue(scene.world.meters().count("gridfold_copied_bytes_total") < 1_600_000, "bytes");
+
+    assertTrue(scene.status().tiles().getFirst().rows() < 6_000, "it was closed late");
+    assertTrue(offers.size() <= 2, "it was topped up more than once");
+    assertEquals(
+        offers.stream()
+            .flatMap(offer -> offer.files().stream())
+            .distinct()
+            .mapToLong(file -> file.bytes())
+            .sum(),
+        scene.world.meters().count("gridfold_copied_bytes_total"),
+        "each file is fetched once");
     assertEquals(List.of(3, 3), healthyReplicas(scene), "healthy replicas");
     assertEquals(1, scene.world.meters().count("gridfold_tile_copies_total"), "copies");
     return scene;
