@@ -194,9 +194,9 @@ final class PlainText {
    */
   static long digits(long word, int count, int width) {
     long number = (word & (0x0F * ONES)) << (64 - 8 * count) >>> (8 * (width - count));
-    number = (number * (1 + (10 << 8)) >>> 8) & 0x00FF00FF00FF00FFL;
-    number = (number * (1 + (100 << 16)) >>> 16) & 0x0000FFFF0000FFFFL;
-    return number * (1 + (10_000L << 32)) >>> 32;
+    number = ((number * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
+    number = ((number * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
+    return (number * (1 + (10_000L << 32))) >>> 32;
   }
 
   long word(int from) {
