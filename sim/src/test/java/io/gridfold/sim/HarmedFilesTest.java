@@ -115,7 +115,12 @@ class HarmedFilesTest {
     fill(3);
     Member node = rig.cluster().members().getFirst();
     node.host().crash();
-    harm(node, how, paths);
+    if (paths.equals("ledger/log")) {
+      // A damaged last frame looks like a torn one.
+      node.host().disk().flipBit(paths, node.host().disk().sizeBytes(paths) / 2);
+    } else {
+      harm(node, how, paths);
+    }
     world.runFor(SECONDS);
     rig.health().await();
     assertTrue(world.meters().count(paths.startsWith("tiles") ? TILES : FILES) > 0);

@@ -109,11 +109,16 @@ public final class SimDisk {
 
   /** Flips a random bit of the file, if it has any. */
   public void flipBit(String path) {
+    flipBit(path, Long.MAX_VALUE);
+  }
+
+  /** The same, among its first bytes. */
+  public void flipBit(String path, long untilByte) {
     SimFile file = names.visible.get(path);
     if (file != null && file.length() > 0) {
       world.trace(() -> "FLIP a bit of " + path + " on " + host);
       harms++;
-      file.flipBit(world.random());
+      file.flipBit(world.random(), untilByte);
     }
   }
 

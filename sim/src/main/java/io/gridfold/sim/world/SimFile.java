@@ -122,8 +122,8 @@ final class SimFile {
   }
 
   /** A mapping shows the flip at once, as it does when its page has left the cache. */
-  void flipBit(RandomGenerator random) {
-    int at = random.nextInt(length);
+  void flipBit(RandomGenerator random, long untilByte) {
+    int at = random.nextInt((int) Math.min(length, untilByte));
     bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     if (mapping != null) {
       mapping.set(ValueLayout.JAVA_BYTE, at, bytes[at]);
