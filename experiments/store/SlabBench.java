@@ -187,6 +187,9 @@ public final class SlabBench {
 
   /** Reports the last of three rounds. */
   void read(String name, SlabVersion version, List<Box> boxes) {
+    if (boxes.isEmpty()) {
+      return;
+    }
     String report = "";
     for (int round = 0; round < 3; round++) {
       long[] found = new long[4];

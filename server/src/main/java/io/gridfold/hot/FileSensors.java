@@ -5,12 +5,15 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.MemorySegment;
 
 /**
- * Reads the sensors of a slab's file: each leaf's codes in {@link SensorBlock}s, and the ids of the
- * codes that no earlier file of the slab has. Any thread may call it.
+ * Where a slab's file has its sensors: each leaf's {@link SensorBlock}s, their lists of codes, and
+ * the ids of the codes that no earlier file of the slab has. Any thread may call it.
  *
  * @param leavesAt the offset of two ints for each leaf: its first rank, and its first block
  * @param blocksAt the offset of the blocks' offsets, and of their end
- * @param idsAt the same for groups of {@link #GROUP_IDS} ids. An id is a byte of length, and text
+ * @param listsAt the offset of two words for each list: its {@link io.gridfold.kernel.Packed}
+ *     column, then the code that it counts from and its size. A list may hold a code twice
+ * @param idsAt as for the blocks, for groups of {@link #GROUP_IDS} ids. An id is a byte of length,
+ *     and text
  * @param idBytes the size of those groups
  * @param hashBefore stands for the earlier files' ids, and is 0 in a slab's first file
  * @param hashAfter what the slab's next file has there
@@ -18,6 +21,7 @@ import java.lang.foreign.MemorySegment;
 record FileSensors(
     long leavesAt,
     long blocksAt,
+    long listsAt,
     long idsAt,
     int firstCode,
     int endCode,
@@ -25,20 +29,6 @@ record FileSensors(
     long hashBefore,
     long hashAfter) {
   static final int GROUP_IDS = 16;
-
-  /** Gives the codes of a range of a leaf's ranks. */
-  void readCodes(
-      Space file, int leaf, int from, int until, int[] into, int at, SensorBlock.Reader reader) {
-    long entry = file.getLong(Space.FILE + leavesAt + (long) Long.BYTES * leaf);
-    int firstRank = (int) entry;
-    for (int rank = from, count; rank < until; rank += count) {
-      int row = (rank - firstRank) % SensorBlock.ROWS;
-      long block = (entry >> Integer.SIZE) + (rank - firstRank) / SensorBlock.ROWS;
-      count = Math.min(until - rank, SensorBlock.ROWS - row);
-      reader.read(file, block, listed(file, blocksAt, block), row + count);
-      System.arraycopy(reader.codes, row, into, at + rank - from, count);
-    }
-  }
 
   boolean has(int code) {
     return firstCode <= code && code < endCode;
@@ -56,7 +46,7 @@ record FileSensors(
   }
 
   /** The bytes from one of a list of offsets to the next. */
-  private static long listed(Space file, long listAt, long index) {
+  static long listed(Space file, long listAt, long index) {
     long ends = file.at(Space.FILE + listAt + Long.BYTES * index, 2 * Long.BYTES);
     long from = Memory.getLong(ends);
     return file.at(Space.FILE + from, Memory.getLong(ends + Long.BYTES) - from);

@@ -52,6 +52,10 @@ final class PageWriter {
     }
   }
 
+  void put(long[] words) {
+    put(MemorySegment.ofArray(words), 0, (long) Long.BYTES * words.length);
+  }
+
   void putZeros(long length) {
     if (length != 0) {
       put(MemorySegment.ofArray(new byte[Math.toIntExact(length)]), 0, length);

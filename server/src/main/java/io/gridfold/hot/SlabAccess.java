@@ -17,6 +17,7 @@ final class SlabAccess implements AutoCloseable {
   private static final class Opened {
     final Hold hold;
     Slab.@Nullable View view;
+    @Nullable SensorReader codes;
 
     Opened(Hold hold) {
       this.hold = hold;
@@ -29,7 +30,7 @@ final class SlabAccess implements AutoCloseable {
   private final Slab.View[] memory;
   private final List<SlabFile> files;
   private @Nullable Opened[] opened = NONE_OPENED;
-  private SensorBlock.@Nullable Reader codes;
+
   private boolean sweeping;
 
   /** A bin is saved before it leaves memory, so memory is looked at before the files. */
@@ -85,12 +86,11 @@ final class SlabAccess implements AutoCloseable {
   void readCodes(int bin, int leaf, int from, int until, int[] into, int at) {
     int index = fileOf(bin);
     if (index < files.size()) {
-      codes = codes == null ? new SensorBlock.Reader() : codes;
-      files
-          .get(index)
-          .outline
-          .sensors()
-          .readCodes(space(index), leaf, from, until, into, at, codes);
+      Opened file = open(index);
+      if (file.codes == null) {
+        file.codes = new SensorReader(files.get(index).outline.sensors(), space(index));
+      }
+      file.codes.read(leaf, from, until, into, at);
       return;
     }
     Objects.requireNonNull(stored.unsavedSensors)

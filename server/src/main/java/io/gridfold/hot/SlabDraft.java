@@ -1,20 +1,14 @@
 package io.gridfold.hot;
 
-import static io.gridfold.hot.Slab.CELL_LEAVES;
-
 import io.gridfold.env.Checksums;
 import io.gridfold.env.DamagedFileException;
-import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /** Writes a version's bins from one on as a file. One thread uses it, once. */
 final class SlabDraft {
-  private static final int IDS_A_STEP = 32 * FileSensors.GROUP_IDS;
 
   /** Which codes a file gives its sensors, and which ids it holds. */
   interface Numbering {
@@ -41,12 +35,6 @@ final class SlabDraft {
   private final Numbering numbering;
   private final int salt;
   private final PageWriter out;
-  private final SensorBlock block = new SensorBlock();
-  private final int[] codes = new int[SensorBlock.ROWS];
-  private final LongStream.Builder leaves = LongStream.builder();
-  private final LongStream.Builder blocks = LongStream.builder();
-  private final LongStream.Builder groups = LongStream.builder();
-  private long blockCount;
 
   private SlabDraft(
       SlabVersion version, int firstBin, Numbering numbering, Consumer<ByteBuffer> file) {
@@ -71,7 +59,7 @@ final class SlabDraft {
   }
 
   private long[] write() {
-    FileSensors sensors = writeSensors();
+    FileSensors sensors = new SensorWriter(numbering, out).write(version, directory);
     long rowsAt = out.offset();
     Slab made = directory.layOut(version.stored.kind(), Space.MEMORY, Allocator.inFile(rowsAt));
     SlabCopy.fill(
@@ -99,71 +87,8 @@ final class SlabDraft {
                 salt,
                 out.digest())
             .words();
-    put(outline);
+    out.put(outline);
     out.finish();
     return outline;
-  }
-
-  private FileSensors writeSensors() {
-    version.sweep(0, directory.tagWidths().length, this::writeCodes);
-    long blocksAt = out.offset();
-    put(blocks.add(blocksAt).build().toArray());
-    long leavesAt = out.offset();
-    put(leaves.build().toArray());
-    long textAt = out.offset();
-    version.sweep(
-        0, Math.ceilDiv(numbering.endCode() - numbering.firstCode(), IDS_A_STEP), this::writeIds);
-    long idsAt = out.offset();
-    put(groups.add(idsAt).build().toArray());
-    return new FileSensors(
-        leavesAt,
-        blocksAt,
-        idsAt,
-        numbering.firstCode(),
-        numbering.endCode(),
-        idsAt - textAt,
-        numbering.hashBefore(),
-        numbering.hashAfter(out.digest()));
-  }
-
-  private void writeCodes(SlabAccess source, int cell) {
-    List<CellRows> parts =
-        CellRows.of(source, cell, directory.firstBin(), directory.endBin(), source::endOfWholeRows);
-    for (int i = 0; i < CELL_LEAVES; i++) {
-      int leaf = CELL_LEAVES * cell + i;
-      int first = directory.fromRanks()[leaf];
-      leaves.add(blockCount << Integer.SIZE | first);
-      for (CellRows part : parts) {
-        for (int rank = part.fromRanks()[i], end; rank < part.untilRanks()[i]; rank = end) {
-          end = Math.min(part.untilRanks()[i], first + codes.length);
-          source.readCodes(part.firstBin(), leaf, rank, end, codes, rank - first);
-          if (end == first + codes.length || end == directory.untilRanks()[leaf]) {
-            blocks.add(out.offset());
-            blockCount++;
-            block.write(codes, end - first, numbering::inFile, out);
-            first = end;
-          }
-        }
-      }
-    }
-  }
-
-  private void writeIds(SlabAccess source, int step) {
-    int first = numbering.firstCode() + IDS_A_STEP * step;
-    int end = Math.min(numbering.endCode(), first + IDS_A_STEP);
-    byte[] text = new byte[(1 + Rows.MAX_SENSOR_BYTES) * (end - first)];
-    int size = 0;
-    for (int code = first; code < end; code++) {
-      if ((code - first) % FileSensors.GROUP_IDS == 0) {
-        groups.add(out.offset() + size);
-      }
-      text[size] = (byte) source.readId(numbering.inSource(code), text, size + 1);
-      size += 1 + text[size];
-    }
-    out.put(MemorySegment.ofArray(text), 0, size);
-  }
-
-  private void put(long[] words) {
-    out.put(MemorySegment.ofArray(words), 0, (long) Long.BYTES * words.length);
   }
 }

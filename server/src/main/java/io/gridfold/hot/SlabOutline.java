@@ -27,7 +27,7 @@ record SlabOutline(
     long pages,
     int salt,
     long digest) {
-  static final int WORDS = 27;
+  static final int WORDS = 28;
 
   /** "GFSLAB", then the format version. */
   private static final long FORMAT = 0x01_00_42_41_4C_53_46_47L;
@@ -50,6 +50,7 @@ record SlabOutline(
       place.north(),
       sensors.leavesAt(),
       sensors.blocksAt(),
+      sensors.listsAt(),
       sensors.idsAt(),
       sensors.firstCode(),
       sensors.endCode(),
@@ -84,6 +85,7 @@ record SlabOutline(
         (int) in.get(),
         new Extent((int) in.get(), (int) in.get(), (int) in.get(), (int) in.get()),
         new FileSensors(
+            in.get(),
             in.get(),
             in.get(),
             in.get(),
