@@ -204,7 +204,8 @@ public final class SlabBench {
       for (int from = 0; from < kept.size(); from += BATCH) {
         int moved = from / BATCH % 2;
         var batch = new RowsBuilder(BATCH);
-        kept.subList(from, from + BATCH).forEach(row -> batch.add(id(row), row.timeMillis(), row.latE7(), row.lonE7() + moved, row.valueE6()));
+        kept.subList(from, from + BATCH).forEach(row -> batch.add(moved == 0 ? id(row) : "new",
+            row.timeMillis() ^ (1_021 * moved), row.latE7(), row.lonE7() + (row.valueE6() == 0 ? 0 : moved), row.valueE6()));
         sought[moved] += timed(() -> version.markHeld(batch.build(), IntStream.range(0, BATCH).toArray(), BATCH, _ -> found[2 + moved]++));
       }
       if (found[1] != (round == 1 ? 0 : writer.rows()) || found[2] != kept.size() / 2 || found[3] != 0) {

@@ -5,23 +5,20 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.MemorySegment;
 
 /**
- * Where a slab's file has its sensors: each leaf's {@link SensorBlock}s, their lists of codes, and
- * the ids of the codes that no earlier file of the slab has. Any thread may call it.
+ * Where a slab's file has its sensors: each cell's codes, in blocks that a {@link SensorReader}
+ * unpacks, and the ids of the codes that no earlier file of the slab has. Any thread may call it.
  *
- * @param leavesAt the offset of two ints for each leaf: its first rank, and its first block
+ * @param cellsAt the offset of two ints for each cell: its rows before the file, and its first
+ *     block
  * @param blocksAt the offset of the blocks' offsets, and of their end
- * @param listsAt the offset of two words for each list: its {@link io.gridfold.kernel.Packed}
- *     column, then the code that it counts from and its size. A list may hold a code twice
- * @param idsAt as for the blocks, for groups of {@link #GROUP_IDS} ids. An id is a byte of length,
- *     and text
+ * @param idsAt the same for groups of {@link #GROUP_IDS} ids. An id is a byte of length, and text
  * @param idBytes the size of those groups
  * @param hashBefore stands for the earlier files' ids, and is 0 in a slab's first file
  * @param hashAfter what the slab's next file has there
  */
 record FileSensors(
-    long leavesAt,
+    long cellsAt,
     long blocksAt,
-    long listsAt,
     long idsAt,
     int firstCode,
     int endCode,

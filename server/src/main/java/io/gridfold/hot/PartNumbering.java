@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Numbers an open slab's sensors as its part files first name them. So a part holds only the ids
- * that it uses and that no earlier part has, and the ids of a leaf's sensors lie together. One
+ * that it uses and that no earlier part has, and the ids of a cell's sensors lie together. One
  * thread uses it at a time.
  */
 final class PartNumbering {

@@ -10,10 +10,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds which of some arrivals a slab holds already. Each is first compared with the longitudes of
- * its leaf in its bin, which are a few dozen. The few that pass are sorted by leaf and instant, and
+ * its leaf in its bin, which are a few dozen. The few that pass are sorted by cell and instant, and
  * each stored row of such an instant is looked up among them. So many arrivals on one point cost
  * one pass over its rows, and only a row with equal place, time and value has its sensor read. Each
  * thread has one.
@@ -25,11 +26,15 @@ final class Repeats {
   private static final ThreadLocal<Repeats> OWN = ThreadLocal.withInitial(Repeats::new);
 
   /** An arrival that may be held. */
-  private record Suspect(int leaf, long millis, long place, long value, int row) {}
+  private record Suspect(int leaf, long millis, long place, long value, int row) {
+    int cell() {
+      return leaf / CELL_LEAVES;
+    }
+  }
 
   private final Lines lines = new Lines();
 
-  private final long[][] stored = new long[Stripes.LATS + 1][MOST_COMPARED];
+  private final long[] stored = new long[MOST_COMPARED];
 
   /** The group that is being sifted: each arrival's leaf, and that leaf's ranks in its bin. */
   private final int[] leaves = new int[AT_ONCE];
@@ -37,7 +42,8 @@ final class Repeats {
   private final int[] fromRanks = new int[AT_ONCE];
   private final int[] untilRanks = new int[AT_ONCE];
   private final EndRows instants = new EndRows(lines);
-  private final int[] codes = new int[MOST_COMPARED];
+  private final int[] ranks = new int[CELL_LEAVES];
+  private final int[] code = new int[1];
   private final byte[] id = new byte[Rows.MAX_SENSOR_BYTES];
 
   private Repeats() {}
@@ -137,15 +143,15 @@ final class Repeats {
 
     private long[] read(Slab slab, int leaf, int stripe, int from, int until) {
       long[] columns = slab.stripes.directory(leaf / CELL_LEAVES);
-      Stripes.read(slab.space, columns, leaf % CELL_LEAVES, stripe, from, until, stored[stripe], 0);
-      return stored[stripe];
+      Stripes.read(slab.space, columns, leaf % CELL_LEAVES, stripe, from, until, stored, 0);
+      return stored;
     }
 
     private void decide() {
       Work.ROW_PROBED.count(suspects.size());
       int[] offsets = rows.sensorOffsets();
       suspects.sort(
-          Comparator.comparingInt(Suspect::leaf)
+          Comparator.comparingInt(Suspect::cell)
               .thenComparingLong(Suspect::millis)
               .thenComparing((a, b) ->
                   compare(
@@ -158,41 +164,46 @@ final class Repeats {
       for (int from = 0, until = 0; from < suspects.size(); from = until) {
         Suspect first = suspects.get(from);
         while (until < suspects.size()
-            && suspects.get(until).leaf == first.leaf
+            && suspects.get(until).cell() == first.cell()
             && suspects.get(until).millis == first.millis) {
           until++;
         }
-        decide(first.leaf, first.millis, suspects.subList(from, until));
+        decide(first.cell(), first.millis, suspects.subList(from, until));
       }
     }
 
-    private void decide(int leaf, long millis, List<Suspect> some) {
+    private void decide(int cell, long millis, List<Suspect> some) {
       int bin = version.binAt(millis);
       Slab slab = access.view(bin).slab();
+      Bins bins = slab.bins;
       int offset = (int) (millis - slab.fromMillis);
-      int inCell = leaf % CELL_LEAVES;
-      var _ = instants.find(slab, leaf / CELL_LEAVES, offset, 1L << inCell, fromRanks, 0);
-      var _ = instants.find(slab, leaf / CELL_LEAVES, offset + 1, 1L << inCell, untilRanks, 0);
-      for (int from = fromRanks[inCell]; from < untilRanks[inCell]; from += MOST_COMPARED) {
-        int until = Math.min(untilRanks[inCell], from + MOST_COMPARED);
-        long[] lons = read(slab, leaf, Stripes.LONS, from, until);
-        long[] numbers = read(slab, leaf, Stripes.NUMBERS, from, until);
-        long[] lats = read(slab, leaf, Stripes.LATS, from, until);
-        boolean hasCodes = false;
-        for (int i = 0; i < until - from; i++) {
-          long place = Splits.place(lons[i], lats[i]);
-          long value = slab.code.decode(numbers[i]);
-          int at = firstFrom(some, place, value, 0);
-          if (at < some.size() && some.get(at).place == place && some.get(at).value == value) {
-            if (!hasCodes) {
-              access.readCodes(bin, leaf, from, until, codes, 0);
-              hasCodes = true;
-            }
-            mark(some, place, value, access.readId(codes[i], id, 0));
-          }
+      long suspected = 0;
+      for (Suspect suspect : some) {
+        suspected |= 1L << (suspect.leaf % CELL_LEAVES);
+      }
+      var _ = instants.find(slab, cell, offset, suspected, ranks, 0);
+      int earlier = bins.rowsOfCell(bin, cell) - bins.start(bin, 0, cell);
+      int end = bins.rowAt(bin, slab.inBin(offset) + 1, cell);
+      for (int row = bins.rowAt(bin, slab.inBin(offset), cell); row < end; row++) {
+        int leaf =
+            BinLeaves.leafOf(BinLeaves.strips(slab.space, bins.leaves(bin), row, row + 1), row);
+        if ((suspected >>> leaf & 1) != 0
+            && alike(slab, CELL_LEAVES * cell + leaf, ranks[leaf]++, some)
+                instanceof Suspect like) {
+          access.readCodes(bin, cell, earlier + row, earlier + row + 1, code, 0);
+          mark(some, like.place, like.value, access.readId(code[0], id, 0));
         }
         Turn.giveWay();
       }
+    }
+
+    /** A suspect with the place and the value of a stored row. */
+    private @Nullable Suspect alike(Slab slab, int leaf, int rank, List<Suspect> some) {
+      long lon = read(slab, leaf, Stripes.LONS, rank, rank + 1)[0];
+      long place = Splits.place(lon, read(slab, leaf, Stripes.LATS, rank, rank + 1)[0]);
+      long value = slab.code.decode(read(slab, leaf, Stripes.NUMBERS, rank, rank + 1)[0]);
+      Suspect next = some.get(Math.min(some.size() - 1, firstFrom(some, place, value, 0)));
+      return next.place == place && next.value == value ? next : null;
     }
 
     private void mark(List<Suspect> some, long place, long value, int idLength) {

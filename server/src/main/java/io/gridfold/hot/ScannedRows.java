@@ -13,7 +13,7 @@ final class ScannedRows implements Iterator<Rows> {
 
   private final SlabScan scan;
 
-  /** The ids that were read last. A leaf's sensors have neighbouring codes, which share no slot. */
+  /** The ids that were read last. A cell's sensors have neighbouring codes, which share no slot. */
   private final int[] codes;
 
   private final byte[] lengths;

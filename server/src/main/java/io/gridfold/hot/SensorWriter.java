@@ -1,85 +1,72 @@
 package io.gridfold.hot;
 
-import static io.gridfold.hot.SensorBlock.HEAD_BITS;
-import static io.gridfold.hot.SensorBlock.LIST_BITS;
-import static io.gridfold.hot.SensorBlock.ORDER_BITS;
-import static io.gridfold.hot.SensorBlock.ROWS;
-import static io.gridfold.hot.SensorBlock.WIDTH_BITS;
-import static io.gridfold.hot.Slab.CELL_LEAVES;
+import static io.gridfold.hot.SensorReader.BLOCK_ROWS;
+import static io.gridfold.hot.SensorReader.ORDER_BITS;
+import static io.gridfold.hot.SensorReader.WIDTH_BITS;
 import static io.gridfold.kernel.Packed.bitsOf;
 
-import io.gridfold.kernel.Packed;
+import io.gridfold.env.Turn;
 import io.gridfold.reading.Rows;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Writes what {@link FileSensors} reads. The thread that makes it uses it, once. */
+/** Writes a file's {@link FileSensors}. The thread that makes it uses it, once. */
 final class SensorWriter {
-  /** A cell begins another list once it has more codes than this, so that memory is bounded. */
-  private static final int LONG_LIST = 1 << 15;
 
   private static final int IDS_A_STEP = 32 * FileSensors.GROUP_IDS;
-  private static final int ROW_SLOT_BITS = 13;
-  private static final int PLACE_SLOT_BITS = 17;
+  private static final int MOST_ORDER = 14;
+  private static final int SLOTS_A_ROW = 8;
   private static final int SAMPLED_ONE_IN = 4;
 
   private final SlabDraft.Numbering numbering;
   private final PageWriter out;
-  private final LongStream.Builder leaves = LongStream.builder();
+  private final LongStream.Builder cells = LongStream.builder();
   private final LongStream.Builder blocks = LongStream.builder();
-  private final LongStream.Builder lists = LongStream.builder();
+
   private final LongStream.Builder groups = LongStream.builder();
   private long blockCount;
-  private int listCount;
 
-  /** The block in hand: its rows' codes, their zigzagged distances, and those that have none. */
-  private final int[] codes = new int[ROWS];
+  /** The block in hand: its rows' codes, their zigzagged distances, and the rows that have none. */
+  private final int[] codes;
 
-  private final int[] distances = new int[ROWS];
-  private final int[] firsts = new int[ROWS];
-
-  /** The list in hand. */
-  private final int[] list = new int[LONG_LIST + ROWS + 1];
-
-  private int listSize;
+  private final int[] distances;
+  private final int[] firsts;
 
   /**
-   * For each hash, the last row of some code, and the place of one. They are never cleared, and a
-   * code that has lost its slot only takes more bits.
+   * The last row of some code with each hash. A code that has lost its slot only takes more bits.
    */
-  private final char[] lastRows = new char[1 << ROW_SLOT_BITS];
-
-  private final char[] places = new char[1 << PLACE_SLOT_BITS];
+  private final char[] lastRows;
 
   /** Strings of bits, each followed by a byte with its length, and the same end to end. */
-  private final long[] strings = new long[1 + ROWS];
+  private final long[] strings;
 
-  private final long[] words = new long[ROWS / 2 + 2];
+  private final long[] words;
 
-  SensorWriter(SlabDraft.Numbering numbering, PageWriter out) {
+  /** The file has so many rows. */
+  SensorWriter(int rows, SlabDraft.Numbering numbering, PageWriter out) {
     this.numbering = numbering;
     this.out = out;
+    codes = new int[Math.clamp(rows, 1, BLOCK_ROWS)];
+    distances = new int[codes.length];
+    firsts = new int[codes.length];
+    lastRows = new char[SLOTS_A_ROW * Integer.highestOneBit(codes.length)];
+    strings = new long[1 + codes.length];
+    words = new long[strings.length];
   }
 
-  FileSensors write(SlabVersion version, SlabDirectory directory) {
+  /** Writes those of a version's bins from one on. */
+  FileSensors write(SlabVersion version, int firstBin, int cellCount) {
     version.sweep(
-        0,
-        directory.splits().leaves() / CELL_LEAVES,
-        (source, cell) -> writeCell(source, directory, cell));
+        0, cellCount, (source, cell) -> writeCell(source, cell, firstBin, version.endBin));
     long blocksAt = put(blocks.add(out.offset()));
-    long leavesAt = put(leaves);
-    long listsAt = put(lists);
+    long cellsAt = put(cells);
     long textAt = out.offset();
     version.sweep(
         0, Math.ceilDiv(numbering.endCode() - numbering.firstCode(), IDS_A_STEP), this::writeIds);
     long idsAt = put(groups.add(out.offset()));
     return new FileSensors(
-        leavesAt,
+        cellsAt,
         blocksAt,
-        listsAt,
         idsAt,
         numbering.firstCode(),
         numbering.endCode(),
@@ -94,25 +81,26 @@ final class SensorWriter {
     return offset;
   }
 
-  private void writeCell(SlabAccess source, SlabDirectory directory, int cell) {
-    List<CellRows> parts =
-        CellRows.of(source, cell, directory.firstBin(), directory.endBin(), source::endOfWholeRows);
-    for (int i = 0; i < CELL_LEAVES; i++) {
-      int leaf = CELL_LEAVES * cell + i;
-      int first = directory.fromRanks()[leaf];
-      leaves.add(blockCount << Integer.SIZE | first);
-      for (CellRows part : parts) {
-        for (int rank = part.fromRanks()[i], end; rank < part.untilRanks()[i]; rank = end) {
-          end = Math.min(part.untilRanks()[i], first + ROWS);
-          source.readCodes(part.firstBin(), leaf, rank, end, codes, rank - first);
-          if (end == first + ROWS || end == directory.untilRanks()[leaf]) {
-            writeBlock(end - first);
-            first = end;
-          }
+  private void writeCell(SlabAccess source, int cell, int firstBin, int endBin) {
+    int row = source.view(firstBin).slab().bins.rowsOfCell(firstBin, cell);
+    cells.add(blockCount << Integer.SIZE | row);
+    int size = 0;
+    for (int bin = firstBin, end; bin < endBin; bin = end) {
+      end = source.endOfWholeRows(bin);
+      for (int until = source.view(bin).slab().bins.rowsOfCell(end, cell); row < until; ) {
+        int count = Math.min(until - row, BLOCK_ROWS - size);
+        source.readCodes(bin, cell, row, row + count, codes, size);
+        row += count;
+        size += count;
+        if (size == BLOCK_ROWS) {
+          writeBlock(size);
+          size = 0;
         }
       }
     }
-    writeList();
+    if (size > 0) {
+      writeBlock(size);
+    }
   }
 
   private void writeBlock(int rows) {
@@ -125,24 +113,19 @@ final class SensorWriter {
       strings[1 + row] =
           string(((long) (number ^ 1 << low) << 1 | 1) << (zeros + 1) | 1, 2 + zeros + low);
     }
-    int width = bitsOf(listSize + count);
-    long head =
-        (((long) listSize << ORDER_BITS | order) << WIDTH_BITS | width) << LIST_BITS | listCount;
-    strings[0] = string(head, HEAD_BITS + width);
-    givePlaces(count, width);
+    strings[0] = string(order << WIDTH_BITS | giveCodes(count), WIDTH_BITS + ORDER_BITS);
     blocks.add(out.offset());
     blockCount++;
     putStrings(1 + rows);
-    if (listSize > LONG_LIST) {
-      writeList();
-    }
+    Turn.giveWay();
   }
 
   /** Returns how many rows have none. It has no branch, since many would be mispredicted. */
   private int findDistances(int rows) {
+    int shift = Integer.numberOfLeadingZeros(lastRows.length) + 1;
     int count = 0;
     for (int row = 0, named = -1; row < rows; row++) {
-      int slot = hash(codes[row]) >>> -ROW_SLOT_BITS;
+      int slot = (codes[row] * 0x9E3779B1) >>> shift;
       int earlier = lastRows[slot];
       lastRows[slot] = (char) row;
       int found = ((earlier - row) >> 31) & areEqual(codes[earlier], codes[row]);
@@ -155,20 +138,19 @@ final class SensorWriter {
     return count;
   }
 
-  private void givePlaces(int count, int width) {
-    int size = listSize;
+  /** Makes the strings of the rows that have no distance, and returns the width of their codes. */
+  private int giveCodes(int count) {
+    int union = 0;
     for (int i = 0; i < count; i++) {
-      int code = codes[firsts[i]];
-      int slot = hash(code) >>> -PLACE_SLOT_BITS;
-      int place = places[slot];
-      int found = ((place - size) >> 31) & areEqual(list[place], code);
-      strings[1 + firsts[i]] =
-          (string((long) place << 2, 2 + width) & found) | (string(2, 2) & ~found);
-      places[slot] = (char) ((place & found) | (size & ~found));
-      list[size] = code;
-      size += 1 + found;
+      codes[firsts[i]] = numbering.inFile(codes[firsts[i]]);
+      union |= codes[firsts[i]];
     }
-    listSize = size;
+    int width = bitsOf(union);
+    for (int i = 0, last = -1; i < count; last = codes[firsts[i++]]) {
+      long code = codes[firsts[i]];
+      strings[1 + firsts[i]] = code == last + 1 ? string(2, 2) : string(code << 2, 2 + width);
+    }
+    return width;
   }
 
   private int bestOrder(int rows, int without) {
@@ -178,7 +160,7 @@ final class SensorWriter {
     }
     byBits[0] = Math.max(0, byBits[0] - without / SAMPLED_ONE_IN);
     int best = 0;
-    for (int order = 0, least = Integer.MAX_VALUE; order < bitsOf(ROWS); order++) {
+    for (int order = 0, least = Integer.MAX_VALUE; order <= MOST_ORDER; order++) {
       int cost = 0;
       for (int bits = 0; bits < byBits.length; bits++) {
         cost += byBits[bits] * (order + 1 + 2 * Math.max(0, bits - order));
@@ -189,23 +171,6 @@ final class SensorWriter {
       }
     }
     return best;
-  }
-
-  private void writeList() {
-    int[] inFile =
-        IntStream.range(0, listSize).map(place -> numbering.inFile(list[place])).toArray();
-    int least = Arrays.stream(inFile).min().orElse(0);
-    int width = bitsOf(Arrays.stream(inFile).max().orElse(0) - least);
-    lists.add(Packed.column(out.offset(), width)).add((long) listSize << Integer.SIZE | least);
-    for (int first = 0; first < listSize; first += ROWS) {
-      int count = Math.min(ROWS, listSize - first);
-      for (int i = 0; i < count; i++) {
-        strings[i] = string(inFile[first + i] - least, width);
-      }
-      putStrings(count);
-    }
-    listCount++;
-    listSize = 0;
   }
 
   private void putStrings(int count) {
@@ -240,10 +205,6 @@ final class SensorWriter {
 
   private static long string(long bits, int length) {
     return bits << Byte.SIZE | length;
-  }
-
-  private static int hash(int code) {
-    return code * 0x9E3779B1;
   }
 
   /** -1 if so, and else 0. */

@@ -79,22 +79,21 @@ final class SlabAccess implements AutoCloseable {
   }
 
   /**
-   * Gives the sensors of a range of a leaf's ranks, which lie from a bin to {@link
-   * #endOfWholeRows}. A code is one of the files, or else the complement of one of the {@link
-   * SensorIds}.
+   * Gives the sensors of a range of a cell's rows, which lie from a bin to {@link #endOfWholeRows}.
+   * A code is one of the files, or else the complement of one of the {@link SensorIds}.
    */
-  void readCodes(int bin, int leaf, int from, int until, int[] into, int at) {
+  void readCodes(int bin, int cell, int from, int until, int[] into, int at) {
     int index = fileOf(bin);
     if (index < files.size()) {
       Opened file = open(index);
       if (file.codes == null) {
         file.codes = new SensorReader(files.get(index).outline.sensors(), space(index));
       }
-      file.codes.read(leaf, from, until, into, at);
+      file.codes.read(cell, from, until, into, at);
       return;
     }
     Objects.requireNonNull(stored.unsavedSensors)
-        .read(view(bin).slab().bins, bin, leaf, from, until, into, at);
+        .read(view(bin).slab().bins, bin, cell, from, until, into, at);
     for (int i = at; i < at + until - from; i++) {
       into[i] = ~into[i];
     }

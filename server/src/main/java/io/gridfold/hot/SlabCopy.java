@@ -98,9 +98,7 @@ final class SlabCopy {
   }
 
   private void copyCell(SlabAccess source, int cell) {
-    List<CellRows> parts =
-        CellRows.of(
-            source, cell, directory.firstBin(), directory.endBin(), bin -> source.view(bin).bins());
+    List<CellRows> parts = CellRows.of(source, cell, directory.firstBin(), directory.endBin());
     long[] columns = made.stripes.directory(cell);
     for (int leaf = 0; leaf < CELL_LEAVES; leaf++) {
       int from = parts.getFirst().fromRanks()[leaf];

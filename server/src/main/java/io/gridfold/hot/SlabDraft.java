@@ -59,7 +59,10 @@ final class SlabDraft {
   }
 
   private long[] write() {
-    FileSensors sensors = new SensorWriter(numbering, out).write(version, directory);
+    int rows = Arrays.stream(directory.binRows()).sum();
+    FileSensors sensors =
+        new SensorWriter(rows, numbering, out)
+            .write(version, directory.firstBin(), directory.splits().leaves() / Slab.CELL_LEAVES);
     long rowsAt = out.offset();
     Slab made = directory.layOut(version.stored.kind(), Space.MEMORY, Allocator.inFile(rowsAt));
     SlabCopy.fill(
@@ -79,7 +82,7 @@ final class SlabDraft {
                 made.code,
                 directory.firstBin(),
                 directory.endBin(),
-                Arrays.stream(directory.binRows()).sum(),
+                rows,
                 made.extent(),
                 sensors,
                 rowsAt,

@@ -27,7 +27,7 @@ record SlabOutline(
     long pages,
     int salt,
     long digest) {
-  static final int WORDS = 28;
+  static final int WORDS = 27;
 
   /** "GFSLAB", then the format version. */
   private static final long FORMAT = 0x01_00_42_41_4C_53_46_47L;
@@ -48,9 +48,8 @@ record SlabOutline(
       place.south(),
       place.east(),
       place.north(),
-      sensors.leavesAt(),
+      sensors.cellsAt(),
       sensors.blocksAt(),
-      sensors.listsAt(),
       sensors.idsAt(),
       sensors.firstCode(),
       sensors.endCode(),
@@ -85,7 +84,6 @@ record SlabOutline(
         (int) in.get(),
         new Extent((int) in.get(), (int) in.get(), (int) in.get(), (int) in.get()),
         new FileSensors(
-            in.get(),
             in.get(),
             in.get(),
             in.get(),

@@ -43,6 +43,10 @@ public final class SlabScan {
   /** The stretch by time: each row's time, followed by its leaf. Then one column of one leaf. */
   private final long[] numbers;
 
+  /** The codes of the stretch. */
+  private final int[] codes;
+
+  private final int binsAtOnce;
   private int size;
   private boolean withSensors = true;
   private boolean sweeping;
@@ -63,10 +67,13 @@ public final class SlabScan {
   /** Each leaf's rank there. It is empty if they must be read from the bin's table. */
   private int[] ranks = {};
 
-  /** If {@code onDamage} returns, the rows that a damaged page spoils are left out. */
-  SlabScan(SlabVersion version, Box box, Consumer<DamagedFileException> onDamage) {
+  /**
+   * If {@code onDamage} returns, it leaves out the leaf or the batch that a damaged page spoils.
+   */
+  SlabScan(SlabVersion version, Box box, int binsAtOnce, Consumer<DamagedFileException> onDamage) {
     this.version = version;
     this.box = box;
+    this.binsAtOnce = binsAtOnce;
     this.onDamage = onDamage;
     firstBin = version.binAt(box.fromMillis());
     endBin = version.binFrom(box.untilMillis());
@@ -82,6 +89,7 @@ public final class SlabScan {
     tags = new char[room];
     sensors = new int[room];
     numbers = new long[room];
+    codes = new int[room];
   }
 
   /** The rows of the batch, which may be none. */
@@ -146,12 +154,17 @@ public final class SlabScan {
     Slab slab = access.view(bin).slab();
     try {
       ranks = ranks.length == 0 ? slab.bins.ranks(bin, number) : ranks;
-      int count = readStretch(slab, number, Math.min(endBin, access.endOfWholeRows(bin)));
+      int untilBin = Math.min(Math.min(endBin, bin + binsAtOnce), access.endOfWholeRows(bin));
+      int count = readStretch(slab, number, untilBin);
+      if (withSensors) {
+        int first = Arrays.stream(ranks).sum();
+        access.readCodes(stretchBin, number, first, first + count, codes, 0);
+      }
       sortByLeaf(count, slab.fromMillis);
-      readLeaves(access, stretchBin, number);
+      readLeaves(slab, number);
     } catch (DamagedFileException damage) {
       onDamage.accept(damage);
-      moveTo(bin + 1);
+      moveTo(stretchBin + 1);
     }
     if (bin == endBin) {
       cell++;
@@ -165,22 +178,12 @@ public final class SlabScan {
     ranks = new int[0];
   }
 
-  /** A bin that cannot be read begins a stretch of its own, so that it spoils no other. */
   private int readStretch(Slab slab, int number, int untilBin) {
     int count = 0;
-    for (int stretchBin = bin; bin < untilBin && count < numbers.length; ) {
-      int rows;
-      int some;
-      try {
-        rows = slab.bins.start(bin, Bins.STEPS, number) - slab.bins.start(bin, 0, number);
-        some = Math.min(rows - row, numbers.length - count);
-        slab.bins.readTimesAndLeaves(bin, number, row, some, numbers, count);
-      } catch (DamagedFileException damage) {
-        if (bin == stretchBin) {
-          throw damage;
-        }
-        break;
-      }
+    while (bin < untilBin && count < numbers.length) {
+      int rows = slab.bins.start(bin, Bins.STEPS, number) - slab.bins.start(bin, 0, number);
+      int some = Math.min(rows - row, numbers.length - count);
+      slab.bins.readTimesAndLeaves(bin, number, row, some, numbers, count);
       count += some;
       row += some;
       if (row == rows) {
@@ -203,12 +206,13 @@ public final class SlabScan {
       start += rows;
     }
     for (int i = 0; i < count; i++) {
-      times[ends[(int) numbers[i] & (CELL_LEAVES - 1)]++] = slabMillis + (numbers[i] >> CELL_BITS);
+      int at = ends[(int) numbers[i] & (CELL_LEAVES - 1)]++;
+      times[at] = slabMillis + (numbers[i] >> CELL_BITS);
+      sensors[at] = codes[i];
     }
   }
 
-  private void readLeaves(SlabAccess access, int stretchBin, int number) {
-    Slab slab = access.view(stretchBin).slab();
+  private void readLeaves(Slab slab, int number) {
     slab.leafBounds.compare(number, box.extent(), Bounds.CROSSES_BOTH, masks);
     for (int i = 0, from = 0; i < CELL_LEAVES; from = ends[i++]) {
       int rank = ranks[i];
@@ -216,9 +220,7 @@ public final class SlabScan {
       if (rank < ranks[i] && (masks.met >>> i & 1) != 0) {
         try {
           readLeaf(slab, number, i, rank, ranks[i]);
-          if (withSensors) {
-            access.readCodes(stretchBin, CELL_LEAVES * number + i, rank, ranks[i], sensors, size);
-          }
+
           keepInBox(from, ends[i]);
         } catch (DamagedFileException damage) {
           onDamage.accept(damage);
@@ -247,7 +249,9 @@ public final class SlabScan {
     }
   }
 
-  /** The leaf's other columns follow the batch's rows, and its times are in this range. */
+  /**
+   * The leaf's other columns follow the batch's rows, and its times and sensors are in this range.
+   */
   private void keepInBox(int from, int until) {
     int kept = size;
     for (int i = from, at = size; i < until; i++, at++) {
@@ -256,7 +260,7 @@ public final class SlabScan {
         lats[kept] = lats[at];
         values[kept] = values[at];
         tags[kept] = tags[at];
-        sensors[kept] = sensors[at];
+        sensors[kept] = sensors[i];
         times[kept++] = times[i];
       }
     }

@@ -130,6 +130,7 @@ public final class SlabVersion {
     return new SlabScan(
         this,
         box,
+        HotShape.MOST_SLAB_BINS,
         damage -> {
           throw damage;
         });

@@ -5,7 +5,7 @@ import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sensors of the bins that are in no file yet: for each, its rows' codes in order of leaf and
+ * The sensors of the bins that are in no file yet: for each, its rows' codes in order of cell and
  * time. No search reads them, so they leave memory once they are saved. Any thread may call it, and
  * reads within a {@link Readers} epoch.
  */
@@ -42,16 +42,16 @@ final class UnsavedSensors {
     }
   }
 
-  /** Gives the codes of a range of a leaf's ranks, none of which is before a bin. */
-  void read(Bins bins, int firstBin, int leaf, int from, int until, int[] into, int at) {
-    for (int bin = firstBin, rank = from; rank < until; bin++) {
-      int count = Math.min(until, bins.rank(bin + 1, leaf)) - rank;
+  /** Gives the codes of a range of a cell's rows, none of which is before a bin. */
+  void read(Bins bins, int firstBin, int cell, int from, int until, int[] into, int at) {
+    for (int bin = firstBin, next = from; next < until; bin++) {
+      int count = Math.min(until, bins.rowsOfCell(bin + 1, cell)) - next;
       if (count > 0) {
-        int row = bins.count(bin + 1, leaf) - bins.count(bin, leaf) + rank - bins.rank(bin, leaf);
+        int row = bins.start(bin, 0, cell) + next - bins.rowsOfCell(bin, cell);
         long address = addresses[bin] + (long) Integer.BYTES * row;
         MemorySegment.copy(
-            Memory.ALL, ValueLayout.JAVA_INT, address, into, at + rank - from, count);
-        rank += count;
+            Memory.ALL, ValueLayout.JAVA_INT, address, into, at + next - from, count);
+        next += count;
       }
     }
   }
