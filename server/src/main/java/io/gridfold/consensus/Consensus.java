@@ -117,6 +117,12 @@ public interface Consensus {
   /** Whether the consensus loop has yet to begin the last {@link #scrub}, as when a sync hangs. */
   boolean isBusy();
 
+  /**
+   * Takes news that a peer's process seems to have ended. If it led, this member waits for it no
+   * longer. A leader that most voters still hear keeps the lead, so wrong news does no harm.
+   */
+  void onDisconnected(NodeId peer);
+
   /** Takes a message from a peer's consensus. */
   void receive(NodeId from, ConsensusMessage message);
 

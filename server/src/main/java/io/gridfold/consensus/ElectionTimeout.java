@@ -52,6 +52,11 @@ final class ElectionTimeout {
     leader = present;
   }
 
+  /** The leader has ended, so its loss is no reason to wait longer for the next. */
+  void onLeaderEnded() {
+    leader = null;
+  }
+
   void onHeartbeat() {
     recentLossHeartbeats = Math.max(0, recentLossHeartbeats - 1);
     if (++quietHeartbeats == quietSpell) {

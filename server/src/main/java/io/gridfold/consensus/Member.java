@@ -66,6 +66,7 @@ final class Member implements RaftLoop.Listener, Transport {
   private final RaftNodeImpl raft;
   private final RaftState state;
   private final Ballots ballots;
+  private final Succession succession;
   private final Guard guard;
   private final RollCall rollCall;
   private final Followers followers;
@@ -102,6 +103,7 @@ final class Member implements RaftLoop.Listener, Transport {
                 .build();
     state = raft.state();
     ballots = new Ballots(state);
+    succession = new Succession(self, loop);
     guard = new Guard(options, random.nextLong(), log.standing(), log.isProven());
     rollCall = new RollCall(self, guard, log, raft, this::send);
     followers = new Followers(raft, loop);
@@ -115,7 +117,7 @@ final class Member implements RaftLoop.Listener, Transport {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(RaftLoop.HEARTBEATS_PER_TIMEOUT)
-        .setLeaderElectionTimeoutMillis(2 * RaftLoop.HEARTBEAT_MILLIS)
+        .setLeaderElectionTimeoutMillis(RaftLoop.BALLOT_MILLIS)
         .setCommitCountToTakeSnapshot(options.snapshotEvery())
         // This sizes a ring, which must also hold the restored entries and each new term's first.
         .setMaxPendingLogEntryCount(restoredEntries + 4 * MAX_PROPOSALS)
@@ -201,6 +203,29 @@ final class Member implements RaftLoop.Listener, Transport {
     });
   }
 
+  void onDisconnected(NodeId peer) {
+    loop.execute(() -> {
+      if (peer.equals(leader())) {
+        electionTimeout.onLeaderEnded();
+        loop.skipTimeout();
+        seekPreVotes();
+      }
+    });
+  }
+
+  private void seekPreVotes() {
+    dropLeader();
+    if (mayStand()) {
+      raft.runPreVote();
+    }
+  }
+
+  private void dropLeader() {
+    if (state.leader() != null) {
+      raft.leader(null);
+    }
+  }
+
   void remember(Group committed) {
     loop.execute(() -> guard.learn(committed));
   }
@@ -219,7 +244,7 @@ final class Member implements RaftLoop.Listener, Transport {
       case RaftSnapshotAsk ask -> followers.onSnapshotAsk(from, ask);
       case RaftAppend _, RaftSnapshot _ -> call(from, message, true);
       case RaftSnapshotOffer offer -> onOffer(from, offer);
-      case RaftPreVoteAsk ask -> call(from, ask, guard.mayVote(ask.term(), ask.last()));
+      case RaftPreVoteAsk ask -> onPreVoteAsk(from, ask);
       case RaftVoteAsk ask -> call(from, ask, guard.mayVote(ask.term(), ask.last()));
       case RaftHandOver _ -> call(from, message, mayStand());
       case RaftPreVote vote -> onPreVote(from, vote);
@@ -269,9 +294,33 @@ final class Member implements RaftLoop.Listener, Transport {
         true);
   }
 
+  /**
+   * A member with the best claim answers a rival by asking in turn: the rival has just shown that
+   * it misses the leader too, which it may not have done when this member last asked.
+   */
+  private void onPreVoteAsk(NodeId from, RaftPreVoteAsk ask) {
+    if (state.role() == RaftRole.FOLLOWER && raft.isLeaderHeartbeatTimeoutElapsed()) {
+      dropLeader();
+      succession.weigh(from, ask.last());
+      if (claimLead() && !succession.backs(from)) {
+        seekPreVotes();
+      }
+    }
+    call(from, ask, succession.backs(from) && guard.mayVote(ask.term(), ask.last()));
+  }
+
+  /** Puts in this member's claim if it may stand, and says whether it may ask for pre-votes. */
+  private boolean claimLead() {
+    if (!mayStand()) {
+      return false;
+    }
+    succession.weigh(self, rollCall.last());
+    return succession.backs(self);
+  }
+
   private void onPreVote(NodeId from, RaftPreVote vote) {
-    if (mayStand()) {
-      phantoms.count(from, vote);
+    if (mayStand() && vote.granted()) {
+      succession.release(from, vote, rollCall.latest().voters()).forEach(phantoms::count);
     }
   }
 
@@ -304,7 +353,7 @@ final class Member implements RaftLoop.Listener, Transport {
       }
       acceptedMillis = now;
     }
-    return !(message instanceof PreVoteRequest) || mayStand();
+    return !(message instanceof PreVoteRequest) || claimLead();
   }
 
   private void send(NodeId to, ConsensusMessage message) {
@@ -356,6 +405,7 @@ final class Member implements RaftLoop.Listener, Transport {
     electionTimeout.onLeader(leader);
     if (leader != null) {
       lostElections = 0;
+      succession.onLeader(leader);
     }
     loop.callBack(() -> applier.show(leader, guard.known().voters()));
     if (self.equals(leader)) {
@@ -389,7 +439,7 @@ final class Member implements RaftLoop.Listener, Transport {
   @Override
   public void onCandidacy() {
     int term = state.term();
-    long waitMillis = (2 * RaftLoop.HEARTBEAT_MILLIS) << Math.min(lostElections++, 4);
+    long waitMillis = RaftLoop.BALLOT_MILLIS << Math.min(lostElections++, 4);
     loop.after(
         waitMillis + rollCall.latest().voters().indexOf(self) * RaftLoop.HEARTBEAT_MILLIS,
         () -> {

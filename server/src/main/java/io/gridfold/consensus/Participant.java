@@ -190,6 +190,11 @@ final class Participant implements Consensus {
   }
 
   @Override
+  public void onDisconnected(NodeId peer) {
+    ifAwake(awake -> awake.onDisconnected(peer));
+  }
+
+  @Override
   public boolean hasLog() {
     return hasLog;
   }

@@ -26,6 +26,9 @@ final class RaftLoop implements RaftNodeExecutor {
   static final long HEARTBEAT_MILLIS = 1_000;
   static final long TIMEOUT_MILLIS = HEARTBEATS_PER_TIMEOUT * HEARTBEAT_MILLIS;
 
+  /** How long a member waits for votes or pre-votes before it asks again. */
+  static final long BALLOT_MILLIS = 2 * HEARTBEAT_MILLIS;
+
   /** What the loop tells its member. */
   interface Listener {
     /** Whether MicroRaft has started, and has not terminated. */
@@ -79,6 +82,11 @@ final class RaftLoop implements RaftNodeExecutor {
   long timeoutClockMillis() {
     advance();
     return toMillis(patientNanos);
+  }
+
+  /** Makes a whole time-out pass for MicroRaft, which then no longer holds to its leader. */
+  void skipTimeout() {
+    patientNanos += HEARTBEATS_PER_TIMEOUT * heartbeatNanos;
   }
 
   private void advance() {

@@ -32,6 +32,7 @@ final class RollCall {
   private final Set<NodeId> callers = new TreeSet<>();
 
   private int waitedTicks;
+  private long metGroupIndex;
 
   RollCall(
       NodeId self,
@@ -85,6 +86,7 @@ final class RollCall {
     if (guard.settled() && raft.state().leader() != null) {
       waitedTicks = 0;
       callers.clear();
+      meetNewVoters();
       return;
     }
     if (waitedTicks % (waitedTicks < EAGER_TICKS ? 2 : RaftLoop.HEARTBEATS_PER_TIMEOUT) == 0) {
@@ -103,6 +105,14 @@ final class RollCall {
         && !guard.settled()
         && guard.known().voters().contains(self)) {
       explainWait();
+    }
+  }
+
+  /** The first message between two processes is lost to their greeting, so it must be no ballot. */
+  private void meetNewVoters() {
+    if (metGroupIndex != guard.known().index() && guard.known().voters().contains(self)) {
+      metGroupIndex = guard.known().index();
+      guard.electors(latest()).forEach(this::ask);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.gridfold.env;
 
+import java.util.function.Consumer;
+
 /**
  * Best-effort messages between nodes: any may be lost, delayed, repeated or overtaken, but none is
  * altered. Any thread may send, and sending never blocks.
@@ -18,6 +20,13 @@ public interface Network {
 
   /** Starts delivery. Called once. */
   void listen(Receiver receiver);
+
+  /**
+   * Tells the one listener, on the main loop, each time a peer has no connection and a new one has
+   * failed. A process that ends is thus known within moments, and a paused one or a lost machine
+   * only after seconds, if at all. The peer may still be running, so no promise may rest on this.
+   */
+  void onDisconnected(Consumer<NodeId> listener);
 
   /**
    * Sends a message, or drops it if the peer is unknown or its queue is full. A node may send to

@@ -86,6 +86,7 @@ public final class Admission {
   /** Starts delivery. Raft's messages go straight to it. */
   public void listen(Network.Receiver receiver) {
     roles = receiver;
+    context.env().network().onDisconnected(this::onDisconnected);
     context.env().network().listen(this::receive);
     sightings.start();
     growth.start();
@@ -105,6 +106,14 @@ public final class Admission {
           holders.receive(from, process, message);
         }
       }
+    }
+  }
+
+  /** A name that is not up, such as a seed's address, would be probed for ever. */
+  private void onDisconnected(NodeId peer) {
+    fence.consensus.onDisconnected(peer);
+    if (context.map().isUp(peer)) {
+      context.peers().disconnected(peer);
     }
   }
 

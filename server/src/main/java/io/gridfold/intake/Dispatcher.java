@@ -132,6 +132,7 @@ final class Dispatcher {
             context.loop(),
             () -> SWEEP.nanosAfter(context.nowNanos() - dispatchedAtNanos),
             this::sweep);
+    context.peers().onDisconnected(this::sweep);
   }
 
   void dispatch(Batch batch) {
@@ -140,6 +141,7 @@ final class Dispatcher {
       pace.onFirstBatch();
     }
     flights.add(flight);
+    context.peers().onFirstTries(1);
     dispatchedAtNanos = context.nowNanos();
     StreamInfo stream = assign(flight);
     if (stream != null && context.nowNanos() - waryUntilNanos < 0) {
@@ -312,11 +314,21 @@ final class Dispatcher {
         if (waitedNanos >= flight.restNanos) {
           reassign(flight);
         }
-      } else if (waitedNanos >= PROBE_NANOS + 2 * context.view().cutGapNanos()) {
+      } else if (context.peers().isDisconnected(flight.stream.writer())) {
+        reassign(flight);
+      } else if (waitedNanos >= lateAfterNanos(flight)) {
         chase(flight, flight.stream, waitedNanos);
       }
       sweeper.later();
     }
+  }
+
+  /** Twice the last commit's time. One that an election held up must not count in full. */
+  private long lateAfterNanos(Flight flight) {
+    long mostNanos = PROBE_NANOS + 2 * context.view().cutGapNanos();
+    return lastCommits.get(flight.batch.flow()) instanceof Commit last
+        ? Math.min(2 * last.tookNanos, mostNanos)
+        : mostNanos;
   }
 
   private void recall(Flight flight) {
@@ -334,11 +346,8 @@ final class Dispatcher {
       flight.probedAtNanos = context.nowNanos();
       context.peers().probe(stream.writer());
     }
-    boolean gone =
-        context.peers().isSilent(stream.writer())
-            && context.peers().silentNanos(stream.writer())
-                > Math.max(LULL_NANOS + slownessNanos, waitedNanos / 2);
-    if (gone || !context.map().isOpen(stream.id())) {
+    if (!context.map().isOpen(stream.id())
+        || isWorthLeaving(stream.writer(), waitedNanos, slownessNanos)) {
       reassign(flight);
     } else if (isOvertaken(flight, stream, slownessNanos)) {
       prefixes(flight).onSlow(stream);
@@ -356,6 +365,18 @@ final class Dispatcher {
       waryUntilNanos = context.nowNanos() + WARY_NANOS;
       flight.timeoutNanos *= 2;
     }
+  }
+
+  /**
+   * A writer that answers probes is merely slow, and keeps its batches. One that has only just
+   * fallen silent may soon go on, so a batch leaves it only out of the budget for retries.
+   */
+  private boolean isWorthLeaving(NodeId writer, long waitedNanos, long slownessNanos) {
+    long silentNanos = context.peers().silentNanos(writer);
+    return context.peers().isSilent(writer)
+        && (silentNanos > Math.max(LULL_NANOS + slownessNanos, waitedNanos / 2)
+            || (silentNanos > Math.max(slownessNanos, waitedNanos / 3)
+                && context.peers().mayRetry()));
   }
 
   /** Whether another stream has taken a far shorter time over a later batch of the same flow. */

@@ -64,6 +64,11 @@ public final class EntryFeed {
   /** Call this last, so that whoever waits for a cut runs after the view's other listeners. */
   public void start() {
     view.onAdvance(this::advance);
+    peers.onDisconnected(() -> {
+      if (followed != null && peers.isDisconnected(followed)) {
+        follow();
+      }
+    });
     renew();
     env.loop().every(RENEW_NANOS, this::renew);
   }

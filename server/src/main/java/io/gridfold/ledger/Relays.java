@@ -50,7 +50,7 @@ public final class Relays {
   /** The first parent that has not been silent for long. Each one that is passed over is probed. */
   public @Nullable NodeId parent() {
     for (NodeId parent : parents()) {
-      if (peers.silentNanos(parent) < SWITCH_NANOS) {
+      if (peers.silentNanos(parent) < SWITCH_NANOS && !peers.isDisconnected(parent)) {
         return parent;
       }
     }

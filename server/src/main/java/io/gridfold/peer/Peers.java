@@ -12,10 +12,12 @@ import io.gridfold.peer.PeerMessage.Pong;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * This node's own, quick opinion of which peers answer. A peer that keeps us waiting is probed, and
  * is silent from shortly after that until anything arrives from it. A slow peer still answers
  * probes, and one that answers them late gets a longer {@link ProbeTimeout}, so load alone does not
- * make work be done twice. Owned by the main loop.
+ * make work be done twice. One that the network reports as disconnected is silent at once. Owned by
+ * the main loop.
  */
 public final class Peers {
   /**
@@ -53,6 +56,11 @@ public final class Peers {
   private final Map<NodeId, Long> unheardSinceNanos = new LinkedHashMap<>();
 
   private final Map<NodeId, Long> answeredAtNanos = new HashMap<>();
+
+  /** Those of the probed nodes that the network has failed to connect to. */
+  private final Set<NodeId> disconnected = new HashSet<>();
+
+  private final List<Runnable> listeners = new ArrayList<>();
   private final ProbeTimeout timeout = new ProbeTimeout(PROBE_AFTER_NANOS);
   private final ReplyTimes times = new ReplyTimes();
   private final RetryBudget budget;
@@ -103,15 +111,37 @@ public final class Peers {
   }
 
   public void heard(NodeId from) {
-    if (probedAtNanos.remove(from) instanceof Long since) {
+    if (probedAtNanos.remove(from) instanceof Long since && !disconnected.remove(from)) {
       timeout.onAnswer(from, loop.nanoTime() - since, loop.nanoTime());
     }
+  }
+
+  /** Takes what {@link Network#onDisconnected} reports. */
+  public void disconnected(NodeId node) {
+    if (disconnected.add(node)) {
+      probedAtNanos.putIfAbsent(node, loop.nanoTime());
+      prober.later();
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /**
+   * The listener runs whenever another node has become {@linkplain #isDisconnected disconnected}.
+   */
+  public void onDisconnected(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Whether what was sent to the node is lost, so that waiting for it is of no use. */
+  public boolean isDisconnected(NodeId node) {
+    return disconnected.contains(node);
   }
 
   public void stopProbing(Predicate<NodeId> which) {
     probedAtNanos.keySet().removeIf(which);
     unheardSinceNanos.keySet().removeIf(which);
     answeredAtNanos.keySet().removeIf(which);
+    disconnected.removeIf(which);
   }
 
   public void receive(NodeId from, PeerMessage message) {
@@ -183,7 +213,8 @@ public final class Peers {
 
   public boolean isSilent(NodeId node) {
     long nanos = silentNanos(node);
-    return nanos > PROBE_AFTER_NANOS && nanos > timeout.nanos(node, loop.nanoTime());
+    return isDisconnected(node)
+        || (nanos > PROBE_AFTER_NANOS && nanos > timeout.nanos(node, loop.nanoTime()));
   }
 
   /** Whether the node is silent, or talks but has long failed to hear this one. */
@@ -214,6 +245,7 @@ public final class Peers {
   private void probeAgain() {
     probedAtNanos.values().removeIf(since -> loop.nanoTime() - since > FORGET_NANOS);
     unheardSinceNanos.values().removeIf(since -> loop.nanoTime() - since > FORGET_NANOS);
+    disconnected.retainAll(probedAtNanos.keySet());
     var awaited = new LinkedHashSet<>(probedAtNanos.keySet());
     awaited.addAll(unheardSinceNanos.keySet());
     for (NodeId node : awaited) {

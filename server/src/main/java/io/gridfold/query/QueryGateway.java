@@ -95,6 +95,7 @@ public final class QueryGateway {
             context.loop(),
             () -> SWEEP.nanosAfter(context.nowNanos() - admittedAtNanos),
             this::sweep);
+    context.peers().onDisconnected(this::sweep);
     restartsCounter =
         context.counter(
             "gridfold_query_restarts_total", "Reads that started again at a newer cut.");

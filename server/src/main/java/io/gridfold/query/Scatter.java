@@ -214,8 +214,9 @@ final class Scatter {
         continue;
       }
       boolean slow =
-          now - pending.askedAtNanos
-              > Peers.PROBE_AFTER_NANOS + peers.meanReplyNanos(pending.asked.getLast());
+          peers.isDisconnected(pending.asked.getLast())
+              || now - pending.askedAtNanos
+                  > Peers.PROBE_AFTER_NANOS + peers.meanReplyNanos(pending.asked.getLast());
       if (slow) {
         peers.probe(pending.asked.getLast());
         (pending.absent.isEmpty() ? pending.working : awaited(pending)).forEach(peers::probe);

@@ -6,6 +6,7 @@ import io.gridfold.env.Network;
 import io.gridfold.env.NodeId;
 import io.gridfold.env.Wire;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * The network of a node that has no peers. It hands the node its own messages, by way of the bytes
@@ -40,6 +41,9 @@ final class LoopbackNetwork implements Network {
   public void send(NodeId to, long process, Message message) {
     send(to, message);
   }
+
+  @Override
+  public void onDisconnected(Consumer<NodeId> listener) {}
 
   @Override
   public void prefer(NodeId node, long process) {}

@@ -266,6 +266,21 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aPeerThatEndsIsReportedThoughNothingIsSentToIt() throws Exception {
+    var stays = new Peer("stays");
+    var ends = new Peer("ends");
+    var reported = new LinkedBlockingQueue<NodeId>();
+    stays.network.onDisconnected(reported::add);
+    ends.network.learn(stays.id, stays.address);
+    ends.reach(stays);
+    assertEquals(0, reported.size());
+
+    ends.stop();
+
+    assertEquals(ends.id, reported.take());
+  }
+
+  @Test
   void aPinnedAddressWinsOverAnyOther() throws Exception {
     Peer b = new Peer("b");
     Peer a = new Peer("test", "a", freeAddress(), Map.of(b.id, freeAddress()));

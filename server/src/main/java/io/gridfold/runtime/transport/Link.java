@@ -174,6 +174,9 @@ final class Link {
         loggedProblem = problem;
         LOG.warn("Cannot reach {} at {}: {}. This node keeps trying.", peer, address, problem);
       }
+      if (!lane.isBulk()) {
+        lane.network().disconnected(peer);
+      }
       if (lane.isBulk() && failures % BULK_FAILURES == BULK_FAILURES - 1) {
         lane.network()
             .lane(false)
@@ -221,6 +224,13 @@ final class Link {
   void disconnected(Channel gone) {
     connections.remove(gone);
     choose();
+  }
+
+  /** Finds out at once whether only a connection has ended, or the peer's process too. */
+  void redial() {
+    if (channel == null && !lane.isBulk() && !AddressBook.isSeed(peer)) {
+      dial();
+    }
   }
 
   private void choose() {

@@ -32,6 +32,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
   private long process;
   private @Nullable String problem;
 
+  /** From then on the peer may close it as idle, and dialling again would keep it for ever. */
+  private long inUseUntilNanos = System.nanoTime();
+
   private PeerConnection(Channel channel, Lane lane, @Nullable Link dialler) {
     this.channel = channel;
     this.lane = lane;
@@ -85,6 +88,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
       return;
     }
     if (peer != null) {
+      inUseUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(IDLE_SECONDS / 2);
       lane.network().deliver(peer, process, frame);
       return;
     }
@@ -163,6 +167,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<PeerFrame> {
     if (peer != null) {
       if (problem != null) {
         lane.network().broke(peer, problem);
+      }
+      if (System.nanoTime() - inUseUntilNanos < 0 && !lane.loop().isShuttingDown()) {
+        links.forEach(Link::redial);
       }
     } else if (dialler != null) {
       dialler.dialFailed(problem != null ? problem : "it hung up, and its own log says why");

@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class PeerNetwork implements Network {
 
   private volatile long complainedNanos = System.nanoTime() - COMPLAINT_GAP_NANOS;
   private volatile @Nullable Receiver receiver;
+  private volatile Consumer<NodeId> onDisconnected = _ -> {};
 
   /** Opens the port. Connections to it wait until {@link #listen}. */
   public PeerNetwork(PeerSettings settings, PeerThreads threads, Meters meters) throws IOException {
@@ -93,6 +95,11 @@ public final class PeerNetwork implements Network {
   public void listen(Receiver receiver) {
     this.receiver = receiver;
     port.config().setAutoRead(true);
+  }
+
+  @Override
+  public void onDisconnected(Consumer<NodeId> listener) {
+    onDisconnected = listener;
   }
 
   @Override
@@ -148,6 +155,10 @@ public final class PeerNetwork implements Network {
     if (listening != null) {
       listening.receive(from, fromProcess, message);
     }
+  }
+
+  void disconnected(NodeId peer) {
+    main.execute(() -> onDisconnected.accept(peer));
   }
 
   void refused(Channel stranger, String problem) {

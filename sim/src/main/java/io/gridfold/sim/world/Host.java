@@ -24,6 +24,10 @@ public final class Host {
 
   @Nullable SimProcess process;
   @Nullable List<String> configuredPeers;
+
+  /** Whether its process has ended while its machine runs, so that dialling it fails at once. */
+  boolean refuses;
+
   long wallSkewMillis;
   double clockRate = 1;
   boolean hasHungCall;
@@ -75,6 +79,7 @@ public final class Host {
     }
     world.trace(() -> "START " + label);
     starts++;
+    refuses = false;
     var started = new SimProcess(this);
     process = started;
     started.run(() -> main.accept(started.env()));
@@ -116,18 +121,27 @@ public final class Host {
     onStop = listener;
   }
 
-  /** Like kill -9: the process ends, and its voucher and unsynced writes stay in memory. */
+  /**
+   * Like kill -9: the process ends, its connections close, and its voucher and unsynced writes stay
+   * in memory.
+   */
   public void crash() {
     if (process != null) {
       world.trace(() -> "CRASH " + label);
+      world.network().close(process.port);
       process = null;
+      refuses = true;
       world.after(0, onStop);
     }
   }
 
-  /** Ends the process if there is one, and erases the voucher. The disk loses nothing. */
+  /**
+   * Ends the process if there is one, and erases the voucher. The disk loses nothing. No peer sees
+   * a connection close.
+   */
   public void reboot() {
     crash();
+    refuses = false;
     world.trace(() -> "REBOOT " + label);
     voucher = Voucher.onHeap();
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries messages between hosts, late, twice or not at all. The world owns it. */
@@ -147,17 +148,46 @@ public final class SimNetwork {
     Message copy = encodes ? Wire.decode(Wire.encode(message), message.getClass()) : message;
     long heldNanos = sender.taskNanos + delay.nanos(from, to, message);
     do {
-      long most = world.chance(weather.late) ? weather.lateNanos : weather.delayNanos;
-      long delayNanos = most / 10 + world.random().nextLong(most - most / 10);
       // A message in flight can reach a process that starts after it was sent.
-      world.after(heldNanos + delayNanos, () -> arrive(sender, to, toProcess, copy));
+      world.after(heldNanos + hopNanos(), () -> arrive(sender, to, toProcess, copy));
     } while (world.chance(weather.repeat));
     if (echoNanos > 0) {
       world.after(heldNanos + echoNanos, () -> arrive(sender, to, toProcess, copy));
     }
   }
 
-  private static void arrive(SimProcess sender, Host to, long toProcess, Message message) {
+  /** The peers that have spoken to a process see its connections close, and dial it again. */
+  void close(Port ended) {
+    Host host = ended.process.host;
+    for (Host peer : world.hosts()) {
+      if (ended.heard.get(peer.index) && peer.process instanceof SimProcess dialler) {
+        world.after(hopNanos() + hopNanos(), () -> refuse(dialler, host));
+      }
+    }
+  }
+
+  /** Takes an attempt to connect that has come as far as a host. */
+  private void refuse(SimProcess dialler, Host host) {
+    int from = dialler.host.index;
+    if (host.refuses && !blocked.get(from).get(host.index) && !blocked.get(host.index).get(from)) {
+      world.after(hopNanos(), () -> dialler.port.onRefused(host.id()));
+    }
+  }
+
+  private long hopNanos() {
+    long most = world.chance(weather.late) ? weather.lateNanos : weather.delayNanos;
+    return most / 10 + world.random().nextLong(most - most / 10);
+  }
+
+  /** Tells a host that a peer cannot be dialled, whether or not that is so. */
+  public void reportDisconnected(Host to, Host peer) {
+    if (to.process instanceof SimProcess process) {
+      process.port.report(peer.id());
+    }
+  }
+
+  private void arrive(SimProcess sender, Host to, long toProcess, Message message) {
+    refuse(sender, to);
     Host from = sender.host;
     SimProcess process = to.process;
     if (process != null && (toProcess == Network.ANY_PROCESS || toProcess == process.port.id)) {
@@ -186,6 +216,7 @@ public final class SimNetwork {
     private final Map<NodeId, String> learned = new HashMap<>();
     private final Map<NodeId, Long> preferred = new HashMap<>();
     private @Nullable Receiver receiver;
+    private Consumer<NodeId> onDisconnected = _ -> {};
 
     Port(SimProcess process) {
       this.process = process;
@@ -200,6 +231,30 @@ public final class SimNetwork {
     @Override
     public void listen(Receiver newReceiver) {
       receiver = newReceiver;
+    }
+
+    @Override
+    public void onDisconnected(Consumer<NodeId> listener) {
+      onDisconnected = listener;
+    }
+
+    /** Another process of that name may take the connection. */
+    private void onRefused(NodeId peer) {
+      if (!(find(peer, ANY_PROCESS) instanceof Host host && host.isUp())) {
+        report(peer);
+      }
+    }
+
+    private void report(NodeId peer) {
+      if (process.isAlive() && !peer.equals(process.host.id())) {
+        process
+            .executors
+            .loop()
+            .execute(() -> {
+              world.trace(() -> "DISCONNECTED from " + peer);
+              onDisconnected.accept(peer);
+            });
+      }
     }
 
     @Override

@@ -86,6 +86,7 @@ final class Cluster {
     host.start(env -> {
       tape.consensus =
           fenced ? FencedRaft.start(env, options, tape) : startBare(env, options, tape);
+      env.network().onDisconnected(tape.consensus::onDisconnected);
       tape.consensus.setSeeds(founders.contains(host.id()) ? seeds : List.of());
       if (history.size() == 0) {
         tape.consensus.found();

@@ -74,8 +74,9 @@ final class ReplicationTest {
     return failoverMillis(cluster);
   }
 
+  /** A reboot closes no connection, so the others must wait for their time-out. */
   private static long failoverMillis(Cluster cluster) {
-    cluster.leader().crash();
+    cluster.leader().reboot();
     long startNanos = cluster.world.nowNanos();
     cluster.commit(1);
     return (cluster.world.nowNanos() - startNanos) / MILLIS;

@@ -73,6 +73,17 @@ final class Storm {
     return aimedAtSwaps().fenced();
   }
 
+  /** Also tells hosts that peers cannot be dialled, whether they run or not. */
+  Storm withFalseAlarms() {
+    repeat(
+        30,
+        () ->
+            world
+                .network()
+                .reportDisconnected(world.pick(cluster.hosts), world.pick(cluster.hosts)));
+    return this;
+  }
+
   Storm fenced() {
     cluster.fenced = true;
     return this;

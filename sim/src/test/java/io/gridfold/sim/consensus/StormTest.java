@@ -49,6 +49,11 @@ final class StormTest {
     runAll(n -> new Storm(n).fenced());
   }
 
+  @Test
+  void norWhileRunningPeersAreReportedAsDisconnected() {
+    runAll(n -> new Storm(n).withFalseAlarms());
+  }
+
   private static void runAll(LongFunction<Storm> storms) {
     long first = Long.getLong("consensus.first", 0);
     long count = Long.getLong("consensus.seeds", 300);
