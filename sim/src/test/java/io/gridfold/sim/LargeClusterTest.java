@@ -110,7 +110,8 @@ class LargeClusterTest {
 
   @Test
   void aFullLayerGoesOnWhereItWasAndItsHomesAreTold() {
-    start(SETTINGS.with("tileMaxRows", 700L));
+    // With a shorter look at the feed, the first layer is often uneven by chance.
+    start(SETTINGS.with("tileMaxRows", 700L).with("retileNanos", 4 * SECONDS));
     Member node = scene.nodes().getLast();
     List<Service.Home> before = homes(node);
     int tiles = scene.status().tileCount();
