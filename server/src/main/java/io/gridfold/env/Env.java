@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param foreground the feed, which never gives way: slicing and applying cuts
  * @param folding putting new rows in the hot index, which must call {@link Turn#giveWay}
  * @param heavy large queries and exports, which must too
+ * @param catchUp slicing and applying for a replica that has yet to draw level, which must too
  * @param background work that nobody waits for, which must too: building and scrubbing
  * @param io short blocking calls to the disk
  * @param random for the main loop only; other threads take a seed from it
@@ -25,6 +26,7 @@ public record Env(
     Executor foreground,
     Executor folding,
     Executor heavy,
+    Executor catchUp,
     Executor background,
     Executor io,
     Network network,

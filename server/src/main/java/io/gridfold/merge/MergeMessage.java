@@ -35,8 +35,12 @@ public sealed interface MergeMessage extends Message {
     }
   }
 
-  /** Asks an intake replica to send each shape's slice of each chunk, even an empty one. */
-  record Pull(long call, List<ChunkKey> chunks, List<Shape> shapes) implements MergeMessage {}
+  /**
+   * Asks an intake replica to send each shape's slice of each chunk, even an empty one.
+   *
+   * @param urgent whether queries wait for them. None waits for a replica that is catching up
+   */
+  record Pull(long call, List<ChunkKey> chunks, List<Shape> shapes, boolean urgent) implements MergeMessage {}
 
   /** Follows the slices that a pull brought, on the same connection. */
   record Pulled(long call, int chunks) implements MergeMessage, Reply {

@@ -1,6 +1,7 @@
 package io.gridfold.merge;
 
 import io.gridfold.env.NodeId;
+import io.gridfold.env.Turn;
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.IntakeLog;
 import io.gridfold.ledger.ChunkKey;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /**
@@ -42,10 +44,8 @@ public final class SliceServer {
       return;
     }
     var reader = log.reader(pull.chunks());
-    context
-        .env()
-        .foreground()
-        .execute(() -> {
+    Executor pool = pull.urgent() ? context.env().foreground() : context.env().catchUp();
+    pool.execute(() -> {
           var tilings = new TreeMap<Integer, Tiling>();
           pull.shapes().stream()
               .collect(Collectors.groupingBy(Shape::dataset))
@@ -53,6 +53,7 @@ public final class SliceServer {
           Map<ChunkKey, Chunk> chunks = reader.get();
           var slices = new ArrayList<Slice>();
           chunks.forEach((key, chunk) -> {
+Turn.giveWay();
             Map<Integer, List<byte[]>> rows = Slicer.slice(chunk, tilings, _ -> true);
             pull.shapes()
                 .forEach(shape ->

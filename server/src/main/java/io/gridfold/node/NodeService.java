@@ -100,6 +100,9 @@ final class NodeService implements Service {
               started.roles.heart.setWarnings(
                   Stream.concat(started.warnings().stream(), warnings.stream()).toList());
               started.roles.heart.setTokensDigest(tokensDigest);
+              if (ready) {
+                started.onReady();
+              }
               readyGauge.accept(ready ? 1 : 0);
             });
   }

@@ -157,6 +157,10 @@ final class RunningNode {
         && context.freshness().canCommit();
   }
 
+  void onReady() {
+    context.peers().onReady();
+  }
+
   String whyUnready() {
     if (aside) {
       return "this node's certificate is not valid by its clock, so it counts as down";

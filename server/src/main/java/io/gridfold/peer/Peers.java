@@ -60,6 +60,7 @@ public final class Peers {
   /** Those of the probed nodes that the network has failed to connect to. */
   private final Set<NodeId> disconnected = new HashSet<>();
 
+  private final Set<NodeId> starting = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final ProbeTimeout timeout = new ProbeTimeout(PROBE_AFTER_NANOS);
   private final ReplyTimes times = new ReplyTimes();
@@ -67,6 +68,7 @@ public final class Peers {
   private final Pacer prober;
   private final Calls calls;
   private long nextId;
+  private boolean wasReady;
 
   public Peers(NodeId self, Env env) {
     this.self = self;
@@ -137,17 +139,41 @@ public final class Peers {
     return disconnected.contains(node);
   }
 
+  /** From now on this node tells its peers that it has started. */
+  public void onReady() {
+    wasReady = true;
+  }
+
+  /** The node counts as starting until it answers a probe otherwise. */
+  public void onRestart(NodeId node) {
+    starting.add(node);
+  }
+
+  /** Whether the node has not been ready since its start. If so, it is asked again now and then. */
+  public boolean isStarting(NodeId node) {
+    if (starting.contains(node) && !hasAnsweredWithin(node, PROBE_AGAIN_NANOS)) {
+      probe(node);
+    }
+    return starting.contains(node);
+  }
+
   public void stopProbing(Predicate<NodeId> which) {
     probedAtNanos.keySet().removeIf(which);
     unheardSinceNanos.keySet().removeIf(which);
     answeredAtNanos.keySet().removeIf(which);
     disconnected.removeIf(which);
+    starting.removeIf(which);
   }
 
   public void receive(NodeId from, PeerMessage message) {
     if (message instanceof Ping) {
-      send(from, new Pong());
+      send(from, new Pong(!wasReady));
       return;
+    }
+    if (message instanceof Pong pong && pong.starting()) {
+      starting.add(from);
+    } else {
+      starting.remove(from);
     }
     answeredAtNanos.put(from, loop.nanoTime());
     if (unheardSinceNanos.remove(from) instanceof Long since) {

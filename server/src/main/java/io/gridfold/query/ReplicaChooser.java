@@ -4,6 +4,7 @@ import io.gridfold.env.NodeId;
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
 import io.gridfold.ledger.Context;
+import io.gridfold.ledger.NodeInfo;
 import io.gridfold.ledger.Tile;
 import io.gridfold.tile.Aggregator;
 import io.gridfold.tile.TileMessage.Share;
@@ -46,6 +47,8 @@ final class ReplicaChooser {
     WELL,
     HERE_BUT_BEHIND,
     AVOIDED,
+    /** Even a tile that it has brought level is slow to search while it catches up on the rest. */
+    STARTING,
     SILENT
   }
 
@@ -53,6 +56,7 @@ final class ReplicaChooser {
   private final Tiles tiles;
   private final Aggregator aggregator;
   private final Set<Held> avoided = new HashSet<>();
+  private final Map<NodeId, NodeInfo> lastSeen = new HashMap<>();
 
   /** When each reported queue will have drained, if nothing joins it. */
   private final Map<Queue, Long> drainedAtNanos = new HashMap<>();
@@ -182,6 +186,15 @@ final class ReplicaChooser {
     return candidates;
   }
 
+  private boolean isStarting(NodeId node) {
+    if (context.map().node(node) instanceof NodeInfo now
+        && lastSeen.put(node, now) instanceof NodeInfo before
+        && before.incarnation() != now.incarnation()) {
+      context.peers().onRestart(node);
+    }
+    return context.peers().isStarting(node);
+  }
+
   private Standing standing(NodeId node, int tile, boolean large) {
     if (node.equals(context.self())) {
       if (aggregator.load(large).isShedding()) {
@@ -191,6 +204,9 @@ final class ReplicaChooser {
     }
     if (context.peers().isOutOfReach(node) || !context.map().isUp(node)) {
       return Standing.SILENT;
+    }
+    if (isStarting(node)) {
+      return Standing.STARTING;
     }
     return !avoided.isEmpty() && avoided.contains(new Held(node, tile))
         ? Standing.AVOIDED

@@ -43,6 +43,7 @@ public final class RealEnv {
         scheduler.pools.feed,
         scheduler.pools.folding,
         scheduler.pools.large,
+        scheduler.pools.catchUp,
         scheduler.pools.background,
         scheduler.pools.io,
         network,

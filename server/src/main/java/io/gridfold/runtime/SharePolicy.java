@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The feed never gives way: it parses, slices and applies. The others take what it leaves. While
  * small queries wait for a core, large queries, folding and background work are held to their
  * weights beside them. Otherwise they run freely. They have threads of their own, since they block
- * on the disk.
+ * on the disk. Catching up shares the weight of large queries but queues apart, so it always ends.
  *
  * @param <P> a pool of threads
  */
@@ -35,7 +35,7 @@ public final class SharePolicy<P> {
    */
   public static final int NICE = 5;
 
-  /** The priority of the optimising compiler, once the node's code is quick enough. */
+  /** The priority of catching up, and of the optimising compiler once the node's code is quick enough. */
   public static final int LAST_NICE = 2 * NICE;
 
   private static final double SMALL_WEIGHT = 8;
@@ -57,6 +57,7 @@ public final class SharePolicy<P> {
   public final P folding;
   public final P large;
   public final P bodies;
+  public final P catchUp;
   public final P background;
   public final P io;
 
@@ -82,6 +83,7 @@ public final class SharePolicy<P> {
     io = pools.start("io", Math.max(4, cores), 0, null);
     large = pools.start("heavy", threads, NICE, largeShare);
     bodies = pools.start("bodies", Math.ceilDiv(cores, 2), NICE, largeShare);
+    catchUp = pools.start("catch_up", cores, LAST_NICE, largeShare);
     background =
         pools.start("background", threads, small ? 0 : NICE, share(this::backgroundWeight));
   }

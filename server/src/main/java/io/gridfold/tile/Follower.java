@@ -3,6 +3,7 @@ package io.gridfold.tile;
 import io.gridfold.env.DamagedFileException;
 import io.gridfold.env.HeapShare;
 import io.gridfold.env.Tuning;
+import io.gridfold.env.Turn;
 import io.gridfold.ledger.ChunkRef;
 import io.gridfold.ledger.Context;
 import io.gridfold.ledger.CutLog;
@@ -293,6 +294,10 @@ final class Follower {
       addingBytes = steps.stream().mapToLong(Backlog.Step::bytes).sum();
       spareBytes = store.spareBytes(addingBytes / LEAST_BYTES_A_ROW);
       host.adding().accept(this);
+      if (!hasCaughtUp()) {
+        context.loop().offload(context.env().catchUp(), () -> write(steps), this::onWritten);
+        return;
+      }
       host.bundler()
           .offload(
               addingBytes,
@@ -324,6 +329,7 @@ final class Follower {
     var applied = new ArrayList<Applied>(steps.size());
     try {
       for (Backlog.Step step : steps) {
+        Turn.giveWay();
         var parts = new ArrayList<byte[]>();
         step.slices().forEach(slice -> parts.addAll(slice.parts()));
         var batches = new ArrayList<Rows>(1);

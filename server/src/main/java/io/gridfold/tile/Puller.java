@@ -224,7 +224,7 @@ final class Puller {
     source.unpushed |= lane.caughtUp;
     context.peers().probe(replica);
     long askedAtNanos = context.nowNanos();
-    LongFunction<Message> request = call -> new Pull(call, chunks, shapes);
+    LongFunction<Message> request = call -> new Pull(call, chunks, shapes, lane.caughtUp);
     Consumer<@Nullable Pulled> done =
         reply -> {
           pulling.remove(lane);

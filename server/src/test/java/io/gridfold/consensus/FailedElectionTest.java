@@ -69,7 +69,7 @@ class FailedElectionTest implements Loop, Consensus.Machine {
             this,
             null,
             null,
-            null,
+            null, null,
             null,
             null,
             null,

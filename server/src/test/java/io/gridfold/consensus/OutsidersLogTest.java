@@ -64,7 +64,7 @@ class OutsidersLogTest implements Loop {
             this,
             null,
             null,
-            null,
+            null, null,
             null,
             null,
             null,

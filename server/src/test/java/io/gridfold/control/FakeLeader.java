@@ -43,7 +43,7 @@ final class FakeLeader implements Loop {
             null,
             null,
             null,
-            null,
+            null, null,
             null,
             null,
             null,

@@ -89,6 +89,7 @@ class ScratchEnvTest {
         pool,
         pool,
         pool,
+        pool,
         null,
         null,
         null,

@@ -3,14 +3,19 @@ package io.gridfold.sim;
 import static io.gridfold.env.Tuning.MILLIS;
 import static io.gridfold.env.Tuning.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.intake.Chunk;
 import io.gridfold.intake.IntakeMessage.Append;
+import io.gridfold.intake.IntakeMessage.FetchedChunks;
+import io.gridfold.merge.MergeMessage.Pull;
+import io.gridfold.sim.cluster.Member;
 import io.gridfold.sim.world.Host;
 import io.gridfold.sim.world.SimNetwork.Weather;
 import io.gridfold.tile.TileMessage.Read;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -82,6 +87,43 @@ final class FailoverTest {
     outage.load(100 * MILLIS);
     assertEquals(1, asked.size());
     assertTrue(outage.worstQueryMillis < 20, outage.worstQueryMillis + " ms");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aReturningNodeCatchesUpAtLeisureAndGetsNoShareUntilItIsReady(long seed) {
+    var outage = new Outage(seed, 4);
+    var scene = outage.scene;
+    outage.gateways.removeAll(scene.replicas());
+    var asked = new ArrayList<Host>();
+    var catchingUp = new HashSet<Host>();
+    scene.world.network().setSpy((from, to, message) -> {
+      if (message instanceof Read) {
+        asked.add(to);
+      } else if (message instanceof Pull pull && !pull.urgent()) {
+        catchingUp.add(from);
+      }
+    });
+    outage.load(20 * MILLIS);
+    Member node = scene.node(asked.getLast().id().name());
+    scene.rig.cluster().holdDown(node);
+    node.host().crash();
+    outage.load(100 * MILLIS);
+
+    // Its tile draws level, but it stays unready while it lacks some of the buffer.
+    scene.swallow((_, message) -> message instanceof FetchedChunks);
+    scene.rig.cluster().release(node);
+    asked.clear();
+    outage.load(3 * SECONDS);
+    assertEquals(Set.of(node.host()), catchingUp);
+    assertFalse(node.isReady() || asked.contains(node.host()));
+
+    scene.swallow((_, _) -> false);
+    assertTrue(scene.world.runUntil(node::isReady, 30 * SECONDS));
+    for (int second = 0; !asked.contains(node.host()); second++) {
+      assertTrue(second < 10, "it is passed over for good");
+      outage.load(SECONDS);
+    }
   }
 
   @ParameterizedTest

@@ -51,6 +51,7 @@ final class Holder {
                 env.loop(),
                 env.loop(),
                 never,
+never,
                 never,
                 never,
                 never,

@@ -11,6 +11,7 @@ record Executors(
     Executor foreground,
     Executor folding,
     Executor heavy,
+    Executor catchUp,
     Executor background,
     Executor io,
     QueryLoops queryLoops) {}

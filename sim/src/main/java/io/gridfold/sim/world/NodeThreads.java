@@ -2,9 +2,11 @@ package io.gridfold.sim.world;
 
 import static io.gridfold.env.Tuning.SECONDS;
 
+import io.gridfold.consensus.ConsensusMessage;
 import io.gridfold.env.Loop;
 import io.gridfold.env.Message;
 import io.gridfold.env.Work;
+import io.gridfold.ledger.LedgerMessage;
 import io.gridfold.runtime.CoreShare;
 import io.gridfold.runtime.SharePolicy;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ public final class NodeThreads {
     loops = new SimClientLoops(this, spec.nodeCores());
     var pools = new SharePolicy<>(loops, spec.small(), process::nanoTime, new Pools());
     pools.folding.stepped = true;
+    pools.catchUp.stepped = true;
     pools.background.stepped = true;
     executors =
         new Executors(
@@ -51,6 +54,7 @@ public final class NodeThreads {
             pools.feed,
             pools.folding,
             pools.large,
+            pools.catchUp,
             pools.background,
             pools.io,
             loops);
@@ -90,7 +94,9 @@ public final class NodeThreads {
   /** Charges for sending or receiving. */
   void spendOn(Message message) {
     spend(Cost.MESSAGE, 1);
-    spend(Cost.BYTE_SENT, message.bulkBytes());
+    // A byte is priced as a row's, but the ledger has its real size.
+    boolean rows = !(message instanceof LedgerMessage || message instanceof ConsensusMessage);
+    spend(Cost.BYTE_SENT, message.bulkBytes() / (rows ? 1 : hardware.spec.rowWeight()));
   }
 
   void awaitSync() {

@@ -81,6 +81,7 @@ final class SimProcess {
         pool(100 * MICROS),
         pool(100 * MICROS),
         pool(1_000 * MICROS),
+        pool(100 * MICROS),
         pool(5_000 * MICROS),
         pool(1_500 * MICROS),
         new SimQueryLoops(this));
@@ -97,6 +98,7 @@ final class SimProcess {
             executors.heavy().execute(task);
           }
         },
+        executors.catchUp(),
         executors.background(),
         executors.io(),
         port,
