@@ -20,6 +20,7 @@ import io.gridfold.sim.fault.SlowSearches;
 import io.gridfold.sim.fault.Swamp;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,9 +90,19 @@ class WriteCreditTest {
     Feed feed = feed("d", Feed.USUAL_ROWS_PER_SECOND, 0);
     scene.world.runFor(2 * SECONDS);
     Member starved = scene.nodes().getFirst();
-    scene.swallow(
-        (to, message) -> to.equals(starved.host()) && message instanceof IntakeMessage.Progress);
+    var waiting = new HashSet<Long>();
+    scene.swallow((to, message) -> {
+      switch (message) {
+        case IntakeMessage.Append append when to.equals(starved.host()) -> waiting.add(append.batch());
+        case IntakeMessage.Appended appended -> waiting.remove(appended.batch());
+        case IntakeMessage.Withdraw withdraw -> waiting.remove(withdraw.batch());
+        default -> {}
+      }
+      return to.equals(starved.host()) && message instanceof IntakeMessage.Progress;
+    });
     scene.world.runFor(2 * SECONDS);
+    // Credit that comes before a batch is withdrawn rightly stores it again.
+    assertTrue(scene.world.runUntil(waiting::isEmpty, 500 * MILLIS));
     scene.swallow((_, _) -> false);
     scene.world.runFor(2 * SECONDS);
 
