@@ -40,7 +40,8 @@ public sealed interface MergeMessage extends Message {
    *
    * @param urgent whether queries wait for them. None waits for a replica that is catching up
    */
-  record Pull(long call, List<ChunkKey> chunks, List<Shape> shapes, boolean urgent) implements MergeMessage {}
+  record Pull(long call, List<ChunkKey> chunks, List<Shape> shapes, boolean urgent)
+      implements MergeMessage {}
 
   /** Follows the slices that a pull brought, on the same connection. */
   record Pulled(long call, int chunks) implements MergeMessage, Reply {

@@ -46,26 +46,26 @@ public final class SliceServer {
     var reader = log.reader(pull.chunks());
     Executor pool = pull.urgent() ? context.env().foreground() : context.env().catchUp();
     pool.execute(() -> {
-          var tilings = new TreeMap<Integer, Tiling>();
-          pull.shapes().stream()
-              .collect(Collectors.groupingBy(Shape::dataset))
-              .forEach((dataset, shapes) -> tilings.put(dataset, new Tiling(shapes)));
-          Map<ChunkKey, Chunk> chunks = reader.get();
-          var slices = new ArrayList<Slice>();
-          chunks.forEach((key, chunk) -> {
-Turn.giveWay();
-            Map<Integer, List<byte[]>> rows = Slicer.slice(chunk, tilings, _ -> true);
-            pull.shapes()
-                .forEach(shape ->
-                    slices.add(
-                        new Slice(key, shape.tile(), rows.getOrDefault(shape.tile(), List.of()))));
-          });
-          if (!slices.isEmpty()) {
-            // The boxes are the puller's own, so it needs no newer map to use them.
-            context.send(from, new Slices(0, slices));
-          }
-          context.send(from, new Pulled(pull.call(), chunks.size()));
-          running.remove(job);
-        });
+      var tilings = new TreeMap<Integer, Tiling>();
+      pull.shapes().stream()
+          .collect(Collectors.groupingBy(Shape::dataset))
+          .forEach((dataset, shapes) -> tilings.put(dataset, new Tiling(shapes)));
+      Map<ChunkKey, Chunk> chunks = reader.get();
+      var slices = new ArrayList<Slice>();
+      chunks.forEach((key, chunk) -> {
+        Turn.giveWay();
+        Map<Integer, List<byte[]>> rows = Slicer.slice(chunk, tilings, _ -> true);
+        pull.shapes()
+            .forEach(shape ->
+                slices.add(
+                    new Slice(key, shape.tile(), rows.getOrDefault(shape.tile(), List.of()))));
+      });
+      if (!slices.isEmpty()) {
+        // The boxes are the puller's own, so it needs no newer map to use them.
+        context.send(from, new Slices(0, slices));
+      }
+      context.send(from, new Pulled(pull.call(), chunks.size()));
+      running.remove(job);
+    });
   }
 }

@@ -67,7 +67,14 @@ public final class Scheduler {
   }
 
   void sample() {
-    List.of(pools.feed, pools.folding, pools.large, pools.bodies, pools.catchUp, pools.background, pools.io)
+    List.of(
+            pools.feed,
+            pools.folding,
+            pools.large,
+            pools.bodies,
+            pools.catchUp,
+            pools.background,
+            pools.io)
         .forEach(Pool::sample);
   }
 }

@@ -41,7 +41,7 @@ public final class ScratchEnv implements AutoCloseable {
             borrow(real.foreground()),
             borrow(real.folding()),
             borrow(real.heavy()),
-borrow(real.catchUp()),
+            borrow(real.catchUp()),
             borrow(real.background()),
             borrow(real.io()),
             new LoopbackNetwork(main),

@@ -35,7 +35,10 @@ public final class SharePolicy<P> {
    */
   public static final int NICE = 5;
 
-  /** The priority of catching up, and of the optimising compiler once the node's code is quick enough. */
+  /**
+   * The priority of catching up, and of the optimising compiler once the node's code is quick
+   * enough.
+   */
   public static final int LAST_NICE = 2 * NICE;
 
   private static final double SMALL_WEIGHT = 8;

@@ -24,7 +24,9 @@ class FlowQueueTest implements Loop {
   void aLightFlowKeepsFewDebtsAndStillOwesEveryTile() {
     Tuning tuning = Tuning.standard(1 << 30);
     var env =
-        new Env(this, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
+        new Env(
+            this, null, null, null, null, null, null, null, null, null, null, null, null, null,
+            null);
     var context = new Context(env, tuning, null, null, null, null);
     var queue = new FlowQueue(context, FLOW, new WriteMemory(tuning).newShare());
     for (int batch = 0; batch < 2_000; batch++) {

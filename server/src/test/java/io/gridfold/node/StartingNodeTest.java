@@ -15,7 +15,9 @@ class StartingNodeTest {
   void itNamesItsFoldersClusterBeforeItRuns(@TempDir Path folder) {
     var disk = new FileDisk(folder);
     var env =
-        new Env(null, null, null, null, null, null, null, null, null, disk, null, null, null, null, null);
+        new Env(
+            null, null, null, null, null, null, null, null, null, disk, null, null, null, null,
+            null);
     var node = new Node(env, null, null, null);
     node.recallCluster();
     assertNull(node.service().clusterId());

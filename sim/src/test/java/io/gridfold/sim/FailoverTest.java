@@ -97,13 +97,16 @@ final class FailoverTest {
     outage.gateways.removeAll(scene.replicas());
     var asked = new ArrayList<Host>();
     var catchingUp = new HashSet<Host>();
-    scene.world.network().setSpy((from, to, message) -> {
-      if (message instanceof Read) {
-        asked.add(to);
-      } else if (message instanceof Pull pull && !pull.urgent()) {
-        catchingUp.add(from);
-      }
-    });
+    scene
+        .world
+        .network()
+        .setSpy((from, to, message) -> {
+          if (message instanceof Read) {
+            asked.add(to);
+          } else if (message instanceof Pull pull && !pull.urgent()) {
+            catchingUp.add(from);
+          }
+        });
     outage.load(20 * MILLIS);
     Member node = scene.node(asked.getLast().id().name());
     scene.rig.cluster().holdDown(node);

@@ -93,7 +93,8 @@ class WriteCreditTest {
     var waiting = new HashSet<Long>();
     scene.swallow((to, message) -> {
       switch (message) {
-        case IntakeMessage.Append append when to.equals(starved.host()) -> waiting.add(append.batch());
+        case IntakeMessage.Append append when to.equals(starved.host()) ->
+            waiting.add(append.batch());
         case IntakeMessage.Appended appended -> waiting.remove(appended.batch());
         case IntakeMessage.Withdraw withdraw -> waiting.remove(withdraw.batch());
         default -> {}

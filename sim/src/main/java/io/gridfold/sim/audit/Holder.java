@@ -51,7 +51,7 @@ final class Holder {
                 env.loop(),
                 env.loop(),
                 never,
-never,
+                never,
                 never,
                 never,
                 never,
