@@ -74,4 +74,5 @@ The target at three times Kestrel's load has not been measured.
 
 - `ReplicationTest` times the election's time-out, so its leader now reboots, which closes no connection.
 - Three tests failed on their own seeds, and on 1 to 3 of 12 seeds without this change. `FailingNodeTest` let a node's first start count towards its crash loop. `LargeClusterTest` needed an even layer, but drew it from about 150 points.
-  `WriteCreditTest` could give a writer its credit back while a batch was at two writers.
+  `WriteCreditTest` could give a writer its credit back while a batch was at two writers. It still fails on 2 of 12 other seeds. In the one that we traced, the starved writer stored a batch that had already left, just after earlier ones were withdrawn. The repeat counts once.
+- `DeadReplicaTest` is unchanged, and caught a fault. A disconnected replica is now asked last, and turning to it used up the budget for retries. That is now free, as for a node that is down.

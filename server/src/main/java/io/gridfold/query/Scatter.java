@@ -192,7 +192,7 @@ final class Scatter {
         outcome == Outcome.ABSENT
             || (outcome == Outcome.BEHIND && waitNanos >= Results.FAR_BEHIND_NANOS)
             || (outcome == Outcome.OVERLOADED && context.self().equals(next))
-            || (next != null && !context.map().isUp(next));
+            || (next != null && (!context.map().isUp(next) || peers.isDisconnected(next)));
     if (next != null && (free || peers.mayRetry())) {
       return true;
     }
