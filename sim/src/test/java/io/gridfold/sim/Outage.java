@@ -85,7 +85,7 @@ final class Outage {
       client.aggregate(
           scene.world.pick(gateways),
           scene.dataset,
-          List.of(Buckets.of(Box.ALL)),
+          List.of(Buckets.of(anyBox())),
           Scrutiny.CUT_ONLY,
           _ -> {},
           timed(millis -> worstQueryMillis = Math.max(worstQueryMillis, millis)));
@@ -104,6 +104,11 @@ final class Outage {
     scene.rig.health().await();
     scene.nodes().forEach(scene::export);
     assertTrue(scene.rig.history().check().exact() >= scene.nodes().size());
+  }
+
+  /** Its western edge decides which replica is asked. */
+  private Box anyBox() {
+    return new Box(scene.world.random().nextInt(500_000), 1_000_000, 0, 1_000_000, 0, Box.FOREVER);
   }
 
   private Outcome timed(LongConsumer tookMillis) {
