@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,16 +271,26 @@ class SlowCopyTest {
             offers.add(offer);
           }
         });
-    scene.feed(scene.node(scene.status().tiles().getFirst().replicas().getFirst()), 30 * SECONDS);
+    LongSupplier offeredBytes =
+        () ->
+            offers.stream()
+                .flatMap(offer -> offer.files().stream())
+                .distinct()
+                .mapToLong(TileMessage.FileSize::bytes)
+                .sum();
+    Member gateway = scene.node(scene.status().tiles().getFirst().replicas().getFirst());
+    scene.feed(gateway, 30 * SECONDS);
+    // The lost node is given up, the files come at their pace, and the status shows it.
+    long dueNanos =
+        settings.tuning().giveUpNanos()
+            + offeredBytes.getAsLong() * SECONDS / settings.tuning().copyBytesPerSecond()
+            + 2 * SECONDS;
+    scene.feed(gateway, dueNanos - 30 * SECONDS);
 
     assertTrue(scene.status().tiles().getFirst().rows() < 6_000, "it was closed late");
     assertTrue(offers.size() <= 2, "it was topped up more than once");
     assertEquals(
-        offers.stream()
-            .flatMap(offer -> offer.files().stream())
-            .distinct()
-            .mapToLong(file -> file.bytes())
-            .sum(),
+        offeredBytes.getAsLong(),
         scene.world.meters().count("gridfold_copied_bytes_total"),
         "each file is fetched once");
     assertEquals(List.of(3, 3), healthyReplicas(scene), "healthy replicas");
