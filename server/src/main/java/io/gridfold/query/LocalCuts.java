@@ -2,6 +2,7 @@ package io.gridfold.query;
 
 import io.gridfold.env.Pacer;
 import io.gridfold.env.Tuning;
+import io.gridfold.ledger.Beat;
 import io.gridfold.ledger.Context;
 import io.gridfold.tile.PinnedCut;
 import io.gridfold.tile.ReadServer;
@@ -52,11 +53,17 @@ final class LocalCuts {
   private final LongFunction<@Nullable TileMap> maps;
   private final Pacer sweeper;
   private final Pacer checker;
+  private final Pacer unpinner;
   private final List<Awaited> awaited = new ArrayList<>();
 
   /** The future of a round that has not begun. It is taken away before that round asks anyone. */
   private final AtomicReference<@Nullable CompletableFuture<@Nullable Ready>> open =
       new AtomicReference<>();
+
+  /** Pinning costs something for each replica, so the rounds that end at one cut share this. */
+  private @Nullable PinnedCut lastPinned;
+
+  private long lastPinnedCut;
 
   /** {@code maps} gives the map for a cut, or null if there is none. */
   LocalCuts(Context context, ReadServer replicas, LongFunction<@Nullable TileMap> maps) {
@@ -65,7 +72,9 @@ final class LocalCuts {
     this.maps = maps;
     sweeper = new Pacer(context.loop(), () -> APPLY_NANOS, this::check);
     checker = new Pacer(context.loop(), () -> 0, this::check);
+    unpinner = new Pacer(context.loop(), () -> Beat.LOADED_NANOS, () -> lastPinned = null);
     replicas.onProgress(() -> {
+      lastPinned = null;
       if (!awaited.isEmpty()) {
         checker.soon();
       }
@@ -112,6 +121,17 @@ final class LocalCuts {
     }
   }
 
+  private PinnedCut pin(long cut) {
+    PinnedCut pinned = lastPinned;
+    if (pinned == null || lastPinnedCut != cut) {
+      pinned = replicas.pinAll(cut);
+      lastPinned = pinned;
+      lastPinnedCut = cut;
+      unpinner.later();
+    }
+    return pinned;
+  }
+
   /** Hands out what there is, if it is time to. Says whether that was the last. */
   private boolean tell(Awaited one) {
     long now = context.nowNanos();
@@ -123,7 +143,7 @@ final class LocalCuts {
       }
       return one.future.isDone();
     }
-    PinnedCut pinned = replicas.pinAll(one.cut);
+    PinnedCut pinned = pin(one.cut);
     if (!pinned.awaitsMore() || now - one.sinceNanos > Tuning.HEDGE_NANOS) {
       one.future.complete(new Ready(one.cut, map, pinned, null));
       return true;
