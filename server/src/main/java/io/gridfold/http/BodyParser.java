@@ -25,7 +25,8 @@ record BodyParser(
     boolean gzip,
     MemoryBudget.Lease lease,
     long nowMillis) {
-  private static final int BATCH_ROWS = Rows.batchSize(8192);
+  private static final int LEAST_BATCH_ROWS = Rows.batchSize(8192);
+  private static final int MOST_BATCH_ROWS = Rows.batchSize(16_384);
 
   /** A body up to this size is parsed in one piece, under a lease for its worst case. */
   private static final int SMALL_BYTES = 128 << 10;
@@ -52,13 +53,13 @@ record BodyParser(
         gzip ? new GzipBody(bytes, length) : new ByteArrayInputStream(bytes, 0, length)) {
       long textBytes = expectedTextBytes(bytes, length);
       if (textBytes > SMALL_BYTES) {
-        return parseInBatches(in);
+        return parseInBatches(in, textBytes);
       }
       lease.grow(textBytes * WORST_HEAP_BYTES_A_BYTE);
       byte[] start = in.readNBytes((int) textBytes + 1);
       return start.length <= textBytes
           ? List.of(parseWhole(start))
-          : parseInBatches(new SequenceInputStream(new ByteArrayInputStream(start), in));
+          : parseInBatches(new SequenceInputStream(new ByteArrayInputStream(start), in), textBytes);
     } catch (IOException e) {
       throw GzipBody.refusal(e);
     }
@@ -68,7 +69,8 @@ record BodyParser(
     return Input.parse(format, options, text, nowMillis);
   }
 
-  private List<Parsed> parseInBatches(InputStream in) throws IOException {
+  /** A usual bulk request fits one batch, which then needs no joining. */
+  private List<Parsed> parseInBatches(InputStream in, long textBytes) throws IOException {
     lease.grow(PARSER_BYTES);
     var batches = new ArrayList<Parsed>();
     try {
@@ -77,7 +79,7 @@ record BodyParser(
           options,
           in,
           () -> nowMillis,
-          BATCH_ROWS,
+          Math.clamp(textBytes / Input.ROW_BYTES, LEAST_BATCH_ROWS, MOST_BATCH_ROWS),
           batch -> {
             Rows rows = batch.rows();
             lease.grow((long) rows.heapBytes() - sensorBytes(batch) + rows.sensorBytes().length);
