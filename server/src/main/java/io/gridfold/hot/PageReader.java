@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
  * thread has asked for. So code that reads memory can read a file. Each thread has one.
  */
 final class PageReader {
-  /** An address stays valid until the thread has asked for this many other ranges. */
-  static final int RANGES = 16;
+  private static final int RANGES = 16;
+
+  /** An address stays valid until the thread has asked for at least this many other ranges. */
+  static final int LONG_RANGES = 3;
 
   /** A vector may reach this far past the rows that it is loaded for. */
   private static final int SPARE_BYTES = 2 * Memory.LINE_BYTES;
 
-  /** A copy of more pages gives its room back when it is next used. */
-  private static final int USUAL_PAGES = 32;
+  /** Longer ranges have a few copies of their own, so that the others stay small. */
+  private static final int USUAL_PAGES = 64;
 
   /** The longest range that needs no more, wherever it begins. */
   static final int USUAL_BYTES = (USUAL_PAGES - 1) * Pages.BODY_BYTES;
@@ -38,8 +40,9 @@ final class PageReader {
   }
 
   /** The one that was used last comes first. */
-  private final Copy[] copies = new Copy[RANGES];
+  private final Copy[] shortCopies = new Copy[RANGES];
 
+  private final Copy[] longCopies = new Copy[LONG_RANGES];
   private final CRC32C crc = new CRC32C();
   private boolean sweeping;
 
@@ -47,12 +50,15 @@ final class PageReader {
   private final long[] announced = new long[256];
 
   private PageReader() {
-    Arrays.setAll(copies, _ -> new Copy());
+    Arrays.setAll(shortCopies, _ -> new Copy());
+    Arrays.setAll(longCopies, _ -> new Copy());
   }
 
   /** The address of some checked bytes. Throws {@link io.gridfold.env.DamagedFileException}. */
   static long at(Pages pages, long offset, long bytes) {
-    return OWN.get().find(pages, offset, offset + bytes);
+    PageReader own = OWN.get();
+    return own.find(
+        bytes <= USUAL_BYTES ? own.shortCopies : own.longCopies, pages, offset, offset + bytes);
   }
 
   /** Says that the thread will go on to what follows each range, until it calls {@link #forget}. */
@@ -66,17 +72,23 @@ final class PageReader {
   static void forget() {
     PageReader own = OWN.get();
     own.sweeping = false;
-    for (Copy copy : own.copies) {
+    for (int i = 0; i < LONG_RANGES; i++) {
+      own.longCopies[i].pages = null;
+      if (own.longCopies[i].roomPages > RANGES * USUAL_PAGES / 2) {
+        own.longCopies[i] = new Copy();
+      }
+    }
+    for (Copy copy : own.shortCopies) {
       copy.pages = null;
     }
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private long find(Pages pages, long from, long until) {
+  private long find(Copy[] copies, Pages pages, long from, long until) {
     int i = 0;
     Copy copy = copies[0];
     while (from < copy.from || until > copy.until || copy.pages != pages) {
-      if (i == RANGES - 1) {
+      if (i == copies.length - 1) {
         fill(copy, pages, from, until);
         break;
       }
@@ -105,8 +117,8 @@ final class PageReader {
     long first = from / Pages.BODY_BYTES;
     int count = Math.max(1, Math.toIntExact(Math.ceilDiv(until, Pages.BODY_BYTES) - first));
     copy.pages = null;
-    if (count > copy.roomPages || copy.roomPages > Math.max(USUAL_PAGES, 4 * count)) {
-      int roomPages = count > USUAL_PAGES ? count : Integer.highestOneBit(2 * count - 1);
+    if (count > copy.roomPages) {
+      int roomPages = Integer.highestOneBit(2 * count - 1);
       copy.room =
           ByteBuffer.allocateDirect(Math.addExact(SPARE_BYTES, roomPages * Pages.BYTES))
               .order(Memory.ORDER);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a slab's addresses refer to: memory, or a file. Every read of a slab names its range here
  * first. In memory that changes nothing. For a file it gives a checked copy, which lasts for the
- * next {@link PageReader#RANGES} ranges, or throws. Any thread may call it.
+ * next {@link PageReader#LONG_RANGES} ranges, or throws. Any thread may call it.
  */
 final class Space {
   static final Space MEMORY = new Space(null);

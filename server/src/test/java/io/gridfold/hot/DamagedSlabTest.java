@@ -5,18 +5,33 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridfold.env.DamagedFileException;
+import io.gridfold.env.Disk;
 import io.gridfold.env.Loss;
 import io.gridfold.hot.SlabRig.Row;
 import io.gridfold.reading.Box;
+import io.gridfold.runtime.FileDisk;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A slab's file that is damaged, short or another gives an error or the right answer. */
 class DamagedSlabTest {
+  private record OnDisk(Disk disk, String name) implements SlabFile.Source {
+    @Override
+    public MemorySegment map(SlabFile file) {
+      return disk.map(name);
+    }
+  }
+
   private final Random random = new Random(1);
   private final SlabRig rig = SlabFeed.TAGS_THAT_COME_AND_GO.rig(random);
   private final List<SlabFile> parts = rig.saveAll(8);
@@ -68,6 +83,24 @@ class DamagedSlabTest {
     byte[] cut = Arrays.copyOf(sound, sound.length - 2 * Pages.BYTES);
     assertTrue(salvage(cut, file.outline()) > 0.9 * file.rows());
     assertThrows(DamagedFileException.class, () -> salvage(cut, null));
+  }
+
+  @Test
+  void aFileThatIsCutShortWhileItIsMappedGivesAnError(@TempDir Path folder) throws IOException {
+    Path path = Files.write(folder.resolve("1.slab"), sound);
+    SlabFile mapped = SlabFile.outlined(file.outline(), new OnDisk(new FileDisk(folder), "1.slab"));
+    SlabVersion version = SlabVersion.of(List.of(mapped));
+    oracle.verify(version);
+    try (var channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      channel.truncate(sound.length / 2);
+    }
+    assertThrows(
+        DamagedFileException.class,
+        () ->
+            DamagedFileException.whileMapped(() -> {
+              oracle.verifyScan(version, Box.ALL);
+              return version;
+            }));
   }
 
   @Test

@@ -14,6 +14,7 @@ enum SlabFeed {
   CROWD(9_000, 18, 6, 8),
   ONE_POINT(45_000, 3, 8, 6),
   ONE_POINT_AND_INSTANT(9_000, 1, 4, 7),
+  TWO_POINTS_WITH_WIDE_VALUES(70_000, 2, 4, 6),
   WIDE_VALUES(4_000, 11, 9, 7),
   LONG_NEW_IDS(4_000, 11, 9, 7),
   EDGES_OF_THE_WORLD(4_000, 11, 9, 6),
@@ -52,6 +53,8 @@ enum SlabFeed {
     return switch (this) {
       case CROWD -> new Row(id, time, random.nextInt(40_000), random.nextInt(40_000), value + i, 0);
       case ONE_POINT -> new Row(id, time, 7, -7, value, 0);
+      case TWO_POINTS_WITH_WIDE_VALUES ->
+          new Row(id, time, i > 60_000 ? 8 : 7, -7, value << 32 | i, 0);
       case ONE_POINT_AND_INSTANT -> new Row("s" + i, SlabRig.START, 7, -7, 5, 0);
       case WIDE_VALUES ->
           new Row(id, time, lon, lat, random.nextLong(-GREATEST_E6, GREATEST_E6), 0);

@@ -83,6 +83,7 @@ class StoredSlabTest {
           rig.join(0);
         }
       }
+      case 7 -> rig.changeIds();
       default -> {}
     }
   }
