@@ -25,8 +25,7 @@ record BodyParser(
     boolean gzip,
     MemoryBudget.Lease lease,
     long nowMillis) {
-  private static final int LEAST_BATCH_ROWS = Rows.batchSize(8192);
-  private static final int MOST_BATCH_ROWS = Rows.batchSize(16_384);
+  private static final int BATCH_ROWS = Rows.batchSize(8192);
 
   /** A body up to this size is parsed in one piece, under a lease for its worst case. */
   private static final int SMALL_BYTES = 128 << 10;
@@ -53,13 +52,13 @@ record BodyParser(
         gzip ? new GzipBody(bytes, length) : new ByteArrayInputStream(bytes, 0, length)) {
       long textBytes = expectedTextBytes(bytes, length);
       if (textBytes > SMALL_BYTES) {
-        return parseInBatches(in, textBytes);
+        return parseInBatches(in);
       }
       lease.grow(textBytes * WORST_HEAP_BYTES_A_BYTE);
       byte[] start = in.readNBytes((int) textBytes + 1);
       return start.length <= textBytes
           ? List.of(parseWhole(start))
-          : parseInBatches(new SequenceInputStream(new ByteArrayInputStream(start), in), textBytes);
+          : parseInBatches(new SequenceInputStream(new ByteArrayInputStream(start), in));
     } catch (IOException e) {
       throw GzipBody.refusal(e);
     }
@@ -69,8 +68,7 @@ record BodyParser(
     return Input.parse(format, options, text, nowMillis);
   }
 
-  /** A usual bulk request fits one batch, which then needs no joining. */
-  private List<Parsed> parseInBatches(InputStream in, long textBytes) throws IOException {
+  private List<Parsed> parseInBatches(InputStream in) throws IOException {
     lease.grow(PARSER_BYTES);
     var batches = new ArrayList<Parsed>();
     try {
@@ -79,7 +77,7 @@ record BodyParser(
           options,
           in,
           () -> nowMillis,
-          Math.clamp(textBytes / Input.ROW_BYTES, LEAST_BATCH_ROWS, MOST_BATCH_ROWS),
+          BATCH_ROWS,
           batch -> {
             Rows rows = batch.rows();
             lease.grow((long) rows.heapBytes() - sensorBytes(batch) + rows.sensorBytes().length);

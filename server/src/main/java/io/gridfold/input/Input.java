@@ -41,7 +41,7 @@ public final class Input {
   private static final int SMALL_BYTES = 16 << 10;
 
   /** A little below the usual, so that the columns seldom grow. */
-  public static final int ROW_BYTES = 56;
+  private static final int ROW_BYTES = 56;
 
   /** So much of GeoJSON shows whether it has a feature on each line. */
   private static final int FEATURE_BYTES = 16 << 10;
