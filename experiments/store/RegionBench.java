@@ -45,22 +45,25 @@ public final class RegionBench {
       List.of(System.getProperty("loads", "boxes,POLYGONS,CIRCLES,CORRIDORS,MOVING,districts,roads,grids,pieces,panes").split(","));
 
   static List<Tile> tiles;
-  static long at = StoreBench.HISTORY - StoreBench.CHECKPOINT;
+  static long at = StoreBench.FILES.equals("read") ? StoreBench.HISTORY - StoreBench.CHECKPOINT : 0;
   static long upkeepNanos;
   static long scanned;
   static long digest;
 
   public static void main(String[] args) {
-    var stores = new NodeStores(new FileDisk(Path.of(args[0])), task -> StoreBench.TASKS.get().add(task), new Counters(), StoreSettings.standard(384 << 20, Long.getLong("hotBytes", 9L << 30)));
+    var counters = new Counters();
+    var stores = new NodeStores(new FileDisk(Path.of(args[0])), StoreBench.timed(StoreBench.FOLD_NANOS), StoreBench.timed(StoreBench.SEAL_NANOS), () -> 0, counters, StoreSettings.standard(384 << 20, Long.getLong("hotBytes", 9L << 30)));
     var boxes = new ArrayList<Box>();
     StoreBench.divide(Box.ALL, IntStream.range(0, 20_000).mapToObj(i -> FLEET.reading(WORLD, i)).toList(), StoreBench.TILES, boxes);
-    tiles = IntStream.range(0, boxes.size()).filter(i -> i % StoreBench.SAMPLE == 0).mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
+    tiles = IntStream.range(0, boxes.size()).filter(i -> i % StoreBench.SAMPLE == Integer.getInteger("firstTile", 0)).mapToObj(i -> new Tile(i, boxes.get(i), stores)).toList();
     tiles.forEach(tile -> tile.next = at / StoreBench.PERIOD * tile.cars.length);
-    for (int step = 0; step < 300; step++) {
+    while (at < StoreBench.HISTORY) {
       feed(100);
       // The hot index is rebuilt as far back as queries reach.
       ask(new Box(0, 1 << 30, 0, 1 << 30, 0, Box.FOREVER), 10, Selection.ALL);
     }
+    double rows = tiles.stream().mapToLong(tile -> tile.store.size().rows()).sum();
+    System.out.printf("%.0f M rows: fold %.0f ns, %.2f bytes a row in the pool%n", rows / 1e6, StoreBench.FOLD_NANOS.sum() / rows, counters.get("gridfold_hot_bytes") / rows);
     var mix = new QueryMix(WORLD, StoreBench.WORKLOAD.queries(), ORIGIN + at);
     for (String load : LOADS) {
       switch (load) {
