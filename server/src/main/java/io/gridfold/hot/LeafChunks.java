@@ -20,6 +20,10 @@ final class LeafChunks {
     private int leafInCell;
     private int firstRank;
 
+    LeafChunk(ShortNumbers shorts) {
+      super(shorts);
+    }
+
     @Override
     protected void markBelow(int column, long limit, long[] marks) {
       if (column == Column.TIME) {
@@ -52,7 +56,8 @@ final class LeafChunks {
   LeafChunks(SlabSpans spans, LeafRanks ranks) {
     this.spans = spans;
     this.ranks = ranks;
-    Arrays.setAll(chunks, _ -> new LeafChunk());
+    var shorts = new ShortNumbers();
+    Arrays.setAll(chunks, _ -> new LeafChunk(shorts));
   }
 
   /** Says what the next leaves' addresses refer to. */

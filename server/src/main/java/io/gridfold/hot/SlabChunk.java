@@ -24,6 +24,14 @@ class SlabChunk extends RowChunk {
   /** What its columns refer to. */
   Space space = Space.MEMORY;
 
+  private final ShortNumbers shorts;
+  private boolean unpacked;
+
+  /** Chunks may share the shorts if each is scanned before the next one is. */
+  SlabChunk(ShortNumbers shorts) {
+    this.shorts = shorts;
+  }
+
   /** The rank that stands first in a chunk. */
   static int aligned(int from) {
     return from & -Packed.ALIGNED_ROWS;
@@ -41,6 +49,7 @@ class SlabChunk extends RowChunk {
       columns[stripe] = Packed.from(Stripes.column(directory, inCell, stripe), aligned(from));
       origins[stripe] = Stripes.origin(directory, inCell, stripe);
     }
+    unpacked = false;
     setRows(from - aligned(from), until - aligned(from));
   }
 
@@ -106,14 +115,41 @@ class SlabChunk extends RowChunk {
     // A span's rows stand together. A square's do not, and loops of equal length are predicted.
     int from = isInOneSpan() ? 0 : Marks.first(marks, rows()) & -Long.SIZE;
     int until = isInOneSpan() ? rows() : Marks.end(marks, rows());
-    Kernels.packed().addMarked(readable(Stripes.NUMBERS), from, until, marks, found);
+    if (hasShorts()) {
+      Kernels.packed()
+          .addMarked(shorts().numbers, code.width(), from >> 6, Marks.words(until), marks, found);
+    } else {
+      Kernels.packed().addMarked(readable(Stripes.NUMBERS), from, until, marks, found);
+    }
     code.addTo(totals, bucket, found);
   }
 
-  /** A square's pass costs about as much as adding one row in 24 by itself, and seven more. */
+  @Override
+  protected final void addEach(long[] marks, Totals totals, int firstBucket, int[] ofRows) {
+    if (hasShorts() && offsets <= rows()) {
+      shorts().addEach(marks, rows(), ofRows);
+      shorts.moveTo(totals, firstBucket, offsets, code);
+    } else {
+      super.addEach(marks, totals, firstBucket, ofRows);
+    }
+  }
+
+  private boolean hasShorts() {
+    return code.width() <= PackedKernels.SHORT_WIDTH;
+  }
+
+  private ShortNumbers shorts() {
+    if (!unpacked) {
+      shorts.unpack(readable(Stripes.NUMBERS), rows());
+      unpacked = true;
+    }
+    return shorts;
+  }
+
+  /** A square's pass costs about as much as adding one row in 20 by itself, and seven more. */
   @Override
   protected final boolean prefersMarks(int squares, int spans) {
     int rows = rows() / spans;
-    return squares * (rows / 24L + 7) <= rows + 7;
+    return squares * (rows / 20L + 7) <= rows + 7;
   }
 }

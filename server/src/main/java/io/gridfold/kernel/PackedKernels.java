@@ -18,6 +18,9 @@ public interface PackedKernels {
   /** The most packed rows that one call adds up. */
   int MOST_ROWS = 1 << 15;
 
+  /** The widest column that is unpacked into shorts. */
+  int SHORT_WIDTH = 14;
+
   /** A scan's words: a column of numbers, a range of its rows, and up to two filters. */
   int NUMBERS = 0;
 
@@ -28,8 +31,8 @@ public interface PackedKernels {
   int SCAN_WORDS = 9;
 
   /**
-   * A filter's words: a column of up to 32 bits, its least number that passes, and how many more
-   * do. Both count modulo 2^32.
+   * A filter's words: a column, its least number that passes, and how many more do. Both count
+   * modulo 2^32.
    */
   int COLUMN = 0;
 
@@ -48,6 +51,7 @@ public interface PackedKernels {
 
   /**
    * Adds up the rows that pass one filter or two, in a range of scans whose numbers have one width.
+   * With 0 filters, the first is a range of the numbers themselves, which does not wrap.
    */
   void scan(long[] scans, int firstScan, int endScan, int filters, long[] totals);
 
@@ -71,6 +75,19 @@ public interface PackedKernels {
    * multiple of 16 may be overwritten.
    */
   void unpack(long column, int rows, int origin, int[] into);
+
+  /**
+   * Gives the first rows of a column of up to {@link #SHORT_WIDTH} bits. Those up to the next
+   * multiple of 32 may be overwritten.
+   */
+  void unpack(long column, int rows, short[] into);
+
+  /**
+   * Adds up the marked ones of such numbers, in a range of the marks' words. It takes twice as many
+   * at a time as it could where they are packed.
+   */
+  void addMarked(
+      short[] numbers, int width, int firstWord, int endWord, long[] marks, long[] totals);
 
   /**
    * A bit for each of 16, 32, 48 or 64 ranges whose low end is at most one number, and whose high

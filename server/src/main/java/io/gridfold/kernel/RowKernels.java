@@ -35,8 +35,11 @@ public interface RowKernels {
    */
   void total(long[] values, int from, int rows, long[] marks, long[] totals);
 
-  /** Adds a stride to the offset of each row whose field has reached a line. Both need padding. */
-  void stepPast(int[] fields, int rows, int line, int stride, int[] offsets);
+  /**
+   * Adds a stride to each row's offset for each line that its field has reached. Both need padding,
+   * and the lines are padded to a multiple of four with ones that no field reaches.
+   */
+  void stepPast(int[] fields, int rows, int[] lines, int count, int stride, int[] offsets);
 
   /**
    * Moves the keys that have reached a pivot, with their rows, to the end of the later ones, and

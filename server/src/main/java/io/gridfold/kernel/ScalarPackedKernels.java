@@ -8,7 +8,7 @@ final class ScalarPackedKernels implements PackedKernels {
     for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
       for (long row = scans[at + FROM]; row < scans[at + UNTIL]; row++) {
         if (passes(scans, at + FIRST_FILTER, row)
-            && (filters == 1 || passes(scans, at + SECOND_FILTER, row))) {
+            && (filters < 2 || passes(scans, at + SECOND_FILTER, row))) {
           add(totals, Packed.get(scans[at + NUMBERS], row));
         }
       }
@@ -65,6 +65,24 @@ final class ScalarPackedKernels implements PackedKernels {
   public void unpack(long column, int rows, int origin, int[] into) {
     for (int row = 0; row < rows; row++) {
       into[row] = origin + (int) Packed.get(column, row);
+    }
+  }
+
+  @Override
+  public void unpack(long column, int rows, short[] into) {
+    for (int row = 0; row < rows; row++) {
+      into[row] = (short) Packed.get(column, row);
+    }
+  }
+
+  @Override
+  public void addMarked(
+      short[] numbers, int width, int firstWord, int endWord, long[] marks, long[] totals) {
+    put(totals, 0, 0, 0, 0, 0);
+    for (int word = firstWord; word < endWord; word++) {
+      for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
+        add(totals, numbers[Long.SIZE * word + Long.numberOfTrailingZeros(rest)]);
+      }
     }
   }
 

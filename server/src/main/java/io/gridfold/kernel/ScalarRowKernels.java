@@ -75,9 +75,11 @@ final class ScalarRowKernels implements RowKernels {
   }
 
   @Override
-  public void stepPast(int[] fields, int rows, int line, int stride, int[] offsets) {
+  public void stepPast(int[] fields, int rows, int[] lines, int count, int stride, int[] offsets) {
     for (int row = 0; row < rows; row++) {
-      offsets[row] += stride & ~(int) (((long) fields[row] - line) >> 63);
+      for (int i = 0; i < count; i++) {
+        offsets[row] += stride & ~(int) (((long) fields[row] - lines[i]) >> 63);
+      }
     }
   }
 

@@ -15,5 +15,8 @@ final class Species {
   static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
   static final VectorSpecies<Float> FLOATS = INTS.withLanes(float.class);
 
+  /** Each lane's number. Nobody changes it. */
+  static final long[] LONG_LANES = {0, 1, 2, 3, 4, 5, 6, 7};
+
   private Species() {}
 }

@@ -8,11 +8,13 @@ import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
@@ -29,6 +31,7 @@ import jdk.incubator.vector.VectorSpecies;
 final class VectorPackedKernels implements PackedKernels {
   private static final VectorSpecies<Integer> INTS = Species.INTS;
   private static final VectorSpecies<Long> LONGS = Species.LONGS;
+  private static final VectorSpecies<Short> SHORTS = INTS.withLanes(short.class);
   private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
   private static final VectorSpecies<Byte> HALF =
       BYTES.withShape(VectorShape.forBitSize(INTS.vectorBitSize() / 2));
@@ -45,8 +48,8 @@ final class VectorPackedKernels implements PackedKernels {
   private static final byte[] PICKS = new byte[(Integer.SIZE + 1) * Integer.BYTES * LANES];
 
   private static final int[] SHIFTS = new int[(Integer.SIZE + 1) * LANES];
+  private static final short[] SHORT_LANES = new short[2 * LANES];
   private static final int[] INT_LANES = new int[LANES];
-  private static final long[] LONG_LANES = new long[LANES];
 
   /** The widest column that it takes. Four rows need not end on a byte, so four lanes take none. */
   private static final int WIDEST = STRIDE == 0 ? -1 : Integer.SIZE;
@@ -54,9 +57,11 @@ final class VectorPackedKernels implements PackedKernels {
   private static final PackedKernels SCALAR = new ScalarPackedKernels();
 
   static {
+    for (int lane = 0; lane < SHORT_LANES.length; lane++) {
+      SHORT_LANES[lane] = (short) (lane ^ Short.MIN_VALUE);
+    }
     for (int lane = 0; lane < LANES; lane++) {
       INT_LANES[lane] = lane ^ SIGN;
-      LONG_LANES[lane] = lane;
       for (int width = 0; width <= Integer.SIZE; width++) {
         SHIFTS[width * LANES + lane] = lane * width % Byte.SIZE;
         for (int i = 0; i < Integer.BYTES; i++) {
@@ -71,11 +76,65 @@ final class VectorPackedKernels implements PackedKernels {
     int width = Packed.widthOf(scans[SCAN_WORDS * firstScan + NUMBERS]);
     if (width > WIDEST) {
       SCALAR.scan(scans, firstScan, endScan, filters, totals);
-    } else if (filters == 1) {
+    } else if (filters == 0 && width <= SHORT_WIDTH) {
+      scanShorts(scans, firstScan, endScan, width, totals);
+    } else if (filters < 2) {
       scanByOne(scans, firstScan, endScan, width, totals);
     } else {
       scanByTwo(scans, firstScan, endScan, width, totals);
     }
+  }
+
+  /** It unpacks as {@link #unpack(long, int, short[])} does. */
+  private static void scanShorts(
+      long[] scans, int firstScan, int endScan, int width, long[] totals) {
+    ShortVector none = ShortVector.zero(SHORTS);
+    ShortVector most = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
+    IntVector sums = IntVector.zero(INTS);
+    ShortVector mins = most;
+    ShortVector maxes = none;
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * 2 * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * 2 * width);
+    IntVector low = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    IntVector high = low.lanewise(LSHL, Short.SIZE);
+    IntVector gap = IntVector.broadcast(INTS, Short.SIZE - width);
+    int count = 0;
+    for (int at = SCAN_WORDS * firstScan; at < SCAN_WORDS * endScan; at += SCAN_WORDS) {
+      int from = (int) scans[at + FROM];
+      int until = (int) scans[at + UNTIL];
+      long numbers = Packed.address(scans[at + NUMBERS], from & -ALIGNED_ROWS);
+      ShortVector least =
+          ShortVector.broadcast(
+              SHORTS, (short) (scans[at + FIRST_FILTER + LEAST] ^ Short.MIN_VALUE));
+      ShortVector more =
+          ShortVector.broadcast(
+              SHORTS, (short) (scans[at + FIRST_FILTER + MORE] ^ Short.MIN_VALUE));
+      ShortVector length =
+          ShortVector.broadcast(SHORTS, (short) ((until - from) ^ Short.MIN_VALUE));
+      ShortVector ranks =
+          ShortVector.fromArray(SHORTS, SHORT_LANES, 0).sub((short) (from & (ALIGNED_ROWS - 1)));
+      for (long row = from & -ALIGNED_ROWS; row < until; row += 2L * LANES) {
+        ByteVector raw = ByteVector.fromMemorySegment(BYTES, ALL, numbers, ORDER);
+        IntVector pairs = picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts);
+        ShortVector number =
+            pairs.lanewise(LSHL, gap).and(high).or(pairs.and(low)).reinterpretAsShorts();
+        VectorMask<Short> in = ranks.lt(length).and(number.sub(least).compare(LE, more));
+        ShortVector taken = none.blend(number, in);
+        pairs = taken.reinterpretAsInts();
+        sums = sums.add(pairs.lanewise(LSHR, Short.SIZE).add(pairs.and(low)));
+        mins = mins.min(most.blend(number, in));
+        maxes = maxes.max(taken);
+        count += in.trueCount();
+        ranks = ranks.add((short) (2 * LANES));
+        numbers += 2L * STRIDE * width;
+      }
+    }
+    IntVector lows = mins.reinterpretAsInts();
+    IntVector highs = maxes.reinterpretAsInts();
+    int min = lows.min(lows.lanewise(LSHL, Short.SIZE)).reduceLanes(VectorOperators.MIN);
+    int max = highs.max(highs.lanewise(LSHL, Short.SIZE)).reduceLanes(VectorOperators.MAX);
+    ScalarPackedKernels.put(
+        totals, count, sums.reduceLanes(ADD), 0, min >> Short.SIZE, max >> Short.SIZE);
   }
 
   private static void scanByOne(
@@ -348,14 +407,15 @@ final class VectorPackedKernels implements PackedKernels {
     IntVector mask = IntVector.broadcast(INTS, (int) Packed.mask(width));
     IntVector limits = IntVector.broadcast(INTS, (int) limit);
     long at = Packed.address(column, 0);
-    for (long row = 0, word = 0; row < rows; row += LANES, at += (long) STRIDE * width) {
-      IntVector number =
-          picks
-              .selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, at, ORDER))
-              .reinterpretAsInts()
-              .lanewise(LSHR, shifts)
-              .and(mask);
-      word = (word & ~(-1L << row)) | number.compare(VectorOperators.ULT, limits).toLong() << row;
+    long last = Packed.address(column, (rows - 1) & -LANES);
+    for (long row = 0; row < rows; row += Long.SIZE) {
+      long word = 0;
+      for (int lane = 0; lane < Long.SIZE; lane += LANES, at += (long) STRIDE * width) {
+        ByteVector raw = ByteVector.fromMemorySegment(BYTES, ALL, Math.min(at, last), ORDER);
+        IntVector number =
+            picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts).and(mask);
+        word |= number.compare(VectorOperators.ULT, limits).toLong() << lane;
+      }
       marks[(int) row >>> 6] = word;
     }
     if (rows > 0) {
@@ -383,6 +443,67 @@ final class VectorPackedKernels implements PackedKernels {
               .and(mask);
       number.add(origin).intoArray(into, row);
     }
+  }
+
+  /** Each lane takes two rows as one number, and then moves them apart. */
+  @Override
+  public void unpack(long column, int rows, short[] into) {
+    int width = Packed.widthOf(column);
+    if (width > WIDEST) {
+      SCALAR.unpack(column, rows, into);
+      return;
+    }
+    ByteVector picks = ByteVector.fromArray(BYTES, PICKS, Integer.BYTES * LANES * 2 * width);
+    IntVector shifts = IntVector.fromArray(INTS, SHIFTS, LANES * 2 * width);
+    IntVector low = IntVector.broadcast(INTS, (int) Packed.mask(width));
+    IntVector high = low.lanewise(LSHL, Short.SIZE);
+    IntVector gap = IntVector.broadcast(INTS, Short.SIZE - width);
+    long at = Packed.address(column, 0);
+    for (int row = 0; row < rows; row += 2 * LANES, at += 2L * STRIDE * width) {
+      ByteVector raw = ByteVector.fromMemorySegment(BYTES, ALL, at, ORDER);
+      IntVector pairs = picks.selectFrom(raw).reinterpretAsInts().lanewise(LSHR, shifts);
+      pairs
+          .lanewise(LSHL, gap)
+          .and(high)
+          .or(pairs.and(low))
+          .reinterpretAsShorts()
+          .intoArray(into, row);
+    }
+  }
+
+  /**
+   * Sums stay in shorts for as long as those cannot overflow. The last steps take two neighbours to
+   * a lane, since shorts are slow to reduce.
+   */
+  @Override
+  public void addMarked(
+      short[] numbers, int width, int firstWord, int endWord, long[] marks, long[] totals) {
+    IntVector sums = IntVector.zero(INTS);
+    ShortVector mins = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
+    ShortVector maxes = ShortVector.zero(SHORTS);
+    int count = 0;
+    for (int row = Long.SIZE * firstWord, rows = Long.SIZE * endWord; row < rows; ) {
+      ShortVector few = ShortVector.zero(SHORTS);
+      int end = Math.min(rows, row + ((2 * LANES) << (Short.SIZE - width)));
+      for (; row < end; row += 2 * LANES) {
+        VectorMask<Short> in = VectorMask.fromLong(SHORTS, marks[row >>> 6] >>> row);
+        ShortVector some = ShortVector.fromArray(SHORTS, numbers, row);
+        few = few.add(some, in);
+        mins = mins.lanewise(VectorOperators.MIN, some, in);
+        maxes = maxes.lanewise(VectorOperators.MAX, some, in);
+      }
+      IntVector pairs = few.reinterpretAsInts();
+      sums = sums.add(pairs.lanewise(LSHR, Short.SIZE)).add(pairs.and(0xFFFF));
+    }
+    for (int word = firstWord; word < endWord; word++) {
+      count += Long.bitCount(marks[word]);
+    }
+    IntVector least = mins.reinterpretAsInts();
+    IntVector most = maxes.reinterpretAsInts();
+    int min = least.min(least.lanewise(LSHL, Short.SIZE)).reduceLanes(VectorOperators.MIN);
+    int max = most.max(most.lanewise(LSHL, Short.SIZE)).reduceLanes(VectorOperators.MAX);
+    ScalarPackedKernels.put(
+        totals, count, sums.reduceLanes(ADD), 0, min >> Short.SIZE, max >> Short.SIZE);
   }
 
   @Override
@@ -423,7 +544,7 @@ final class VectorPackedKernels implements PackedKernels {
     LongVector highs = sums;
     LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
     LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
-    LongVector lanes = LongVector.fromArray(LONGS, LONG_LANES, 0);
+    LongVector lanes = LongVector.fromArray(LONGS, Species.LONG_LANES, 0);
     long count = 0;
     for (int at = PART_WORDS * firstPart; at < PART_WORDS * endPart; at += PART_WORDS) {
       int until = parts[at + PART_UNTIL];
@@ -462,12 +583,13 @@ final class VectorPackedKernels implements PackedKernels {
         count += in.trueCount();
       }
     }
+    // AVX2 cannot reduce longs to an extreme, and the stand-in for that allocates.
+    for (long step = 1; step < LONGS.length(); step *= 2) {
+      LongVector others = lanes.lanewise(VectorOperators.XOR, step);
+      mins = mins.min(others.selectFrom(mins));
+      maxes = maxes.max(others.selectFrom(maxes));
+    }
     ScalarPackedKernels.put(
-        totals,
-        count,
-        sums.reduceLanes(ADD),
-        highs.reduceLanes(ADD),
-        mins.reduceLanes(VectorOperators.MIN),
-        maxes.reduceLanes(VectorOperators.MAX));
+        totals, count, sums.reduceLanes(ADD), highs.reduceLanes(ADD), mins.lane(0), maxes.lane(0));
   }
 }

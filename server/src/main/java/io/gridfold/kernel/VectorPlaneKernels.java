@@ -102,7 +102,7 @@ final class VectorPlaneKernels implements PlaneKernels {
   @Override
   public long extreme(long[] planes, int strips, int bits, long[] mask, boolean largest) {
     long flip = largest ? 0 : -1;
-    long best = 0;
+    LongVector greatest = LongVector.zero(LONGS);
     for (int strip = 0; strip < strips; strip += LONGS.length()) {
       LongVector rows = LongVector.fromArray(LONGS, mask, strip);
       LongVector numbers = LongVector.zero(LONGS);
@@ -113,8 +113,15 @@ final class VectorPlaneKernels implements PlaneKernels {
         rows = rows.blend(ones, any);
         numbers = numbers.blend(numbers.or(1L << bit), any);
       }
-      best = Math.max(best, numbers.reduceLanes(VectorOperators.MAX));
+      greatest = greatest.max(numbers);
     }
+    // AVX2 cannot reduce longs to an extreme, and the stand-in for that allocates.
+    for (long step = 1; step < LONGS.length(); step *= 2) {
+      LongVector others =
+          LongVector.fromArray(LONGS, Species.LONG_LANES, 0).lanewise(VectorOperators.XOR, step);
+      greatest = greatest.max(others.selectFrom(greatest));
+    }
+    long best = greatest.lane(0);
     return largest ? best : best ^ ((1L << bits) - 1);
   }
 

@@ -89,19 +89,36 @@ final class VectorRowKernels implements RowKernels {
       mins = mins.lanewise(VectorOperators.MIN, value, in);
       maxes = maxes.lanewise(VectorOperators.MAX, value, in);
     }
+    // AVX2 cannot reduce longs to an extreme, and the stand-in for that allocates.
+    for (long step = 1; step < LONGS.length(); step *= 2) {
+      LongVector others =
+          LongVector.fromArray(LONGS, Species.LONG_LANES, 0).lanewise(VectorOperators.XOR, step);
+      mins = mins.min(others.selectFrom(mins));
+      maxes = maxes.max(others.selectFrom(maxes));
+    }
     totals[0] = sums.reduceLanes(VectorOperators.ADD);
     totals[1] = highs.reduceLanes(VectorOperators.ADD);
-    totals[2] = mins.reduceLanes(VectorOperators.MIN);
-    totals[3] = maxes.reduceLanes(VectorOperators.MAX);
+    totals[2] = mins.lane(0);
+    totals[3] = maxes.lane(0);
   }
 
   @Override
-  public void stepPast(int[] fields, int rows, int line, int stride, int[] offsets) {
-    for (int row = 0; row < rows; row += INTS.length()) {
-      IntVector field = IntVector.fromArray(INTS, fields, row);
-      IntVector.fromArray(INTS, offsets, row)
-          .add(stride, field.compare(VectorOperators.GE, line))
-          .intoArray(offsets, row);
+  public void stepPast(int[] fields, int rows, int[] lines, int count, int stride, int[] offsets) {
+    IntVector step = IntVector.broadcast(INTS, stride);
+    for (int i = 0; i < count; i += 4) {
+      IntVector first = IntVector.broadcast(INTS, lines[i]);
+      IntVector second = IntVector.broadcast(INTS, lines[i + 1]);
+      IntVector third = IntVector.broadcast(INTS, lines[i + 2]);
+      IntVector fourth = IntVector.broadcast(INTS, lines[i + 3]);
+      for (int row = 0; row < rows; row += INTS.length()) {
+        IntVector field = IntVector.fromArray(INTS, fields, row);
+        IntVector.fromArray(INTS, offsets, row)
+            .add(step, field.compare(VectorOperators.GE, first))
+            .add(step, field.compare(VectorOperators.GE, second))
+            .add(step, field.compare(VectorOperators.GE, third))
+            .add(step, field.compare(VectorOperators.GE, fourth))
+            .intoArray(offsets, row);
+      }
     }
   }
 

@@ -28,6 +28,7 @@ final class Division {
   private final long[][] between = {Marks.create(), Marks.create(), Marks.create()};
 
   private final int[] offsets = new int[RowChunk.MOST_ROWS];
+  private final int[] crossed = new int[MOST_LINES + 3];
   private boolean prepared;
 
   Division(ChunkScan scan) {
@@ -99,6 +100,8 @@ final class Division {
   /** A row outside the box gets any offset. */
   private void findOffsets(Walk walk, RowChunk chunk) {
     int rows = chunk.rows();
+    chunk.offsets =
+        walk.bucket(0, chunk.counts[TIME] - 1, chunk.counts[LAT] - 1, chunk.counts[LON]);
     if (chunk.counts[TIME] == 1) {
       Arrays.fill(offsets, 0, rows, 0);
     } else {
@@ -125,8 +128,10 @@ final class Division {
       }
       return;
     }
-    for (int line = first + 1; line < first + chunk.counts[axis]; line++) {
-      Kernels.rows().stepPast(coordinates, rows, (int) lines.edge(line), stride, offsets);
+    int count = chunk.counts[axis] - 1;
+    for (int i = 0; i < count + 3; i++) {
+      crossed[i] = i < count ? (int) lines.edge(first + 1 + i) : Integer.MAX_VALUE;
     }
+    Kernels.rows().stepPast(coordinates, rows, crossed, count, stride, offsets);
   }
 }

@@ -10,6 +10,9 @@ import io.gridfold.region.Points;
 public abstract class RowChunk extends Cell {
   public static final int MOST_ROWS = 4_096;
 
+  /** Every offset of a bucket that its rows are given is below this. */
+  protected int offsets;
+
   private int firstRow;
   private int rows;
 
@@ -66,6 +69,17 @@ public abstract class RowChunk extends Cell {
 
   /** Adds the values of the marked rows, of which there is one at least, to a bucket. */
   public abstract void addMarked(long[] marks, Totals totals, int bucket);
+
+  /** Adds the value of each marked row to the bucket at its own offset from a first. */
+  protected void addEach(long[] marks, Totals totals, int firstBucket, int[] ofRows) {
+    long[] valuesE6 = read(Column.VALUE);
+    for (int word = 0; word < Marks.words(rows); word++) {
+      for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
+        int row = Long.SIZE * word + Long.numberOfTrailingZeros(rest);
+        totals.add(firstBucket + ofRows[row], valuesE6[row]);
+      }
+    }
+  }
 
   /**
    * Whether marking the rows of each bucket, and going over them for each, is cheaper than taking

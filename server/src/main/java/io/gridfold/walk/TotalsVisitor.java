@@ -28,13 +28,7 @@ record TotalsVisitor(Totals totals) implements Visitor {
 
   @Override
   public void takeEach(RowChunk chunk, long[] marks, int firstBucket, int[] offsets) {
-    long[] valuesE6 = chunk.read(Column.VALUE);
-    for (int word = 0; word < Marks.words(chunk.rows()); word++) {
-      for (long rest = marks[word]; rest != 0; rest &= rest - 1) {
-        int row = Long.SIZE * word + Long.numberOfTrailingZeros(rest);
-        totals.add(firstBucket + offsets[row], valuesE6[row]);
-      }
-    }
+    chunk.addEach(marks, totals, firstBucket, offsets);
   }
 
   @Override

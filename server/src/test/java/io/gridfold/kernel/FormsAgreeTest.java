@@ -176,11 +176,12 @@ class FormsAgreeTest {
   }
 
   @Test
-  void steppingPastALine() {
+  void steppingPastLines() {
     rows((form, random) -> {
       int rows = random.nextInt(300);
       int[] offsets = ints(random);
-      form.stepPast(ints(random), rows, offsets[0], random.nextInt(99), offsets);
+      form.stepPast(
+          ints(random), rows, ints(random), 4 * random.nextInt(4), random.nextInt(99), offsets);
       return all(Arrays.copyOf(offsets, rows));
     });
   }

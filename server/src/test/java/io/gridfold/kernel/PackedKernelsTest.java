@@ -80,6 +80,40 @@ class PackedKernelsTest {
   }
 
   @Test
+  void scansForARangeOfTheNumbersThemselvesAgree() {
+    agree(kernels -> {
+      int bits = random.nextInt(20);
+      long[] scans = new long[2 * SCAN_WORDS];
+      for (int at = 0; at < scans.length; at += SCAN_WORDS) {
+        scans[at + NUMBERS] = values(bits);
+        scans[at + FROM] = random.nextInt(ROWS);
+        scans[at + UNTIL] = random.nextLong(scans[at + FROM], ROWS + 1);
+        scans[at + FIRST_FILTER + COLUMN] = scans[at + NUMBERS];
+        scans[at + FIRST_FILTER + LEAST] = random.nextLong(1L << bits);
+        scans[at + FIRST_FILTER + MORE] =
+            random.nextLong((1L << bits) - scans[at + FIRST_FILTER + LEAST]);
+      }
+      long[] totals = new long[TOTALS];
+      kernels.scan(scans, 0, 2, 0, totals);
+      return totals;
+    });
+  }
+
+  @Test
+  void totalsOfShortsAgree() {
+    agree(kernels -> {
+      int width = random.nextInt(PackedKernels.SHORT_WIDTH + 1);
+      int rows = random.nextInt(Long.SIZE, ROWS + 1);
+      short[] numbers = new short[ROWS];
+      long[] totals = new long[TOTALS];
+      kernels.unpack(values(width), rows, numbers);
+      kernels.addMarked(
+          numbers, width, random.nextInt(2), Math.ceilDiv(rows, Long.SIZE), marks(0, rows), totals);
+      return totals;
+    });
+  }
+
+  @Test
   void sumsAgree() {
     agree(kernels -> {
       long column = values(random.nextInt(Integer.SIZE));

@@ -2,11 +2,17 @@ package io.gridfold.store;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import io.gridfold.reading.Box;
 import io.gridfold.reading.Buckets;
+import io.gridfold.reading.Selection;
+import io.gridfold.reading.Totals;
+import io.gridfold.walk.Walk;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +80,53 @@ class PackedSlabTest {
     long splits = rig.counters.get("gridfold_cell_splits_total");
     assertTrue(splits <= 9 * 63, splits + " splits");
     BruteForce.verifyTotals(rig.store.current(), rig.held, Box.ALL, random);
+  }
+
+  /**
+   * Vectors lie on the heap until their loop has been compiled, and stay there if the compiler
+   * cannot follow them. Each then takes 80 bytes, and these searches hundreds of kilobytes. A
+   * walk's own objects take about two.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20})
+  void aSearchAllocatesNothingForItsRowsOnceItIsCompiled(int bits) {
+    fill(8_192, 200_000, 1, 1 << 24, _ -> random.nextLong(7L << (bits - 3)));
+    long bytes = Long.MAX_VALUE;
+    // The compiler takes up a loop after some thousands of calls, and a round calls each one.
+    for (int round = 0; round < 20_000 && bytes > 4_000; round++) {
+      bytes =
+          Math.max(
+              bytesOfASearch(1, Selection.ALL),
+              bytesOfASearch(1, new Selection(List.of(), 99, 1 << 19)));
+      bytes =
+          Math.max(
+              bytes,
+              Math.max(bytesOfASearch(6, Selection.ALL), bytesOfASearch(150, Selection.ALL)));
+    }
+    assertTrue(bytes <= 4_000, "a search allocates " + bytes + " bytes");
+  }
+
+  /**
+   * It asks for a new box, with so many squares along each side, and leaves out what their lines
+   * take.
+   */
+  private long bytesOfASearch(int side, Selection selection) {
+    int from = (1 << 20) + random.nextInt(1 << 20);
+    int[] lines = IntStream.rangeClosed(0, side).map(i -> from + i * (14_000_000 / side)).toArray();
+    long[] times = {
+      LiveFeed.START_MILLIS + 10_001,
+      LiveFeed.START_MILLIS + 100_003,
+      LiveFeed.START_MILLIS + 199_001
+    };
+    Buckets buckets = new Buckets(lines, lines, times).selecting(selection);
+    var totals = new Totals(buckets.count());
+    Walk walk = Walk.of(Box.ALL, buckets, totals);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    ((Version) rig.store.current()).hot().offer(walk);
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+    assertTrue(totals.rowsScanned() > 10_000, "scanned " + totals.rowsScanned());
+    return bytes;
   }
 
   private void fill(int binRows, int rows, int rowsAMilli, int sideE7, LongUnaryOperator valueE6) {
